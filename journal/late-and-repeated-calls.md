@@ -24,7 +24,7 @@ Five things stop a copy:
 |---|---|---|---|
 | `create` | key, series | gives the same session | The same, wherever the base's name has moved. [Also for a day after that session's delete](bugs/key-goes-with-its-session.md). |
 | `fork`, `merge` | key, series | gives the first answer | The same, and `not_found` once the parent or the target is deleted. |
-| `resume`, `spawn` | key, series, epoch | gives the same mounts, and [restarts no term](bugs/repeated-resume-restarts-term.md) | `fenced` once a lease has ended, and [that end is committed first](bugs/repeated-resume-overwrites-packs.md). It moves no mount whose path a caller may have. A late takeover finds its key used, and ends no later lease. |
+| `resume`, `spawn` | key, series, epoch | gives the same mounts, and [restarts no term](bugs/repeated-resume-restarts-term.md) | `fenced` once [all its leases](bugs/repeated-spawn-fails-whole.md) have ended, and [that end is committed first](bugs/repeated-resume-overwrites-packs.md). It moves no mount whose path a caller may have. A late takeover finds its key used, and ends no later lease. |
 | `commit` | key, series, answer | gives the same base | [The same, even after its delete](bugs/late-commit-makes-deleted-base-again.md). |
 | `pull` | series, answer | gives the same base | [Leaves the name where it is](bugs/late-pull-takes-name-back.md). |
 | `delete-base` | id or answer, series | succeeds | [Spares the name's next base](bugs/repeated-delete-base-takes-new-base.md). |
@@ -71,6 +71,7 @@ A copy that its caller did not number has only the guards that need no series. A
 | `mount/revoke`, and a lease in a heartbeat's reply | Does nothing. | Is sent only for an end that is committed, and so is always true. |
 | `mount/shim` | As the call that it carries. | The same. |
 | `mount/set-draining` | As `cluster/drain`. | The same. `mount/drain`, which earlier releases use, has no series. |
+| `mount/rehearse` | Makes a hidden mount, which goes after 2 s. | The same. It names no lease. |
 | `mount/prepare`, `mount/start-containers` | Hints. | Hints. |
 | `mount/probe`, `mount/status` | Read. | Read. |
 
@@ -85,7 +86,7 @@ A copy that its caller did not number has only the guards that need no series. A
 | `server/find-namespace`, `server/repair-mirrors` | Finds the work done. |
 | `server/renew` | As `renew-many`. |
 | `server/collect` | Collects again. |
-| `server/ping`, `server/heartbeats` | Advice. A ping's answer counts only for the run that gave it. |
+| `server/ping`, `server/heartbeats`, `server/heartbeats-for` | Advice. A ping's answer counts only for the run that gave it. |
 | `server/undelivered-revocation` | As `mount/revoke`. |
 | `server/ask-pin`, `server/was-heard`, `server/list`, `server/usage`, `server/list-needs`, `server/find-era`, `server/has-pin`, `server/audit-log`, `server/grants`, `server/links-below`, `server/forked-from` | Read. |
 | `cache/get`, `cache/await`, `cache/working-set`, `cache/forget` | Read, or cost one more fetch. Every chunk is checked against its hash. |

@@ -41,7 +41,6 @@ alternative is a program that cannot be killed for the length of an outage.
 
 | limit | why |
 |---|---|
-| A repeated `spawn` key is `fenced` once one child's lease has ended. | Its answer has a host and a path for each child, and an ended lease has neither. Leaving one out would shift the others for clients that go by index, so it needs a new form of answer in every client. The error names the children. |
 | Before Linux 6.18, a program that waits in `syncfs` cannot be killed. | The kernel is waiting for a write to the loop device, which is the only way to hear the call there. |
 | A save waits while programs keep more mapped ranges dirty than the kernel queues. | Root's host already asks for the longest queue that the protocol allows. |
 | Files made under 0.1.0 can overflow a 32-bit program, or share an inode number. | [Renumbering them](inode-numbers.md) would make a fork differ from its parent. |

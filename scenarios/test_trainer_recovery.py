@@ -18,7 +18,6 @@ from harness import (
     Result,
     Scene,
     eventually,
-    known_issue,
     promise,
     within,
 )
@@ -47,11 +46,6 @@ def test_a_second_roll_back_needs_no_lost_session(cluster: Cluster) -> None:
     promise(not error, error)
 
 
-@known_issue(
-    harm="other",
-    text="A repeated `spawn` key fails whole once one child's lease has ended, and the other mounts"
-    " stay held.",
-)
 def test_a_spawn_can_be_repeated_after_a_child_has_paused(cluster: Cluster) -> None:
     parent = cluster.create()
     with cluster.client() as client:
@@ -59,7 +53,11 @@ def test_a_spawn_can_be_repeated_after_a_child_has_paused(cluster: Cluster) -> N
         if TRIGGER:
             forks[0].pause()
         error = raised(forklog.Fenced, lambda: client.spawn(parent, 3, key="step"))
-    promise(not error, error)
+        promise(not error, error)
+        again = client.spawn(parent, 3, key="step")
+    assert [it.lease for it in again] == [it.lease for it in forks]
+    assert [it.ended for it in again] == [TRIGGER, False, False]
+    assert [(it.path / "file").exists() for it in again] == [not TRIGGER, True, True]
 
 
 def test_take_over_works_from_another_machine(scene: Scene, cluster: Cluster) -> None:

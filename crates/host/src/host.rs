@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use forklog_core::{Env, Error, LeaseId, Outages, Position, Result};
+use forklog_core::{Env, Epoch, Error, LeaseId, Outages, Position, Result};
 use forklog_protocol::api::{Draining, Owner};
 use forklog_protocol::node::{
     Drain, Files, Flush, HostReport, HostRun, HostStatus, Mount, Offer, Power, Prepare, Probe,
-    Revoke, SetDraining, Trailing,
+    Rehearse, Revoke, SetDraining, Trailing,
 };
 use forklog_protocol::{Address, Router, Servers};
-use forklog_tree::Chunks;
+use forklog_tree::{Chunks, Tree};
 use forklog_workspace::{Limits, Mounter, Resources, Workspace};
 use futures::FutureExt;
 use futures::future::{OptionFuture, join_all};
@@ -150,6 +150,8 @@ impl Host {
     pub fn register(&self, router: &mut Router) {
         let host = self.clone();
         router.on(move |call: Prepare| host.clone().prepare(call));
+        let host = self.clone();
+        router.on(move |call: Rehearse| host.clone().rehearse(call));
         let host = self.clone();
         router.on(move |call: Mount| host.clone().mount(call));
         let host = self.clone();
@@ -312,10 +314,25 @@ impl Host {
         Ok(())
     }
 
-    async fn mount(self, Mount { host, grants }: Mount) -> Result<Vec<String>> {
-        if host != self.0.run {
-            return Err(Error::fenced(format!("{} has restarted since the resume", host.name)));
+    /// Takes each step of a mount that can fail.
+    async fn rehearse(self, Rehearse { host, session, files }: Rehearse) -> Result<()> {
+        self.0.check_is(&host)?;
+        let _call = self.0.admit()?;
+        self.0.table.check_is_open()?;
+        // No lease has this epoch, so a late copy of the call harms none.
+        let stand_in = LeaseId { session, epoch: Epoch(0) };
+        let let_in = self.0.let_in(stand_in);
+        for sandboxes in &self.0.sandboxes {
+            sandboxes.mark_ending(stand_in);
+            sandboxes.kill(stand_in).await;
         }
+        let_in?;
+        self.0.check_owner(&files).await?;
+        self.0.mounter.reserve().await
+    }
+
+    async fn mount(self, Mount { host, grants }: Mount) -> Result<Vec<String>> {
+        self.0.check_is(&host)?;
         // With no grants it only asks whether this run is alive.
         let _call = grants.first().map(|_| self.0.admit()).transpose()?;
         let mounts = grants.into_iter().map(|grant| async {
@@ -357,6 +374,30 @@ impl Shared {
 
     fn admit(&self) -> Result<RwLockReadGuard<'_, ()>> {
         self.calls.try_read().map_err(|_| being_upgraded())
+    }
+
+    fn check_is(&self, run: &HostRun) -> Result<()> {
+        match *run == self.run {
+            true => Ok(()),
+            false => Err(Error::fenced(format!("{} has restarted since the resume", run.name))),
+        }
+    }
+
+    /// Lets commands run under a new lease.
+    pub fn let_in(&self, lease: LeaseId) -> Result<()> {
+        // Servers may not have heard yet.
+        if *self.draining.borrow() {
+            return Err(Error::unavailable("the host is draining"));
+        }
+        self.sandboxes.iter().try_for_each(|sandboxes| sandboxes.admit(lease))
+    }
+
+    pub async fn check_owner(&self, files: &Files) -> Result<()> {
+        let tree = || Tree::open(self.resources.chunks().clone(), &files.snapshot);
+        match files.owner.is_some() && tree().image().await?.is_some() {
+            true => Err(Owner::refusal_for_an_image()),
+            false => Ok(()),
+        }
     }
 
     pub fn owner_of(&self, files: &Files) -> Owner {

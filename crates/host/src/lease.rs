@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use forklog_core::retry::{FOREVER, retry_while};
 use forklog_core::{Error, ErrorKind, LeaseId, Outages, Position, Result, Service};
-use forklog_protocol::api::Owner;
 use forklog_protocol::node::{
     AfterFlush, CallBack, ConfirmLease, Grant, MountReport, Release, Ticket,
 };
@@ -336,17 +335,12 @@ impl Lease {
                 host.mounter.disown(self.id, mount).await;
             }
             adopted?
-        } else if *host.draining.borrow() {
-            // Servers may not have heard yet. The lease is in the table by now, so a drain either
-            // lists it or is seen here.
-            return Err(Error::unavailable("the host is draining"));
         } else {
-            host.sandboxes.iter().try_for_each(|sandboxes| sandboxes.admit(self.id))?;
+            // The lease is in the table by now, so a drain either lists it or is seen here.
+            host.let_in(self.id)?;
             host.hints.mounting(self.id.session.family, files);
             let workspace = Workspace::open(&host.resources, grant, owner);
-            if files.owner.is_some() && workspace.tree().image().await?.is_some() {
-                return Err(Owner::refusal_for_an_image());
-            }
+            host.check_owner(files).await?;
             (workspace.clone(), host.mounter.mount(self.id, workspace).await?)
         };
         workspace.attach(&mount);

@@ -79,16 +79,15 @@ impl Table {
         if let Some(ending) = entries.ended.get(&id) {
             return Err(ending.clone().err().unwrap_or_else(|| paused(id)));
         }
-        if entries.closed {
-            return Err(Error::fenced("the host is shutting down"));
-        }
-        if entries.untold.len() >= UNTOLD_MAX {
-            return Err(Error::unavailable("the host cannot tell the servers of its ended leases"));
-        }
+        entries.check_is_open()?;
         let lease = start(grant);
         entries.held.insert(id, lease.clone());
         self.added.notify_waiters();
         Ok(lease)
+    }
+
+    pub fn check_is_open(&self) -> Result<()> {
+        self.entries.lock().check_is_open()
     }
 
     /// A lease that is not held now never will be: if it is unknown, it ends with `cause`.
@@ -157,6 +156,16 @@ impl Table {
 }
 
 impl Entries {
+    fn check_is_open(&self) -> Result<()> {
+        if self.closed {
+            return Err(Error::fenced("the host is shutting down"));
+        }
+        if self.untold.len() >= UNTOLD_MAX {
+            return Err(Error::unavailable("the host cannot tell the servers of its ended leases"));
+        }
+        Ok(())
+    }
+
     fn knows(&self, id: LeaseId) -> bool {
         self.held.contains_key(&id) || self.ended.contains_key(&id)
     }

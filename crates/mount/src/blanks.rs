@@ -46,13 +46,26 @@ impl Blanks {
 
     /// Starts making `count` more.
     pub fn order(self: &Arc<Self>, count: usize) {
-        let (mut queue, expiry) = (self.queue.lock(), Instant::now() + LIFETIME);
-        let count = count.min(BLANKS_MAX - queue.len());
-        if count == 0 {
-            return;
+        self.keep((0..count).map(|_| tokio::spawn(self.clone().make())));
+    }
+
+    /// Returns once there is one.
+    pub async fn reserve(self: &Arc<Self>) -> Result<()> {
+        let mut made = Some(self.take().await?);
+        self.keep(std::iter::from_fn(|| made.take()).map(|it| tokio::spawn(async { Ok(it) })));
+        if made.is_some() {
+            blocking(move || drop(made)).await;
         }
-        for _ in 0..count {
-            queue.push_back(Blank { expiry, mount: tokio::spawn(self.clone().make()) });
+        Ok(())
+    }
+
+    /// Takes as many as there is room for.
+    fn keep(self: &Arc<Self>, mounts: impl Iterator<Item = JoinHandle<Result<Arc<Mount>>>>) {
+        let (mut queue, expiry) = (self.queue.lock(), Instant::now() + LIFETIME);
+        let before = queue.len();
+        queue.extend(mounts.take(BLANKS_MAX - before).map(|mount| Blank { expiry, mount }));
+        if queue.len() == before {
+            return;
         }
         let blanks = Arc::downgrade(self);
         tokio::spawn(async move {

@@ -93,6 +93,10 @@ impl Mounter for Fuse {
         self.blanks.order(mounts);
     }
 
+    async fn reserve(&self) -> Result<()> {
+        self.blanks.reserve().await
+    }
+
     async fn expect_none(&self) {
         self.blanks.clear().await;
     }

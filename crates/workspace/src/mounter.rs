@@ -16,6 +16,11 @@ pub trait Mounter: Send + Sync + 'static {
     /// This many calls to [`mount`](Self::mount) will probably come within a commit's time.
     fn expect(&self, _mounts: usize) {}
 
+    /// Does for one expected call all that can be done without its lease, and fails as it would.
+    async fn reserve(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Undoes whatever was done for expected calls that have not come.
     async fn expect_none(&self) {}
 

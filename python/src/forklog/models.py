@@ -48,6 +48,7 @@ class Resumed(Model):
     lease: str
     epoch: int
     position: int
+    ended: bool = False
 
 
 class Unsaved(Model):

@@ -71,6 +71,8 @@ class Mount:
         self.epoch = resumed.epoch
         self.position = resumed.position
         """The position at which it was mounted."""
+        self.ended = resumed.ended
+        """Whether the lease had ended before a repeated `spawn` gave this. It then has no mount."""
 
     def command(self, *words: StrPath, **options: Unpack[EnterOptions]) -> list[str]:
         """The arguments for `subprocess` that run `words` in this lease's sandbox.

@@ -96,6 +96,19 @@ pub struct Resumed {
     pub lease: LeaseId,
     pub epoch: Epoch,
     pub position: Position,
+    /// Set for a child of a repeated `spawn` whose lease has ended since. It has no host, and nothing
+    /// can be read or made at its path.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ended: bool,
+}
+
+impl Resumed {
+    pub fn ended(lease: LeaseId, position: Position) -> Self {
+        let LeaseId { session, epoch } = lease;
+        // A caller that does not know the flag must not write to some other place.
+        let (host, path) = ("-".into(), format!("/dev/null/{lease}"));
+        Self { session, host, path, lease, epoch, position, ended: true }
+    }
 }
 
 /// Starts a lease's time to live again. It does nothing to a lease that has none.

@@ -1,7 +1,7 @@
 //! What a server asks of hosts.
 
 use bytes::Bytes;
-use forklog_core::{ChunkRef, Error, LeaseId, Position, Snapshot, UploadId};
+use forklog_core::{ChunkRef, Error, LeaseId, Position, SessionId, Snapshot, UploadId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Heartbeat, HostRun, Trailing};
@@ -39,6 +39,15 @@ pub struct Prepare {
     pub mounts: u32,
 }
 call!(Prepare => (), "mount/prepare", Binary, Host);
+
+/// Sent before a takeover ends a lease. It fails if a [`Mount`] of these files would, and grants nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rehearse {
+    pub host: HostRun,
+    pub session: SessionId,
+    pub files: Files,
+}
+call!(Rehearse => (), "mount/rehearse", Binary, Host);
 
 /// Mounts each grant, or finds the mount that it already has, and answers with the paths.
 /// `Fenced` if the host is not this run, or has already ended one of the leases.

@@ -45,6 +45,7 @@ async fn resume(led: Arc<ShardLeader>, call: Resume, attempt: Attempt) -> Result
 
 async fn acquire(request: &Request<'_>, txn: &mut Txn, call: &Resume) -> Result<Plan> {
     let session = sessions::get(txn, call.session).await?;
+    request.check_owner(txn, session.id).await?;
     if !call.takeover {
         request
             .led
@@ -66,8 +67,10 @@ async fn spawn(led: Arc<ShardLeader>, call: Spawn, attempt: Attempt) -> Result<S
     let wanted = Wanted::hosts(&call.hosts);
     let owner = call.owner.or(leases::terms(&led.shard, parent).await?.owner);
     let terms = Terms { ttl_ms: call.ttl_ms, owner };
-    let request = Request::new(&led, keyed, attempt, wanted, terms, call.fsync).await;
+    let mut request = Request::new(&led, keyed, attempt, wanted, terms, call.fsync).await;
     let _flight = led.in_flight.enter(&keyed).await?;
+    // The parent may have been resumed with another since the first copy.
+    request.recall_owner().await?;
     let servers = led.node.cluster.roster().members.len();
     let awaited = matches!(wanted, Wanted::Anywhere)
         .then(|| led.node.hosts.await_sessions(call.count as usize, servers));
@@ -83,13 +86,16 @@ async fn spawn(led: Arc<ShardLeader>, call: Spawn, attempt: Attempt) -> Result<S
         // Read into the cache now, since the fork takes the whole family's lock.
         let at = sessions::get(&txn, parent).await?.resolve(call.from.when)?;
         history::snapshot(&txn, at).await?;
+        request.check_owner(&txn, parent).await?;
         let (from, children) =
             led.fork(&mut txn, call.from, call.count, &call.labels, &call.limits).await?;
         request.acquire(&mut txn, from, children).await
     }
     .await;
     match request.carry_out(txn, plan).await {
-        Ok((position, children)) => Ok(Spawned { parent, position, children, owner }),
+        Ok((position, children)) => {
+            Ok(Spawned { parent, position, children, owner: request.owner() })
+        }
         Err(error) if error.is_retryable() => Err(error),
         // Only this tells the caller of children that it must now resume or delete.
         Err(error) => Err(match request.sessions().await {

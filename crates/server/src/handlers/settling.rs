@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use forklog_core::{Error, ErrorKind, Position, Result, SessionId};
+use forklog_core::{Error, ErrorKind, LeaseId, Position, Result, SessionId};
 use forklog_ledger::keys::IdempotencyKey;
 use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, leases};
@@ -21,6 +21,8 @@ const NEEDLESS_ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long one copy of a call waits to see whether a resume succeeds, and how often it looks.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(2);
 const RESUME_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a live host is given to end a lease that it does not have.
+const ENDING_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl ShardLeader {
     /// A key is checked before anything else, so a repeat does not depend on the holder.
@@ -115,14 +117,37 @@ impl ShardLeader {
         flush: Flush,
     ) -> Result<Option<Position>> {
         let is_gone = || self.has_lapsed_on_failure(flush.lease, host);
+        let lapse = async {
+            self.lapse_of(flush.lease, host).await;
+            // A host takes a moment to say that it has never had a lease.
+            if self.node.is_answering(&host.address) && !self.node.is_replaced(host) {
+                sleep(ENDING_TIMEOUT).await;
+            }
+        };
         let answer = tokio::select! {
             biased;
             answer = self.send_flush(host, &flush) => answer,
-            () = self.lapse_of(flush.lease, host) => return Ok(None),
+            () = lapse => return Ok(None),
         };
         match answer {
-            Err(error) if error.kind == ErrorKind::Fenced || is_gone().await => Ok(None),
+            Err(error) if error.kind == ErrorKind::Fenced => {
+                self.let_host_end(flush.lease, host).await;
+                Ok(None)
+            }
+            Err(_) if is_gone().await => Ok(None),
             answer => answer.map(Some),
+        }
+    }
+
+    /// Only the host knows whether it ever mounted a lease that it does not have, and so whether
+    /// writes were lost. It is about to say so, unless it has restarted.
+    async fn let_host_end(&self, lease: LeaseId, host: &HostRun) {
+        let began = Instant::now();
+        while began.elapsed() < ENDING_TIMEOUT
+            && !self.node.hosts.has_other_run(host)
+            && leases::current(&self.shard, lease).await.is_ok()
+        {
+            sleep(RESUME_CHECK_INTERVAL).await;
         }
     }
 

@@ -45,6 +45,8 @@ struct Entry {
     check: Check,
     /// The first call to mount it has yet to return.
     mounting: bool,
+    /// The call that acquired it has failed before any host was told, and it waits to be given back.
+    stranded: bool,
     /// This leader granted it, and no call to mount it has succeeded, so it may yet be withdrawn.
     undelivered: bool,
     ttl: Ttl,
@@ -100,8 +102,14 @@ impl State {
     /// A new entry leaves the lease as live as it was without one.
     fn entry(&mut self, lease: LeaseId) -> &mut Entry {
         let seen = self.listening_since;
-        let new =
-            Entry { seen, check: Check::Due, mounting: false, undelivered: false, ttl: Ttl::None };
+        let new = Entry {
+            seen,
+            check: Check::Due,
+            mounting: false,
+            stranded: false,
+            undelivered: false,
+            ttl: Ttl::None,
+        };
         self.entries.entry(lease).or_insert(new)
     }
 }
@@ -129,6 +137,7 @@ impl Holders {
                 let State { entries, unchecked, .. } = &mut *state;
                 entries.retain(|_, entry| {
                     entry.seen.elapsed() < LEASE_TERM
+                        || entry.stranded
                         || matches!(entry.check, Check::Ending(at) if at.elapsed() < RECHECK_AFTER)
                 });
                 unchecked.retain(|lease, _| entries.contains_key(lease));
@@ -142,8 +151,14 @@ impl Holders {
             self.forget(LeaseId { epoch: Epoch(lease.epoch.0 - 1), ..lease });
         }
         let (now, ttl) = (Instant::now(), Ttl::starting(ttl_ms, self.term_clock()));
-        let entry =
-            Entry { seen: now, check: Check::Done(now), mounting: true, undelivered: true, ttl };
+        let entry = Entry {
+            seen: now,
+            check: Check::Done(now),
+            mounting: true,
+            stranded: false,
+            undelivered: true,
+            ttl,
+        };
         self.state.lock().entries.insert(lease, entry);
     }
 
@@ -237,14 +252,25 @@ impl Holders {
                 self.restart_ttl(lease);
             }
         }
-        self.with(lease, |entry| entry.mounting = false);
+        self.with(lease, |entry| (entry.mounting, entry.stranded) = (false, false));
+    }
+
+    /// False if a host has been offered the lease, or it was stranded already.
+    pub fn strand(&self, lease: LeaseId) -> bool {
+        let strand = |it: &mut Entry| it.mounting && !std::mem::replace(&mut it.stranded, true);
+        self.with(lease, strand) == Some(true)
+    }
+
+    pub fn is_stranded(&self, lease: LeaseId) -> bool {
+        self.with(lease, |entry| entry.stranded) == Some(true)
     }
 
     /// The lease is being ended. Its entry keeps its time, since the commit may yet fail.
     pub fn forget(&self, lease: LeaseId) {
         let mut state = self.state.lock();
         let entry = state.entry(lease);
-        (entry.mounting, entry.check) = (false, Check::Ending(Instant::now()));
+        (entry.mounting, entry.stranded) = (false, false);
+        entry.check = Check::Ending(Instant::now());
         if let Ttl::Running { .. } = entry.ttl {
             entry.ttl = Ttl::None;
         }
@@ -265,7 +291,8 @@ impl Holders {
     }
 
     pub fn is_mounting(&self, lease: LeaseId) -> bool {
-        self.with(lease, |entry| entry.mounting) == Some(true) && self.is_live(lease)
+        let is_mounting = self.with(lease, |entry| entry.mounting) == Some(true);
+        is_mounting && (self.is_live(lease) || self.is_stranded(lease))
     }
 
     fn with<T>(&self, lease: LeaseId, use_it: impl FnOnce(&mut Entry) -> T) -> Option<T> {

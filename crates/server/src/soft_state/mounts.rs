@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
-use forklog_protocol::node::{HostRun, Mount};
+use forklog_protocol::node::{HostRun, Mount, Rehearse};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
@@ -26,6 +26,8 @@ const PING_TIMEOUT_MIN: Duration = Duration::from_millis(800);
 /// In a storm every host is slow, so a ping may also take this many times the slowest recent answer.
 const SLOWEST_ANSWER_MARGIN: u32 = 4;
 const SLOWEST_ANSWER_HALVES_IN: Duration = Duration::from_secs(5);
+/// The old holder cannot save while a host rehearses, so one that is stuck must be given up.
+const REHEARSAL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Mounts {
     room: Semaphore,
@@ -76,16 +78,20 @@ impl Mounts {
         }
     }
 
-    /// Succeeds if this run of the host takes calls to mount. One that `is_fixed` is waited for.
-    pub async fn try_host(&self, node: &Arc<Node>, host: &HostRun, is_fixed: bool) -> Result<()> {
+    /// Succeeds if the host can mount. One that `is_fixed` is waited for.
+    pub async fn rehearse(&self, node: &Arc<Node>, call: Rehearse, is_fixed: bool) -> Result<()> {
         // It runs on if it is given up, so that a slow host is given longer at the next try.
-        let (own, to) = (node.clone(), host.clone());
-        let answer = tokio::spawn(async move { own.mounts.time(ping(&own, &to)).await });
+        let (own, host) = (node.clone(), call.host.clone());
+        let answer =
+            tokio::spawn(
+                async move { own.mounts.time(own.call_host(&call.host.address, &call)).await },
+            );
         let silent = || Err(Error::unavailable("it does not answer"));
         tokio::select! {
             biased;
             answer = answer => answer.unwrap_or_else(|_| silent()),
-            () = self.falls_silent(node, host), if !is_fixed => silent(),
+            () = self.falls_silent(node, &host), if !is_fixed => silent(),
+            () = sleep(REHEARSAL_TIMEOUT) => Err(Error::unavailable("it takes too long to mount")),
         }
     }
 

@@ -159,3 +159,14 @@ async fn a_takeover_waits_for_a_slow_host_that_it_names() {
     rig.set_health("b", Health::Overloaded);
     rig.ok(Resume { takeover: true, ..rig.resume(session, Some("b")) }).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_takeover_for_a_host_that_cannot_mount_ends_no_lease() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let lease = rig.mount(session).await.lease;
+    rig.host("b", |host| (host.health, host.fails_rehearsals) = (Health::Broken, true));
+    let takeover = Resume { takeover: true, ..rig.resume(session, Some("b")) };
+    assert_eq!(rig.refused(takeover).await, Internal);
+    rig.ok(Save { lease }).await;
+}

@@ -86,13 +86,24 @@ async fn added_shards_get_families_and_no_key_forgets_its_session() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_repeated_spawn_that_is_fenced_names_its_children() {
+async fn a_repeated_spawn_gives_the_mounts_that_last_and_is_fenced_once_none_does() {
     let rig = Rig::start().await;
-    let call = rig.spawn(rig.session().await, 3, &[]);
-    let children = rig.ok(call.clone()).await.children;
-    rig.ok(Pause { lease: children[1].lease }).await;
+    let call = rig.spawn(rig.session().await, 5, &["a", "a", "a", "a", "b"]);
+    let mut children = rig.ok(call.clone()).await.children;
+    rig.ok(Pause { lease: children[0].lease }).await;
+    rig.ok(Delete { session: children[1].session, force: true }).await;
+    rig.ok(Resume { takeover: true, ..rig.resume(children[2].session, None) }).await;
+    // Only the repeat finds that this one is lost.
+    rig.host("a", |host| host.grants.clear());
+    rig.host("a", |host| host.run += 1);
+    for child in &mut children[..4] {
+        *child = Resumed::ended(child.lease, child.position);
+    }
+    assert_eq!(rig.client().call(&call).await.unwrap().children, children);
+
+    rig.ok(Pause { lease: children[4].lease }).await;
     let error = rig.call(call).await.unwrap_err();
-    let hint = format!("its children are {} to {}", children[0].session, children[2].session);
+    let hint = format!("its children are {} to {}", children[0].session, children[4].session);
     assert_eq!((error.kind, error.hint), (Fenced, Some(hint)));
 }
 
@@ -172,4 +183,17 @@ async fn no_commit_or_create_takes_the_key_of_a_pull() {
             assert_eq!(router.answer(call).await.err().map(|error| error.kind), refusal);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_spawn_gives_the_owner_that_its_mounts_have() {
+    let rig = Rig::start().await;
+    let (parent, owner) = (rig.session().await, Some(Owner { uid: 7, gid: 7 }));
+    let lease = rig.ok(Resume { owner, ..rig.resume(parent, None) }).await.lease;
+    let call = rig.spawn(parent, 2, &[]);
+    let first = rig.ok(call.clone()).await;
+    assert_eq!(first.owner, owner);
+    rig.ok(Pause { lease }).await;
+    rig.ok(rig.resume(parent, None)).await;
+    assert_eq!(rig.ok(call).await, first);
 }

@@ -41,7 +41,7 @@ pub enum Health {
     Late,
     /// The same, and each answer takes seconds.
     Overloaded,
-    /// It heartbeats, but cannot mount.
+    /// It heartbeats, but cannot mount, although a rehearsal succeeds.
     Broken,
 }
 
@@ -60,6 +60,7 @@ pub struct FakeHost {
     pub unsaved: Vec<Append>,
     /// It is of a release that knows no tickets.
     pub drops_tickets: bool,
+    pub fails_rehearsals: bool,
     pub prepared: Vec<Prepare>,
 }
 
@@ -116,6 +117,7 @@ impl Rig {
                 mount_time,
                 unsaved: Vec::new(),
                 drops_tickets: false,
+                fails_rehearsals: false,
                 prepared: Vec::new(),
             };
             rig.wires.hosts.lock().insert(name.into(), host);
@@ -389,6 +391,9 @@ impl Transport for Wires {
             (Some(Health::Frozen), _) => {
                 sleep(Duration::from_secs(4)).await;
                 Err(Error::unavailable("no answer"))
+            }
+            (_, Rehearse::NAME) if self.hosts.lock()[&*to.0].fails_rehearsals => {
+                Err(Error::internal("there is no /dev/fuse"))
             }
             (_, Mount::NAME) => Ok(wire.encode(&self.mount(&to.0, wire.decode(&body)?).await?)),
             (_, Flush::NAME) => Ok(wire.encode(&self.flush(&to.0, wire.decode(&body)?).await?)),

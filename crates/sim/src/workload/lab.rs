@@ -185,8 +185,11 @@ impl Lab {
         let Some(spawned) = self.call_at(&spawn, from, count).await else { return Vec::new() };
         let children = Vec::from_iter(spawned.children.iter().map(|child| child.session));
         self.add_forks(from, began, spawned.position, &children, false);
-        spawned.children.iter().for_each(|child| self.add_lease(child, began));
-        spawned.children
+        // The first answer may have been lost, and then a child's mount too.
+        let (ended, mounts): (Vec<_>, _) = spawned.children.into_iter().partition(|it| it.ended);
+        assert!(ended.is_empty() || !self.is_calm, "{ended:?}");
+        mounts.iter().for_each(|child| self.add_lease(child, began));
+        mounts
     }
 
     pub async fn delete(&self, session: SessionId) -> bool {

@@ -28,7 +28,7 @@ impl Assignment {
     pub fn mounted(self, path: String) -> Resumed {
         let Grant { lease, position, .. } = self.grant;
         let LeaseId { session, epoch } = lease;
-        Resumed { session, host: self.host.name, path, lease, epoch, position }
+        Resumed { session, host: self.host.name, path, lease, epoch, position, ended: false }
     }
 }
 

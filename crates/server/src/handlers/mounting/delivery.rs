@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use super::assignments::{Assignment, by_host, mount};
 use super::placement::{DisclosedTo, Moving, Place, Placement};
-use super::{Plan, Request, TRIES_MAX, session_of};
+use super::{Plan, Request, TRIES_MAX, failure_to_mount, session_of, withdraw};
 use crate::handlers::liveness::revoke;
 use crate::soft_state::Wanted;
 
@@ -29,7 +29,7 @@ impl Request<'_> {
         txn: Txn,
         plan: Result<Plan>,
     ) -> Result<(Position, Vec<Resumed>)> {
-        let Plan { mut placement, assignments, revoked, moving } = match plan {
+        let Plan { mut placement, assignments, revoked, ended, moving } = match plan {
             Ok(plan) => plan,
             Err(refusal) => return finish(txn, Err(refusal)).await,
         };
@@ -40,12 +40,20 @@ impl Request<'_> {
             files.snapshot.tail.clear();
             self.tell(&group[0].host.address, Prepare { files, mounts: group.len() as u32 });
         }
-        staged.durable().await?;
+        staged.durable().await.inspect_err(|_| self.strand(groups.iter().flatten()))?;
         for (address, lease) in revoked {
             tokio::spawn(revoke(self.led.clone(), lease, address));
         }
 
-        let mounts = self.mount_all(&mut placement, groups, moving).await?;
+        let mut mounts = match self.mount_all(&mut placement, groups, moving).await {
+            // The end of that lease is committed by now, so a repeat gives its siblings' mounts.
+            Err(error) if error.kind == ErrorKind::Fenced && placement.places.len() > 1 => {
+                return Err(Error::unavailable(format!("a child's lease has just ended: {error}")));
+            }
+            mounts => mounts?,
+        };
+        mounts.extend(ended.into_iter().map(|it| Resumed::ended(it, placement.from.position)));
+        mounts.sort_unstable_by_key(|mount| mount.session);
         // Only a repeat can widen it.
         let disclosed_to = placement.disclosed_to.with(self.attempt);
         if std::mem::replace(&mut placement.disclosed_to, disclosed_to) != disclosed_to {
@@ -102,7 +110,6 @@ impl Request<'_> {
             };
             first_error.get_or_insert(error);
         }
-        mounts.sort_unstable_by_key(|mount| mount.session);
         first_error.map_or(Ok(mounts), Err)
     }
 
@@ -153,20 +160,12 @@ impl Request<'_> {
         let mut txn = self.led.begin_on(placement.from.session).await?;
         let (mut assignments, mut lost) = (Vec::new(), None);
         for (number, assignment) in group.iter().enumerate() {
-            let mut session = match session_of(&mut txn, assignment.grant.lease).await {
-                Ok(session) => session,
-                Err(error) if error.is_retryable() => return Err(error),
-                Err(error) => {
-                    lost = Some(error);
-                    continue;
-                }
+            let Some(mut session) = session_of(&mut txn, assignment.grant.lease).await? else {
+                lost = Some(leases::fenced(assignment.grant.lease));
+                continue;
             };
             self.led.holders.forget(session.lease());
-            leases::withdraw(&mut txn, &mut session).await?;
-            // Forks inherit the owner of the session's last mount, and this was none.
-            if let Some(terms) = assignment.former_terms {
-                leases::set_terms(&mut txn, session.id, terms).await?;
-            }
+            withdraw(&mut txn, &mut session, assignment.former_terms).await?;
             if let Some(hosts) = &hosts {
                 let moved = self.reassign(&mut txn, &mut session, hosts[number].clone()).await?;
                 assignments.push(Assignment { tries: assignment.tries + 1, ..moved });
@@ -185,13 +184,7 @@ impl Request<'_> {
         match (lost, hosts) {
             (Some(error), _) => Err(error),
             (None, Some(_)) => Ok(assignments),
-            (None, None) => {
-                // A host that restarted says `Fenced`, but its next run may do.
-                let is_passing = cause.kind == ErrorKind::Fenced;
-                let kind = if is_passing { ErrorKind::Unavailable } else { cause.kind };
-                let message = format!("{} could not mount the session: {cause}", host.name);
-                Err(Error { kind, message, hint: cause.hint.filter(|_| !is_passing), ..cause })
-            }
+            (None, None) => Err(failure_to_mount(host, cause)),
         }
     }
 

@@ -8,10 +8,11 @@ mod assignments;
 mod delivery;
 pub mod grants;
 mod placement;
+mod stranded;
 
 use std::sync::Arc;
 
-use forklog_core::{ChunkRef, Error, LeaseId, Result};
+use forklog_core::{ChunkRef, Error, ErrorKind, LeaseId, Result, SessionId, Snapshot};
 use forklog_ledger::history::{self, SnapshotRef};
 use forklog_ledger::keys::IdempotencyKey;
 use forklog_ledger::leases::Terms;
@@ -19,7 +20,7 @@ use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, families, leases, limits, uploads};
 use forklog_log::Txn;
 use forklog_protocol::api::{Fsync, Owner, Point};
-use forklog_protocol::node::{BaseHint, Files, HostRun};
+use forklog_protocol::node::{BaseHint, Files, HostRun, Rehearse};
 use forklog_protocol::{Address, Attempt};
 use forklog_tree::Tree;
 
@@ -50,6 +51,8 @@ pub struct Plan {
     assignments: Vec<Assignment>,
     /// Leases that the commit takes from their hosts.
     revoked: Vec<(Address, LeaseId)>,
+    /// Those of a repeated `spawn` that have ended since.
+    ended: Vec<LeaseId>,
     moving: Moving,
 }
 
@@ -69,13 +72,48 @@ impl<'a> Request<'a> {
         Self { led, keyed, attempt, wanted, terms, fsync, are_away }
     }
 
+    pub fn owner(&self) -> Option<Owner> {
+        self.terms.owner
+    }
+
+    /// Takes the owner that an earlier copy of the call gave its mounts. Hold the key's flight.
+    pub async fn recall_owner(&mut self) -> Result<()> {
+        let view = self.led.shard.view();
+        let Some(placement) = self.keyed.lookup::<Placement>(&view).await? else { return Ok(()) };
+        for lease in (0..placement.places.len()).map(|index| placement.lease(index)) {
+            let session = view.row::<Session>(lease.session).await?;
+            if session.is_some_and(|it| it.lease() == lease && it.holder.is_some()) {
+                self.terms.owner = leases::terms(&view, lease.session).await?.owner;
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Every host would refuse an owner for an image, but only once the call had used its key. The
+    /// base tells, and is more often cached than the session's own files.
+    pub async fn check_owner(&self, txn: &Txn, session: SessionId) -> Result<()> {
+        if self.terms.owner.is_none() {
+            return Ok(());
+        }
+        let base = Snapshot::of_root(families::get(txn.shard(), session.family).await?.base_root);
+        match Tree::open(self.led.node.chunks.clone(), &base).image().await {
+            Ok(Some(_)) => Err(Owner::refusal_for_an_image()),
+            Err(error) if error.is_retryable() => Err(error),
+            // A session may no longer need the part of its base that is damaged.
+            Ok(None) | Err(_) => Ok(()),
+        }
+    }
+
     /// Acquires consecutive sessions whose heads all have the files of `from`.
     pub async fn acquire(&self, txn: &mut Txn, from: Point, all: Vec<Session>) -> Result<Plan> {
         let recipe = history::record(txn, from).await?.recipe;
         let files = self.files(txn, &all[0], &recipe).await?;
         let demand = self.led.settle_limits(txn, all[0].id).await?;
         let hosts = match &all[..] {
-            [held] if held.holder.is_some() => vec![self.choose_successor(&demand, &files).await?],
+            [held] if held.holder.is_some() => {
+                vec![self.choose_successor(held.id, &demand, &files).await?]
+            }
             _ => {
                 let (writer, indexes) = (files.written_on.as_ref(), Vec::from_iter(0..all.len()));
                 self.choose(&demand, &files.base, writer, &indexes, &[])?
@@ -89,6 +127,7 @@ impl<'a> Request<'a> {
             placement,
             assignments: Vec::with_capacity(all.len()),
             revoked: Vec::new(),
+            ended: Vec::new(),
             moving: Moving::Allowed,
         };
         for (mut session, host) in all.into_iter().zip(hosts) {
@@ -102,15 +141,20 @@ impl<'a> Request<'a> {
         Ok(plan)
     }
 
-    /// What is left to do if the call is a repeat. `Fenced` if one of its leases has been lost.
+    /// What is left to do if the call is a repeat. `Fenced` if all of its leases have ended.
     pub async fn lookup(&self, txn: &mut Txn) -> Result<Option<Plan>> {
         let Some(mut placement) = self.keyed.lookup::<Placement>(txn).await? else {
             return Ok(None);
         };
-        let mut assignments = Vec::new();
+        let (mut assignments, mut ended) = (Vec::new(), Vec::new());
         for index in 0..placement.places.len() {
             let lease = placement.lease(index);
-            let mut session = session_of(txn, lease).await?;
+            let is_given_up = placement.places[index].given_up;
+            let session = session_of(txn, lease).await?;
+            let Some(mut session) = session.filter(|it| it.holder.is_some() || is_given_up) else {
+                ended.push(lease);
+                continue;
+            };
             assignments.push(match session.holder.clone() {
                 Some(holder) => {
                     let holds = uploads::opened(txn, holder.upload).await?.holds;
@@ -123,19 +167,21 @@ impl<'a> Request<'a> {
                         self.files(txn, &session, &holds[0].recipe).await?,
                     )
                 }
-                None if placement.places[index].given_up => {
+                None => {
                     let base = families::base(txn, session.id.family).await?.1;
                     let demand = Demand::from(limits::of(txn, session.id).await?);
                     let host = self.choose(&demand, &base, None, &[index], &[])?.remove(0);
                     self.reassign(txn, &mut session, host).await?
                 }
-                None => return Err(leases::fenced(lease)),
             });
             placement.places[index] = Place { epoch: session.epoch, given_up: false };
         }
+        if assignments.is_empty() {
+            return Err(leases::fenced(ended[0]));
+        }
         self.keyed.record(txn, &placement);
         let moving = placement.disclosed_to.moving(self.attempt);
-        Ok(Some(Plan { placement, assignments, revoked: Vec::new(), moving }))
+        Ok(Some(Plan { placement, assignments, revoked: Vec::new(), ended, moving }))
     }
 
     /// Names the sessions that the call has acquired, if it got that far.
@@ -162,24 +208,26 @@ impl<'a> Request<'a> {
 
     /// A host for a session that has a holder. The commit drops that one's unsaved writes for good, so
     /// whatever can be known to stop the new mount is found out first.
-    async fn choose_successor(&self, demand: &Demand, files: &Files) -> Result<HostRun> {
+    async fn choose_successor(
+        &self,
+        session: SessionId,
+        demand: &Demand,
+        files: &Files,
+    ) -> Result<HostRun> {
         let node = &self.led.node;
-        let tree = Tree::open(node.chunks.clone(), &files.snapshot);
-        if files.owner.is_some() && tree.image().await?.is_some() {
-            return Err(Owner::refusal_for_an_image());
-        }
         let choose = |failed: &[HostRun]| {
             let hosts = self.choose(demand, &files.base, files.written_on.as_ref(), &[0], failed);
             hosts.map(|mut hosts| hosts.remove(0))
         };
         let (mut host, mut failed) = (choose(&[])?, Vec::new());
         let is_fixed = matches!(self.wanted, Wanted::Named([_]));
-        while let Err(cause) = node.mounts.try_host(node, &host, is_fixed).await {
+        let call = |host: &HostRun| Rehearse { host: host.clone(), session, files: files.clone() };
+        while let Err(cause) = node.mounts.rehearse(node, call(&host), is_fixed).await {
             node.hosts.suspect(&host);
-            let message = format!("{} cannot take the session: {cause}", host.name);
+            let error = failure_to_mount(&host, cause);
             failed.push(host);
             let next = (failed.len() < TRIES_MAX as usize).then(|| choose(&failed).ok());
-            host = next.flatten().ok_or(Error::unavailable(message))?;
+            host = next.flatten().ok_or(error)?;
         }
         Ok(host)
     }
@@ -219,8 +267,26 @@ impl<'a> Request<'a> {
 }
 
 /// Locks the session and gives it, if no later lease has been granted.
-async fn session_of(txn: &mut Txn, lease: LeaseId) -> Result<Session> {
+async fn session_of(txn: &mut Txn, lease: LeaseId) -> Result<Option<Session>> {
     forklog_ledger::lock(txn, lease.session).await?;
     let session = txn.row::<Session>(lease.session).await?;
-    session.filter(|session| session.lease() == lease).ok_or_else(|| leases::fenced(lease))
+    Ok(session.filter(|session| session.lease() == lease))
+}
+
+/// Ends a lease whose mount nobody was given.
+async fn withdraw(txn: &mut Txn, session: &mut Session, former_terms: Option<Terms>) -> Result<()> {
+    leases::withdraw(txn, session).await?;
+    // Forks inherit the owner of the session's last mount, and this was none.
+    if let Some(terms) = former_terms {
+        leases::set_terms(txn, session.id, terms).await?;
+    }
+    Ok(())
+}
+
+fn failure_to_mount(host: &HostRun, cause: Error) -> Error {
+    // A host that restarted says `Fenced`, but its next run may do.
+    let is_passing = cause.kind == ErrorKind::Fenced;
+    let kind = if is_passing { ErrorKind::Unavailable } else { cause.kind };
+    let message = format!("{} could not mount the session: {cause}", host.name);
+    Error { kind, message, hint: cause.hint.filter(|_| !is_passing), ..cause }
 }
