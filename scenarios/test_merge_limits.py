@@ -117,3 +117,20 @@ def test_an_edit_comes_after_an_output_from_a_clock_that_is_ahead(scene: Scene) 
     cluster.call("merge", source, "--into", target, "--preset=code")
     assert cluster.call("show", target)["touched"] < built_at, "the clocks agree"
     promise(work(cluster, target, "make -s; cat out") == "new\n")
+
+
+def test_a_conflict_after_a_crossing_does_not_depend_on_ids(cluster: Cluster) -> None:
+    parent, found = cluster.create(), []
+    for order in (1, -1):
+        source, target = cluster.call("fork", parent, "-n2")["children"][::order]
+        work(cluster, source, "touch source")
+        work(cluster, target, "touch target" + "; cp file new; mv new file" * TRIGGER)
+        earlier = f"{target}@{cluster.call('show', target)['position']}"
+        cluster.call("merge", source, "--into", target)
+        cluster.call("merge", earlier, "--into", source)
+        work(cluster, source, "mv file moved")
+        work(cluster, target, "echo edit > file")
+        tried = cluster.run("--json", "merge", source, "--into", target, "--dry-run").json
+        cluster.call("merge", source, "--into", target, "--keep-target=/file")
+        found.append((tried["conflicts"], cluster.cli("ls", target)))
+    promise(found[0] == found[1], found)

@@ -67,7 +67,14 @@ impl Sides {
             outcomes.push(self.decide_against(path, ancestor, base, &row).await?);
         }
         outcomes.dedup();
-        let conflict = outcomes.iter().position(|it| matches!(it, Outcome::Conflict(_)));
+        // The ancestors are in the order of their ids, on which no result may depend.
+        let conflict = (0..outcomes.len()).filter_map(|at| match &outcomes[at] {
+            Outcome::Conflict(it) => {
+                Some(((it.kind, Side::BOTH.map(|side| it.new_names(side))), at))
+            }
+            _ => None,
+        });
+        let conflict = conflict.max().map(|(_, at)| at);
         if conflict.is_some() || outcomes.len() == 1 {
             row.outcome = outcomes.swap_remove(conflict.unwrap_or(0));
         } else if differs {
