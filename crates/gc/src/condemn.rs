@@ -1,11 +1,18 @@
 //! The step that makes unmarked packs deletable, once it is committed.
 
 use forklog_core::{Result, UploadId};
-use forklog_ledger::Reader;
 use forklog_ledger::uploads::{Mention, Upload};
+use forklog_ledger::{Reader, Row};
+use forklog_tree::VALUE_BYTES_MAX;
 
 use crate::batches::Step;
 use crate::marks::Marks;
+
+/// Whether one row can list the packs of `upload` that are in use. If not, all of them are kept until
+/// fewer are.
+pub fn can_list(upload: UploadId, marks: &Marks) -> bool {
+    Upload::closed(Some(marks.of_upload(upload))).encode().len() <= VALUE_BYTES_MAX
+}
 
 /// Condemns the packs of `upload` that `marks`, which were made from the step's view, do not have.
 ///

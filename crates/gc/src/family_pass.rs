@@ -9,7 +9,7 @@ use forklog_ledger::{families, history};
 use forklog_log::View;
 
 use crate::batches::Batches;
-use crate::condemn::condemn;
+use crate::condemn::{can_list, condemn};
 use crate::marks::{Marker, Marks, uploads_from};
 use crate::objects::Effort;
 use crate::plan::{ALL_SESSIONS, Plan};
@@ -109,15 +109,18 @@ impl Collector {
     }
 
     /// Gives the uploads that were closed in the view, but that it left alone since they have changed.
-    async fn condemn_all(&self, plan: &Plan<'_>, marks: &Marks) -> Result<BTreeSet<UploadId>> {
+    async fn condemn_all(&self, plan: &Plan<'_>, marks: &mut Marks) -> Result<BTreeSet<UploadId>> {
         let mut changed = BTreeSet::new();
         let mut batches = Batches::new(&plan.view, plan.claims.id);
         let mut scan = Scan::uploads(&plan.view, &marks.uploads);
         while let Some(entry) = scan.next().await? {
             let Kind::Upload(upload) = entry.kind else { continue };
-            if !plan.claims.open.contains_key(&upload)
-                && !condemn(&mut batches.next().await?, upload, marks).await?
-            {
+            if plan.claims.open.contains_key(&upload) {
+                continue;
+            }
+            if !can_list(upload, marks) {
+                marks.packs.retain(|pack, _| pack.upload != upload);
+            } else if !condemn(&mut batches.next().await?, upload, marks).await? {
                 changed.insert(upload);
             }
         }

@@ -15,7 +15,7 @@ use forklog_protocol::api::Point;
 
 use crate::Collector;
 use crate::batches::Batches;
-use crate::condemn::condemn;
+use crate::condemn::{can_list, condemn};
 use crate::marks::{Marker, Marks, uploads_from};
 use crate::objects::Effort;
 use crate::plan::is_retained;
@@ -117,7 +117,10 @@ impl Pass<'_> {
 
     async fn condemn(&mut self, upload: UploadId, marks: &Marks) -> Result<()> {
         let mut step = self.batches.next().await?;
-        if !marks.uploads.contains(&upload) || !condemn(&mut step, upload, marks).await? {
+        if !marks.uploads.contains(&upload)
+            || !can_list(upload, marks)
+            || !condemn(&mut step, upload, marks).await?
+        {
             self.needs_family = true;
             return Ok(());
         }

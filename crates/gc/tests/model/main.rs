@@ -132,6 +132,18 @@ async fn a_rotation_gives_up_what_the_open_lease_no_longer_needs() -> Result<()>
     Ok(())
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_upload_with_more_packs_than_a_row_can_list_stops_no_collection() -> Result<()> {
+    let mut world = World::new(Limits::within(1 << 30)).await?;
+    world.act(Fork).await?;
+    world.act(Acquire).await?;
+    world.save_packs(270_000).await?;
+    world.act(Release).await?;
+    world.collect().await?;
+    world.verify().await?;
+    world.delete_everything().await
+}
+
 #[test]
 fn a_record_that_names_garbage_is_refused_or_saves_it() {
     holds_in_every_order(&[&[Acquire], &[BeginNamingOrphan], &[Commit]]);

@@ -198,6 +198,23 @@ impl World {
         writer.flush().await.map(|()| root)
     }
 
+    /// Has the holder save a file that has a pack for each of its bytes.
+    pub async fn save_packs(&self, count: u64) -> Result<()> {
+        let (writer, mut extents) = (self.writer.as_ref().unwrap(), Vec::new());
+        for offset in 0..count {
+            let chunk = writer.put(vec![Bytes::from_static(b"x")]).await?[0];
+            writer.seal();
+            let key = Key::Extent { ino: Ino(2), offset };
+            extents.push((key.encode(), Some(Extent::whole(chunk).encode())));
+        }
+        let root = Map::empty(writer.chunks().clone()).apply(extents, writer).await?;
+        writer.flush().await?;
+        let mut txn = begin_on(&self.shard, self.session).await?;
+        let session = sessions::get(&txn, self.session).await?;
+        leases::append(&mut txn, session.lease(), session.head, Change::Root(root), NOW).await?;
+        txn.commit().await
+    }
+
     pub async fn has_pack_of_last_upload(&self) -> Result<bool> {
         Ok(self.store.get(&self.uploaded.unwrap().pack.key()).await?.is_some())
     }
