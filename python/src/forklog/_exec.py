@@ -85,7 +85,7 @@ class AsyncProcess:
         self._polling: asyncio.Task[Any] | None = None
         self._reading, self._writing = asyncio.Lock(), asyncio.Lock()
         self._unsent, self._sent = bytearray(), 0
-        self._is_closed = self._has_killed = False
+        self._is_closed = self._has_killed = self._is_shared = False
 
     @property
     def ended(self) -> bool:
@@ -108,6 +108,9 @@ class AsyncProcess:
     async def write(self, data: bytes, *, close: bool = False) -> None:
         """Returns once it has taken `data`, or can no longer read. `close` then ends its input."""
         async with self._writing:
+            if self._is_shared and not self._unsent:
+                # Another handle may have written, and the host would take as much for a repeat.
+                self._sent = (await self._call("exec/write", {"offset": 0}))["offset"]
             if data and self._is_closed:
                 raise Invalid("the command's input is closed")
             self._unsent += data
@@ -231,9 +234,7 @@ async def start(
     process = AsyncProcess(servers, lease, words, options)
     async with process._killed_if_abandoned():
         await process._start(options, None)
-        if options.get("key"):
-            # Another handle may have written some input already.
-            process._sent = (await process._call("exec/write", {"offset": 0}))["offset"]
+    process._is_shared = True
     return process
 
 
