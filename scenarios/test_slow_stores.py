@@ -1,32 +1,66 @@
-"""An operator's commands beside a store that is slow, and sound."""
+"""Commands and calls beside a store that is slow, and sound."""
 
 import os
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import TRIGGER, Reply, Request, Scene, promise
+from harness import TRIGGER, Cluster, Mount, Reply, Request, Result, Scene, known_issue, promise
 
 STOPS = [["down"], ["restart", "host-1"], ["up", "--hosts=1"]]
 
 
-@pytest.mark.parametrize("stop", STOPS, ids=lambda it: it[0])
-def test_a_host_that_is_saving_is_not_killed(scene: Scene, stop: list[str]) -> None:
+def write_behind_a_slow_link(scene: Scene, mib: int, rate: float) -> tuple[Cluster, Mount]:
+    """The link carries one pack at a time, at `rate` bytes a second."""
     cluster, proxy = scene.up_behind_proxy(hosts=2)
-    mount, data, link = cluster.resume(host="host-1"), os.urandom(80 << 20), threading.Lock()
+    mount, link = cluster.resume(host="host-1"), threading.Lock()
 
     def carry_slowly(request: Request) -> None:
         if len(request.body) > 1 << 16:
             with link:
-                time.sleep(len(request.body) / 3e6)
+                time.sleep(len(request.body) / rate)
 
     proxy.rule = carry_slowly
-    (mount.path / "file").write_bytes(data)
+    (mount.path / "file").write_bytes(os.urandom(mib << 20))
+    return cluster, mount
+
+
+def test_readers_wait_for_a_save_that_advances(scene: Scene) -> None:
+    cluster, mount = write_behind_a_slow_link(scene, 24, 6e5)
+    timeout, session = 12 if TRIGGER else 100, mount.session
+    commands = [["ls", session], ["export", session, "exported"]]
+    started = [cluster.start(f"--timeout={timeout}", *words) for words in commands]
+    with cluster.client(timeout=timeout) as client, ThreadPoolExecutor() as threads:
+        calls = [
+            threads.submit(client.sync, mount.lease),
+            threads.submit(client.read, session, "file", length=1),
+            threads.submit(list, client.ls(session)),
+            threads.submit(list, client.diff(session)),
+        ]
+    failures = [it.exception() for it in calls] + [Result.of(it).code for it in started]
+    promise(not any(failures), failures)
+
+
+@known_issue(
+    harm="other",
+    text="A save's progress shows only when a whole pack is stored. So `sync`, `pause` and `fork`"
+    " end `unavailable` if the link needs longer than `--timeout` for one.",
+)
+def test_a_sync_outlasts_a_pack_that_takes_longer_than_its_timeout(scene: Scene) -> None:
+    cluster, mount = write_behind_a_slow_link(scene, 3, 2e5 if TRIGGER else 2e7)
+    done = cluster.run("--timeout=3", "sync", mount.lease)
+    promise(done.code == 0, done)
+
+
+@pytest.mark.parametrize("stop", STOPS, ids=lambda it: it[0])
+def test_a_host_that_is_saving_is_not_killed(scene: Scene, stop: list[str]) -> None:
+    cluster, mount = write_behind_a_slow_link(scene, 80, 3e6)
     stopped = cluster.run("cluster", *stop, f"--timeout={12 if TRIGGER else 100}")
     cluster.call("cluster", "up")
     listed = cluster.run("--json", "ls", f"{mount.session}@saved")
-    promise("warning" not in stopped.err and str(len(data)) in listed.out, (stopped, listed))
+    promise("warning" not in stopped.err and str(80 << 20) in listed.out, (stopped, listed))
 
 
 @pytest.mark.parametrize("stop", STOPS[1:], ids=lambda it: it[0])

@@ -20,7 +20,7 @@ const GATHERED_MAX: usize = 1 << 14;
 impl Client {
     /// The exact position or base, and its files, which are fetched as they are read.
     pub async fn open_files(&self, at: Subject) -> Result<(Subject, Tree)> {
-        let OpenedFiles { at, snapshot } = self.call(&OpenFiles { at }).await?;
+        let OpenedFiles { at, snapshot } = self.call_long(&OpenFiles { at }).await?;
         let (reads, queue) = mpsc::unbounded_channel();
         tokio::spawn(gather(self.clone(), at.clone(), snapshot.root, queue));
         Ok((at, Tree::open(Chunks::new(Arc::new(Gathering(reads)), CACHE_BYTES), &snapshot)))

@@ -17,8 +17,9 @@ from . import _archives, _exec, _files, _logins, models
 from ._config import StrPath, as_list, check_keywords, find_endpoint, key_or_fresh
 from ._files import Owner, owner_field, path_fields
 from ._output import CompletedCommand
+from ._progress import Progress
 from ._renewals import Renewals
-from ._servers import Series, Servers, new_series
+from ._servers import Servers, new_series
 from .errors import ForklogError, Held, Invalid, Unavailable
 from .models import Point
 from .workspace import AsyncWorkspace, AsyncWorkspaces, Fsync
@@ -30,11 +31,6 @@ Labels = Mapping[str, str]
 HELD_POLL = 0.1
 # Enough for many deletions to share each commit.
 DELETES_AT_ONCE = 384
-# Long enough for a slow link to finish a pack.
-MERGE_RESTARTS_MAX = 2
-"""A merge that keeps failing reads the same things again, which is no progress."""
-PROGRESS_LOOK = 5.0
-LOOKS_PER_TIMEOUT = 5
 READ_BYTES_MAX = 8 << 20
 # A workspace can make a sparse file of any size.
 READ_WHOLE_BYTES_MAX = 256 << 20
@@ -356,7 +352,9 @@ class AsyncClient:
             "preset": preset,
         }
         body = {"from": str(source), "into": into, "policy": policy, "dry_run": dry_run}
-        reply = await self._call_merging({**body, "key": key_or_fresh(key)}, source, into)
+        reply = await self._call_saving(
+            "merge", {**body, "key": key_or_fresh(key)}, source, into=into
+        )
         return models.Merged(**reply)
 
     async def delete(self, session: str, *, force: bool = False) -> None:
@@ -475,7 +473,7 @@ class AsyncClient:
         data, wanted = bytearray(), READ_WHOLE_BYTES_MAX if length is None else length
         while True:
             part = {"offset": offset + len(data), "length": min(wanted - len(data), READ_BYTES_MAX)}
-            reply = await self._call("cat", {"at": str(at), **path_fields(path), **part})
+            reply = await self._call_saving("cat", {"at": str(at), **path_fields(path), **part}, at)
             at, left = reply["at"], reply["size"] - offset
             if length is None and left > wanted:
                 raise Invalid(f"{path} has {left} bytes", "read it with `offset` and `length`")
@@ -579,80 +577,34 @@ class AsyncClient:
 
         return await self._servers.persist_open_ended(attempt, key=key)
 
-    async def _call_merging(self, body: dict[str, Any], source: At, into: str) -> Any:
-        """Also goes on for as long as it, or the merges ahead of it, read or move the target."""
-        series, advanced = new_series(), asyncio.Event()
-
-        async def watch() -> None:
-            last, reads, restarts = None, 0, 0
-            while True:
-                await asyncio.sleep(self._servers.timeout / LOOKS_PER_TIMEOUT)
-                with contextlib.suppress(ForklogError):
-                    now = (await self.show(into)).position
-                    work = (await self.unsaved(into)).merge_reads
-                    restarts += work < reads
-                    if last not in (None, now) or (work > reads and restarts <= MERGE_RESTARTS_MAX):
-                        advanced.set()
-                    last, reads = now, work
+    async def _call_saving(
+        self, name: str, body: dict[str, Any], *saved: At | None, into: str | None = None
+    ) -> Any:
+        """Goes on past the timeout for as long as a holder of `saved`, or a merge, advances."""
+        series, progress = new_series(), Progress(self, self._servers.timeout)
+        sessions = {str(at).partition("@")[0] for at in saved if at is not None}
+        tasks = [asyncio.create_task(progress.watch_save(it)) for it in sessions]
+        if into is not None:
+            tasks.append(asyncio.create_task(progress.watch_merges(into)))
 
         async def go_on() -> Any:
             while True:
                 with contextlib.suppress(Unavailable):
-                    return await self._call("merge", body, long=True, series=series)
+                    return await self._call(name, body, long=True, series=series)
 
-        tasks = [asyncio.create_task(watch())]
         try:
-            return await self._call_saving("merge", body, source, series)
+            return await self._call(name, body, series=series)
         except Unavailable:
-            if advanced.is_set():
+            if progress.seconds_left() > 0:
                 # A server drops the work of a caller that leaves, so this try has no deadline.
                 tasks.append(answer := asyncio.create_task(go_on()))
-            while advanced.is_set():
-                advanced.clear()
-                if (await asyncio.wait([answer], timeout=self._servers.timeout))[0]:
-                    return answer.result()
+                while (left := progress.seconds_left()) > 0:
+                    if (await asyncio.wait([answer], timeout=left))[0]:
+                        return answer.result()
             raise
         finally:
             for task in tasks:
                 task.cancel()
-
-    async def _call_saving(
-        self, name: str, body: dict[str, Any], at: At, series: Series | None = None
-    ) -> Any:
-        """Goes on past the timeout for as long as the holder keeps uploading its backlog."""
-        series = series or new_series()
-        try:
-            return await self._call(name, body, series=series)
-        except Unavailable as error:
-            failure = error
-        try:
-            return await self._call_while_advancing(name, body, series, str(at).partition("@")[0])
-        except TimeoutError:
-            raise failure from None
-
-    async def _call_while_advancing(
-        self, name: str, body: dict[str, Any], series: Series, session: str
-    ) -> Any:
-        async def look() -> models.Unsaved:
-            try:
-                return await asyncio.wait_for(self.unsaved(session), PROGRESS_LOOK)
-            except ForklogError:
-                raise TimeoutError from None
-
-        last = await look()
-        # Later writes do not count, or a busy writer could keep this going for ever.
-        backlog_end = last.uploaded_bytes + last.bytes
-        while True:
-            with contextlib.suppress(TimeoutError):
-                call = self._call(name, body, long=True, series=series)
-                return await asyncio.wait_for(call, PROGRESS_LOOK)
-            now = await look()
-            has_just_finished = last.bytes > 0 and now.bytes == 0
-            if not has_just_finished and last.uploaded_bytes >= min(
-                now.uploaded_bytes, backlog_end
-            ):
-                raise TimeoutError
-            last = now
 
     async def _pages(
         self, name: str, body: dict[str, Any], size: int | None, *pinned: str, cursor: str = "after"
@@ -660,7 +612,7 @@ class AsyncClient:
         """The first page resolves the `pinned` fields to exact positions, which the rest use."""
         body = {**body, "limit": size}
         while True:
-            page = await self._call(name, body)
+            page = await self._call_saving(name, body, *(body[field] for field in pinned))
             yield page
             if page["next"] is None:
                 return
