@@ -56,7 +56,8 @@ _PARSER = _parser()
 
 def _mount(workspace: forklog.Workspace | forklog.AsyncWorkspace) -> Answer:
     fields = ("session", "host", "lease", "epoch", "position")
-    return {"path": str(workspace.path), **{name: getattr(workspace, name) for name in fields}}
+    mount = {"path": str(workspace.path), **{name: getattr(workspace, name) for name in fields}}
+    return mount | {"ended": True} if workspace.ended else mount
 
 
 def _answer(call: Callable[..., Any], args: tuple[str, ...], key: str | None) -> Answer:

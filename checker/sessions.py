@@ -107,7 +107,11 @@ class Sessions:
         flags = ["-n", str(count), "--resume", "--host", self.host, *self.labelled(self.private)]
         flags += more
         began = time.monotonic()
-        return [Holder(self.client, mount, began) for mount in self.fork(at, *flags)["children"]]
+        mounts = self.fork(at, *flags)["children"]
+        # The first answer may have been lost, and then a child's host too.
+        if any(mount.get("ended") for mount in mounts):
+            raise Refused(f"a child of {at} ended before its mount was given: {mounts}")
+        return [Holder(self.client, mount, began) for mount in mounts]
 
     def fork(self, at: str, *flags: str, key: str | None = None) -> Answer:
         call = self.client.insist("fork", at, *flags, key=key or fresh_key())
