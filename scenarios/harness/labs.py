@@ -48,14 +48,16 @@ def with_programs(*names: str) -> str:
     done\n"""
 
 
-def harbor_trial(cluster: Cluster, settings: str, solution: str, agent: str = "oracle") -> dict:
+def harbor_trial(
+    cluster: Cluster, settings: str, solution: str, agent: str = "oracle", *more: str
+) -> dict:
     """Runs the task in ./task, whose tests the caller adds, and returns the trial's result."""
     sh("mkdir -p task/{environment,solution,tests}; echo Solve. > task/instruction.md", Path())
     Path("task/task.toml").write_text(textwrap.dedent(settings))
     Path("task/solution/solve.sh").write_text(f"#!/bin/bash\n{solution}\n")
     Path("task/solution/solve.sh").chmod(0o755)
     flags = ["--path=task", f"--agent={agent}", "--env=forklog.harbor:ForklogEnvironment"]
-    done = _run(cluster, PYTHON.with_name("harbor"), "run", *flags, "--quiet", "--yes")
+    done = _run(cluster, PYTHON.with_name("harbor"), "run", *flags, *more, "--quiet", "--yes")
     results = list(Path("jobs").glob("*/*/result.json"))
     assert len(results) == 1, done
     return json.loads(results[0].read_text())

@@ -14,6 +14,9 @@ from .errors import Invalid, NotFound
 PART_BYTES = 1 << 20
 XATTR_PREFIX = "SCHILY.xattr."
 ACLS = ("system.posix_acl_access", "system.posix_acl_default")
+LINUX_PATH_BYTES = 4096
+# A mount holds more than ext4 does, and some file systems hold none.
+NO_ROOM_FOR_XATTR = (errno.ENOSPC, errno.E2BIG, errno.ERANGE, errno.ENOTSUP)
 END = bytes(2 * tarfile.BLOCKSIZE)
 
 
@@ -141,33 +144,57 @@ def is_whole(archive: IO[bytes]) -> bool:
 
 
 def unpack(archive: IO[bytes], directory: Path) -> int:
-    """Returns the number of paths whose owner this user may not set."""
+    """Returns the number of paths that lose an owner or an xattr which cannot be set here."""
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    directory = directory.resolve()
     # Whatever is made in it would inherit these, as it may have.
-    for name in set(ACLS).intersection(_xattr_names(directory.resolve())):
+    for name in set(ACLS).intersection(_xattr_names(directory)):
         os.removexattr(directory, name)
     archive.seek(0)
     with tarfile.open(fileobj=archive, mode="r:", errorlevel=2) as members:
         for member in members:
-            if member.islnk():
-                _link(member, directory)
-            else:
-                members.extract(member, directory, filter=_confined)
+            with _reaching(directory, member.name) as path:
+                if member.islnk():
+                    # tarfile would follow a symlink that has two names.
+                    with _reaching(directory, member.linkname) as target:
+                        os.link(target, path, follow_symlinks=False)
+                elif path != directory:
+                    _make(members, member, path)
         # tarfile sets no xattrs, and times only as floats. Modes may shut us out, so go upwards.
         restricted = 0
         for member in reversed(members.getmembers()):
             if not member.islnk():
-                restricted += not _set_owner(directory / member.name, member)
-                _set_attributes(directory / member.name, member)
+                with _reaching(directory, member.name) as path:
+                    has_owner = _set_owner(path, member)
+                    restricted += not (_set_attributes(path, member) and has_owner)
     return restricted
 
 
-def _link(member: tarfile.TarInfo, directory: Path) -> None:
-    """tarfile would follow a symlink that has two names, and change the file that it leads to."""
-    target = Path(member.linkname)
-    for parent in (Path(member.name).parent, target.parent):
-        _confined(tarfile.TarInfo(str(parent)), str(directory))
-    os.link(directory / target, directory / member.name, follow_symlinks=False)
+@contextlib.contextmanager
+def _reaching(top: Path, name: str) -> Iterator[Path]:
+    """A path for `name` that the kernel takes however deep it lies, with no symlink on the way."""
+    relative = Path(name)
+    if relative.is_absolute() or ".." in relative.parts:
+        raise Invalid(f"the archive's member {name!r} lies outside it")
+    parent = os.open(top, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        for step in relative.parts[:-1]:
+            inner = os.open(step, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=parent)
+            os.close(parent)
+            parent = inner
+        is_short = len(bytes(top / relative)) < LINUX_PATH_BYTES
+        yield top / relative if is_short else Path(f"/proc/self/fd/{parent}", relative.name)
+    finally:
+        os.close(parent)
+
+
+def _make(members: tarfile.TarFile, member: tarfile.TarInfo, path: Path) -> None:
+    # tarfile would write through an earlier symlink of that name.
+    if os.path.lexists(path):
+        raise Invalid(f"cannot export {member.name!r}: an earlier file has taken its name")
+    unset: dict[str, Any] = dict.fromkeys(["uid", "gid", "uname", "gname", "mtime"])
+    plain = member.replace(name=path.name, mode=0o700, deep=False, **unset)
+    members.extract(plain, path.parent, filter="fully_trusted")
 
 
 def _set_owner(path: Path, member: tarfile.TarInfo) -> bool:
@@ -181,21 +208,24 @@ def _set_owner(path: Path, member: tarfile.TarInfo) -> bool:
     return True
 
 
-def _confined(member: tarfile.TarInfo, directory: str) -> tarfile.TarInfo:
-    """Refuses to leave `directory`. Unlike `data_filter`, it keeps absolute symlinks."""
-    unset: dict[str, Any] = dict.fromkeys(["uid", "gid", "uname", "gname", "mtime"])
-    return tarfile.tar_filter(member, directory).replace(mode=0o700, deep=False, **unset)
-
-
-def _set_attributes(path: Path, member: tarfile.TarInfo) -> None:
+def _set_attributes(path: Path, member: tarfile.TarInfo) -> bool:
+    """Says whether it has set every xattr."""
+    has_all = True
     # An ACL may take away this user's right to set the others.
     for key, value in sorted(member.pax_headers.items(), key=lambda it: it[0].endswith(ACLS)):
         if key.startswith(XATTR_PREFIX):
             name = key.removeprefix(XATTR_PREFIX).replace("%3D", "=").replace("%25", "%")
-            os.setxattr(path, name, os.fsencode(value), follow_symlinks=False)
+            try:
+                os.setxattr(path, name, os.fsencode(value), follow_symlinks=False)
+            except OSError as cause:
+                # The others carry rights. Without its ACL, a file's group has those of the mask.
+                if not name.startswith("user.") or cause.errno not in NO_ROOM_FOR_XATTR:
+                    raise
+                has_all = False
     set_time(path, member)
     if not member.issym():
         path.chmod(member.mode)
+    return has_all
 
 
 def set_time(path: Path, member: tarfile.TarInfo) -> None:

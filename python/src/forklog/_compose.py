@@ -11,7 +11,6 @@ from inspect_ai.util._sandbox.docker.service import parse_duration
 from ._compose_values import Variables, filled, load, read_variables, text, words
 from ._disposable import IDLE, Container
 from .client import LimitOptions
-from .models import Healthcheck
 
 FOLLOWED = {
     *("image", "platform", "entrypoint", "command", "environment", "env_file", "user"),
@@ -25,7 +24,7 @@ HARMLESS = {
 }
 HARMLESS_OF_NETWORK = {"attachable", "labels", "name"}
 NETWORKS = {None: "out", "bridge": "out", "none": "none"}
-IDLE_COMMANDS = ("tail -f /dev/null", "sleep infinity")
+IDLE_COMMANDS = (["tail", "-f", "/dev/null"], ["sleep", "infinity"])
 ARCHITECTURES = {"x86_64": "amd64", "x86-64": "amd64", "aarch64": "arm64"}
 
 
@@ -95,7 +94,7 @@ def _container(
         env=_environment(service, directory, variables),
         user=service.user,
         workdir=service.working_dir,
-        healthcheck=_healthcheck(service.healthcheck) if service.healthcheck else None,
+        healthcheck=_healthcheck(service.healthcheck) if service.healthcheck else {},
         tty=bool(service.tty),
         stdin_open=bool(service.stdin_open),
     )
@@ -119,8 +118,9 @@ def _network(config: ComposeConfig, service: ComposeService) -> str:
 
 def _command(service: ComposeService) -> list[str] | None:
     command = words(service.command)
-    # An entrypoint of the task's own may take these words as anything.
-    is_idle = " ".join(command or ()) in IDLE_COMMANDS and not service.entrypoint
+    # An entrypoint of the task's own may take these words as anything. As one word they are a
+    # script for the image's, such as `bash -c`.
+    is_idle = command in IDLE_COMMANDS and not service.entrypoint
     return list(IDLE) if is_idle else command
 
 
@@ -139,11 +139,10 @@ def _environment(service: ComposeService, directory: Path, variables: Variables)
     return {name: it for name, it in env.items() if name not in given} | own
 
 
-def _healthcheck(given: ComposeHealthcheck) -> Healthcheck | None:
-    if given.test is None:
-        return None
+def _healthcheck(given: ComposeHealthcheck) -> dict[str, Any]:
+    """As in Docker, an empty or zero field counts as left out."""
     times = given.model_dump(include={"interval", "timeout", "start_period"}, exclude_none=True)
     fields: dict[str, Any] = {name: parse_duration(it).seconds for name, it in times.items()}
     fields["retries"] = given.retries
-    test = ["CMD-SHELL", given.test] if isinstance(given.test, str) else given.test
-    return Healthcheck(test=test, **{name: value for name, value in fields.items() if value})
+    fields["test"] = ["CMD-SHELL", given.test] if isinstance(given.test, str) else given.test
+    return {name: value for name, value in fields.items() if value}

@@ -73,6 +73,47 @@ class Room:
                 self.require(size)
 
 
+class Mirror:
+    """This machine's copy of a directory that Docker would mount, and so not copy at all.
+
+    Harbor uploads such a copy again. That must not replace a file which only came from there,
+    since a program may still be writing to it.
+    """
+
+    def __init__(self, copy: Path) -> None:
+        self._copy, self._downloaded = copy, dict[Path, tuple[int, ...]]()
+
+    @contextlib.asynccontextmanager
+    async def downloading(self) -> AsyncIterator[None]:
+        before = await asyncio.to_thread(self._versions)
+        try:
+            yield
+        finally:
+            after = await asyncio.to_thread(self._versions)
+            self._downloaded.update(after.items() - before.items())
+
+    async def upload(self, session: DisposableSession, target: str) -> None:
+        with tempfile.TemporaryDirectory() as changes:
+            await asyncio.to_thread(self._copy_changes, Path(changes))
+            await upload(session, Path(changes), target)
+
+    def _copy_changes(self, changes: Path) -> None:
+        for path, version in self._versions().items():
+            if self._downloaded.get(path) != version:
+                copy = changes / path.relative_to(self._copy)
+                copy.parent.mkdir(parents=True, exist_ok=True)
+                if stat.S_ISDIR(path.lstat().st_mode):
+                    copy.mkdir(exist_ok=True)
+                    shutil.copymode(path, copy)
+                else:
+                    shutil.copy2(path, copy, follow_symlinks=False)
+        shutil.copymode(self._copy, changes)
+
+    def _versions(self) -> dict[Path, tuple[int, ...]]:
+        found = ((it, it.lstat()) for it in (_below(self._copy) if self._copy.is_dir() else ()))
+        return {path: (it.st_ino, it.st_mtime_ns, it.st_ctime_ns) for path, it in found}
+
+
 async def upload(session: DisposableSession, source: Path, target: str) -> None:
     """A directory `target` takes in a file, or a directory's files, and keeps its mode and time.
 

@@ -10,7 +10,7 @@ import dataclasses
 import time
 from collections.abc import Mapping, Sequence
 from signal import SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGKILL, SIGSEGV, SIGSYS, SIGTRAP
-from typing import Self, Unpack
+from typing import Any, Self, Unpack
 
 import anyio
 
@@ -63,7 +63,8 @@ class Container:
     env: Mapping[str, str] = dataclasses.field(default_factory=dict)
     user: str | None = None
     workdir: str | None = None
-    healthcheck: Healthcheck | None = None
+    healthcheck: Mapping[str, Any] = dataclasses.field(default_factory=dict)
+    """Each of these fields takes the place of the image's, as in Docker."""
     tty: bool = False
     stdin_open: bool = False
 
@@ -276,8 +277,8 @@ class DisposableSession:
         ]
         if words and tuple(words) != IDLE:
             await self._start_main(words, wanted)
-        if healthcheck := wanted.healthcheck or image.healthcheck:
-            await self._wait_until_healthy(healthcheck, options)
+        inherited = image.healthcheck or Healthcheck(test=[])
+        await self._wait_until_healthy(inherited.model_copy(update=wanted.healthcheck), options)
         self.disturbance.check()
 
     async def _start_main(self, words: list[str], wanted: Container) -> None:

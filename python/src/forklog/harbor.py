@@ -11,7 +11,7 @@ import traceback
 import weakref
 from collections.abc import Generator, Iterator
 from pathlib import Path
-from typing import IO
+from typing import IO, Any
 from uuid import UUID
 
 from harbor.environments.base import BaseEnvironment, ExecResult, transfer_tar_filter
@@ -73,6 +73,7 @@ class ForklogEnvironment(BaseEnvironment):
     _disturbance: Disturbance | None = None
     _trial: Trial | None = None
     _is_running = False
+    _mirrors: dict[tuple[str, Path], _copies.Mirror]
 
     @staticmethod
     def type() -> str:
@@ -133,7 +134,7 @@ class ForklogEnvironment(BaseEnvironment):
         disturbance = Disturbance()
         if self.context_id is not None:
             disturbance = _DISTURBANCES.setdefault(self.context_id, disturbance)
-        self._disturbance, self._trial = disturbance, _calling_trial()
+        self._disturbance, self._trial, self._mirrors = disturbance, _calling_trial(), {}
         with self._reporting(), disturbance.watching():
             await self._start(disturbance)
 
@@ -226,7 +227,11 @@ class ForklogEnvironment(BaseEnvironment):
             await _copies.upload(self._running, Path(source_path), target_path)
 
     async def upload_dir(self, source_dir: Path | str, target_dir: str) -> None:
-        await self.upload_file(source_dir, target_dir)
+        with self._reporting():
+            if mirror := self._mirrors.get((target_dir, Path(source_dir))):
+                await mirror.upload(self._running, target_dir)
+            else:
+                await _copies.upload(self._running, Path(source_dir), target_dir)
 
     async def download_file(self, source_path: str, target_path: Path | str) -> None:
         with self._reporting():
@@ -234,7 +239,21 @@ class ForklogEnvironment(BaseEnvironment):
 
     async def download_dir(self, source_dir: str, target_dir: Path | str) -> None:
         with self._reporting():
-            await _copies.download_directory(self._running, source_dir, Path(target_dir))
+            async with self._mirroring(source_dir, Path(target_dir)):
+                await _copies.download_directory(self._running, source_dir, Path(target_dir))
+
+    async def download_dir_filtered(
+        self, *, source_dir: str, target_dir: Path | str, **filters: Any
+    ) -> None:
+        async with self._mirroring(source_dir, Path(target_dir)):
+            await super().download_dir_filtered(
+                source_dir=source_dir, target_dir=target_dir, **filters
+            )
+
+    def _mirroring(self, source: str, copy: Path) -> contextlib.AbstractAsyncContextManager[None]:
+        if source not in self._mount_targets():
+            return contextlib.nullcontext()
+        return self._mirrors.setdefault((source, copy), _copies.Mirror(copy)).downloading()
 
     async def download_dir_with_exclusions(
         self, *, source_dir: str, target_dir: Path | str, exclude: list[str]
