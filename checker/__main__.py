@@ -38,6 +38,7 @@ from .report import report
 from .sessions import Sessions
 from .siblings import Siblings
 from .teams import Teams
+from .time_limits import TimeLimits
 from .upgrades import Upgrades
 from .versions import Versions
 from .workload import Worker, audit, repeat, spread
@@ -115,6 +116,7 @@ def _start_local_workers(
         _start(options, "any", "late", _repeating(options, LateCopies, options.rest)),
         _start(options, "any", "merges", _repeating(options, MergeRaces, options.rest)),
         _start(options, "any", "remote", _repeating(options, Remote, options.rest)),
+        _start(options, "any", "time-limits", _repeating(options, TimeLimits, options.rest)),
         _start(options, "any", "lifetimes", _repeating(options, Lifetimes, options.rest)),
         _start(options, "any", "teams", _repeating(options, Teams, 5 * options.rest)),
     ]

@@ -66,6 +66,7 @@ from .remote import OWN_RESULT, PUT_ONCE, PUT_SAVED, WHOLE_ROOT
 from .remote_checks import FINAL, FINAL_APART, ONE_VERSION, finality, versions
 from .siblings import APART, OWN_EXIT
 from .teams import NAMESPACES
+from .time_limits import KEPT, KILLS_ALL, OWN_TIME, time_limits
 from .upgrades import HEARD, UPGRADES
 from .verdict import Verdict, Verdicts
 
@@ -119,6 +120,9 @@ UNDER_OWN_FAULTS = (
     WHOLE_ROOT,
     PUT_ONCE,
     PUT_SAVED,
+    KEPT,
+    OWN_TIME,
+    KILLS_ALL,
     NEVER_EARLY,
     EXPIRY_SAVES,
     BY_LABEL,
@@ -449,6 +453,7 @@ CHECKS: tuple[Callable[[History], Verdicts], ...] = (
     heads,
     zombies,
     finality,
+    time_limits,
     versions,
     positions,
     stamps,

@@ -26,6 +26,8 @@ _NARROW = {
     "few connections": ("--connections", [2, 6]),
 }
 """Each is well below what the workers ask for."""
+SLOWING = {f"store: {kind}" for kind in _NARROW}
+"""The faults in which requests wait in line."""
 _LOGGED_ON = {"SIGTERM": b"saving and releasing every mount", "SIGUSR2": b"handing over"}
 """A host logs these before it waits for anything, so another lane's fault cannot delay them."""
 

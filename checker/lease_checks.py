@@ -22,6 +22,7 @@ from .record import (
     Termed,
 )
 from .remote import OWN_RESULT, WHOLE_ROOT
+from .time_limits import KEPT
 from .verdict import Verdict, Verdicts
 
 LASTS = "a mount ends only for a cause"
@@ -75,7 +76,7 @@ class _Causes:
         self.terms = {termed.lease: termed.seconds for termed in history.all(Termed)}
         self._forced = {it.session: it.at for it in history.all(Discarding) if it.force}
         self._relayed: dict[str, list[Called | Ran]] = defaultdict(list)
-        for ran in (ran for ran in history.all(Ran) if ran.promise in (OWN_RESULT, WHOLE_ROOT)):
+        for ran in (ran for ran in history.all(Ran) if ran.promise in (OWN_RESULT, WHOLE_ROOT, KEPT)):
             self._relayed[ran.lease].append(ran)
         for call in history.all(Called):
             if call.args[0] in ("put", "get"):
@@ -211,7 +212,8 @@ def silences(history: History) -> Verdicts:
     calls = history.all(Called)
     for silence in history.all(Silenced):
         during = [call for call in calls if silence.began < call.began and call.at < silence.at]
-        flushes = [c for c in during if c.args[0] in _FLUSHES and c.args[1] == silence.lease]
+        relayed = (c for c in during if c.args[0] in (*_FLUSHES, "get"))
+        flushes = [c for c in relayed if c.args[1] == silence.lease]
         for call in during:
             if call.args[0] not in _ASKS_HOLDER or call.exit == UNAVAILABLE:
                 continue

@@ -208,6 +208,23 @@ class Ran(Event):
 
 
 @dataclass
+class Limited(Event):
+    """A command with a time limit, whose call `took` so long, and whose clock `waited` so long.
+
+    If it would never have ended, its processes `lived` for so many whole seconds.
+    """
+
+    lease: str
+    script: str
+    limit: float
+    outcome: Answer
+    waited: float
+    began: float
+    took: float
+    lived: int | None = None
+
+
+@dataclass
 class Tallied(Event):
     """How often each key's command ran, by the saved files. Those in `saved` must be there."""
 

@@ -2,10 +2,11 @@
 
 import pytest
 
-from checker.record import Answer, Called, Event, Got, Leased, Ran, Stranded
+from checker.record import Answer, Called, Event, Fault, Got, Leased, Limited, Ran, Stranded
 from checker.remote import OWN_RESULT
 from checker.remote_checks import FINAL, FINAL_APART, ONE_VERSION
 from checker.tests.histories import broken
+from checker.time_limits import KEPT, OWN_TIME
 from checker.versions import BLOCKS
 
 FENCED = {"error": {"kind": "fenced"}}
@@ -50,3 +51,21 @@ def test_get_gives_a_state_that_the_file_had() -> None:
     assert broken(Got("l1", False, midway)) == {ONE_VERSION}
     for runs in (torn, [[6, 1], [4, BLOCKS - 1]], [[4, BLOCKS - 1]], [[-1, BLOCKS]], []):
         assert broken(Got("l1", True, runs)) == {ONE_VERSION}
+
+
+TIMED_OUT = {"error": "timed_out"}
+
+
+def test_an_endless_command_gets_its_time_and_little_more() -> None:
+    assert judged(Limited("l1", "", 3, TIMED_OUT, 20, 0, took=24, lived=23)) == set()
+    assert judged(Limited("l1", "", 3, TIMED_OUT, 20, 0, took=22, lived=21)) == {KEPT}
+    assert judged(Limited("l1", "", 3, TIMED_OUT, 0, 0, took=24, lived=23)) == {KEPT}
+    assert judged(Limited("l1", "", 3, {"exit": 137}, 0, 0, took=4, lived=3)) == {KEPT}
+
+
+def test_only_a_line_at_the_store_times_a_short_command_out() -> None:
+    def under(kind: str, outcome: Answer) -> set[str]:
+        return judged(Fault(kind, ["store"], 9, True), Limited("l1", "", 6, outcome, 0, 0, 7))
+
+    assert under("store: outage", {"exit": 0}) == under("store: narrow link", TIMED_OUT) == set()
+    assert under("store: outage", TIMED_OUT) == under("store: outage", {"exit": 1}) == {OWN_TIME}
