@@ -68,6 +68,46 @@ def test_input_that_never_comes_extends_no_time_limit(cluster: Cluster) -> None:
     promise(is_timed_out(done) and within(10, lambda: not command.pids()), done)
 
 
+@pytest.mark.parametrize(
+    "given",
+    [
+        b"input",
+        pytest.param(
+            b"",
+            marks=known_issue(
+                harm="wrong answer",
+                text="If a command's input ends during an outage, the command keeps the time that"
+                " was excused for it, although it never reads.",
+            ),
+        ),
+    ],
+    ids=["data", "end"],
+)
+def test_input_that_is_never_read_extends_no_time_limit(cluster: Cluster, given: bytes) -> None:
+    mount, stdin = cluster.container(), subprocess.PIPE if TRIGGER else subprocess.DEVNULL
+    cluster.exec(mount, "sleep 0").ok()
+    caller = start(cluster, mount, 8, "--", "sh", "-c", "echo; sleep 16", stdin=stdin)
+    with cluster.frozen("server-0"):
+        time.sleep(11)
+    done = Result.of(caller, given if TRIGGER else None)
+    promise(is_timed_out(done), done)
+
+
+def test_a_command_that_ends_past_its_limit_leaves_no_daemon_under_gvisor(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runsc" if TRIGGER else "--runtime=runc")
+    mount = cluster.container()
+    daemon = "(setsid sh -c 'echo $$ > /dev/shm/{}; exec sleep 999' > /dev/null 2>&1 &)"
+    cluster.exec(mount, f"{daemon.format('other')}; sleep 1").ok()
+    script = f"{daemon.format('own')}; sleep 1; echo; sleep 13"
+    caller = start(cluster, mount, 8, "--", "sh", "-c", script, stdin=subprocess.PIPE)
+    with cluster.frozen("server-0"):
+        time.sleep(11)
+    caller.wait(120)
+    assert is_timed_out(Result.of(caller))
+    look = "cd /dev/shm; for it in *; do kill -0 $(cat $it) && echo $it; done; :"
+    promise(within(5, lambda: cluster.exec(mount, look).ok().out == "other\n"))
+
+
 def test_a_cut_from_servers_to_the_host_stops_the_clock(scene: Scene, cluster: Cluster) -> None:
     link = scene.link(cluster.address("host-0"))
     cluster.call("cluster", "down")
@@ -150,16 +190,39 @@ def test_a_paused_machine_stops_the_clock(cluster: Cluster) -> None:
     promise(not any(times_out() for _ in range(TRIES)))
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A store that is slow but does not fail counts against a command's time limit.",
-)
 def test_a_slow_store_stops_the_clock(cluster: Cluster) -> None:
     mount = cluster.container()
     script = "for step in $(seq 30); do echo $step | dd of=step conv=fsync; done"
     with cluster.faults(f"--latency-ms={400 * TRIGGER}"):
         done = cluster.exec(mount, script, "--json", "--time-limit=6")
     promise(not is_timed_out(done), done.out)
+
+
+@pytest.mark.parametrize(
+    ("mebibytes", "rate"),
+    [
+        (2, 4),
+        pytest.param(
+            8,
+            1,
+            marks=known_issue(
+                harm="wrong answer",
+                text="On a link to the store that takes over 2 s to drain a socket's buffers, a"
+                " command's own large saves count as an outage, and can turn its timeout into"
+                " `interrupted`.",
+            ),
+        ),
+    ],
+    ids=["narrow", "very narrow"],
+)
+def test_a_command_that_fills_the_link_to_the_store_stops_no_clock(
+    cluster: Cluster, mebibytes: int, rate: int
+) -> None:
+    mount = cluster.container()
+    script = f"while dd if=/dev/urandom of=data bs=1M count={mebibytes} conv=fsync; do :; done"
+    with cluster.faults(*[f"--mb-per-second={rate}"] * TRIGGER):
+        done = cluster.exec(mount, script, "--json", "--time-limit=30", "--timeout=10")
+    promise(is_timed_out(done), done.out)
 
 
 def test_exec_returns_when_its_container_cannot_start(scene: Scene) -> None:

@@ -34,7 +34,8 @@ def test_a_time_limit_kills_a_daemon(cluster: Cluster) -> None:
 
 @known_issue(
     harm="wrong answer",
-    text="Under gVisor, one command that uses up the memory kills all the others of its lease.",
+    text="Under gVisor, one command that uses up the memory kills all the others of its lease,"
+    " which are marked `out_of_memory` too.",
 )
 def test_a_memory_hog_dies_alone(cluster: Cluster) -> None:
     mount = cluster.container("", "--memory=256m")

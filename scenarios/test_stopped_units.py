@@ -4,9 +4,11 @@ import os
 import signal
 import subprocess
 
-from harness import TRIGGER, Cluster, eventually, promise
+import pytest
+
+from harness import TRIGGER, Cluster, Result, eventually, known_issue, promise
 from harness.loads import is_alive
-from harness.processes import Marked
+from harness.processes import Marked, line_to_shim
 
 TRIES = 25
 
@@ -33,3 +35,40 @@ def test_a_stop_of_the_hosts_unit_is_not_the_commands_doing(cluster: Cluster) ->
         return found
 
     promise(all(codes() == {125} for _ in range(TRIES if TRIGGER else 3)))
+
+
+@pytest.mark.parametrize("handler", ["-", "exit 0"], ids=["dies", "handles it"])
+@pytest.mark.parametrize(
+    "count",
+    [
+        pytest.param(None, id="container"),
+        pytest.param(
+            1,
+            id="command",
+            marks=known_issue(
+                harm="wrong answer",
+                text="A command that is signalled from outside, and ends before the rest of its"
+                " container or its host is signalled, is taken to have ended by itself.",
+            ),
+        ),
+    ],
+)
+def test_a_signal_that_comes_before_the_hosts_is_not_the_commands_doing(
+    cluster: Cluster, handler: str, count: int | None
+) -> None:
+    command, mount = Marked(f"trap '{handler}' TERM; echo; read line; :"), cluster.container()
+    caller = cluster.start("--json", "exec", mount.lease, *command.words, stdin=subprocess.PIPE)
+    assert caller.stderr and caller.stderr.readline()
+    if TRIGGER:
+        # As in a cgroup's list of its processes, the oldest comes first.
+        for pid in reversed(line_to_shim(command.pids()[0])[:count]):
+            os.kill(pid, signal.SIGTERM)
+        caller.wait(60)
+    os.kill(cluster.pid("host-0"), signal.SIGTERM)
+    caller.wait(60)
+    promise(caller.returncode == 125, Result.of(caller))
+
+
+def test_no_command_can_pass_its_own_signal_off_as_a_stop(cluster: Cluster) -> None:
+    done = cluster.exec(cluster.container(), f"{'kill $PPID 1;' * TRIGGER} exit 3")
+    promise(done.code == 3, done)

@@ -10,7 +10,7 @@
 
 For other supervisors, a host that is about to pass an outcome on first looks whether it has been signalled, in the kernel's pending set and then in its handler's flag. If so the caller ends up with `fenced`. An exit of 143 waits half a second before that look, since the command may have been signalled first, or a thread may have taken the signal and not yet run its handler.
 
-**What is left.** A command that is signalled well before its host, or that handles the signal and exits otherwise before the host has it, is still taken to have ended by itself.
+**What is left.** A command that is signalled well before its host, or that handles the signal and exits otherwise before the host has it, was still taken to have ended by itself, until [a later fix](early-sigterm-reads-as-own-end.md).
 
 **Test.** `scenarios/test_stopped_units.py` sends the signals itself.
 

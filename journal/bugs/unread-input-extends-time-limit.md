@@ -8,7 +8,7 @@
 
 **Fix.** Such time is on credit, and is kept only if input, or its end, arrives afterwards. A command that ends past its limit without that has timed out, and what it left running is killed. The extra tick is given once for each outage.
 
-**Options that lost, and what is left.** The caller cannot say what it is holding until the outage is over, and a pipe does not show a reader that polls. So the command still runs on during the outage, and only its outcome is put right. Input that arrives and is not read keeps the credit. Under gVisor, what such a command left in the background is not killed.
+**Options that lost, and what is left.** The caller cannot say what it is holding until the outage is over, and a pipe does not show a reader that polls. So the command still runs on during the outage, and only its outcome is put right. Two gaps were left for [a later fix](input-that-is-never-read-keeps-credit.md).
 
 **Test.** `test_input_that_never_comes_extends_no_time_limit` in `scenarios/test_command_clocks.py`, and two in `crates/sandbox/src/clock.rs`.
 

@@ -6,8 +6,10 @@
 //! or a loop of `fsync`s would escape its limit. So does an outage that the lease does not feel, or the
 //! same program would get more time in one rollout than in another.
 //!
+//! A store that has fallen far behind its own [`Pace`] is failing too.
+//!
 //! Nothing shows whether a command is waiting for its input. So the time that is excused only for an
-//! input that is open and empty is on credit, and is kept only if some input then arrives.
+//! input that is open and empty is on credit, and is kept only if it then reads some, or the input ends.
 //!
 //! The clock asks its host about both a few times a second, so a quick command asks nothing. A host
 //! that does not answer stands still, and so has a machine on which the clock itself wakes late.
@@ -19,14 +21,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::retry::FOREVER;
-use forklog_core::{Error, LeaseId, Result};
+use forklog_core::{Error, LeaseId, Result, Store};
 use forklog_host::Host;
 use forklog_protocol::api::LeaseOutages;
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::pace::Pace;
 use crate::registry::{ACCEPT_PAUSE, address, bind_patiently, listen_async};
 
 const SOCKET: &str = "outages";
@@ -36,6 +40,8 @@ const COUNT_INTERVAL: Duration = Duration::from_millis(150);
 /// A host that takes longer than this to answer has stood still, and so has a clock that wakes this
 /// late. A host may take as long again to settle.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
+/// A lease that has more than this to save may itself be what fills the link to the store.
+const BULK_BYTES: u64 = 1 << 20;
 const MESSAGE_BYTES_MAX: u64 = 1024;
 
 /// A shim outlives an upgrade of its host, so new fields of these two need defaults.
@@ -56,6 +62,12 @@ struct Answer {
     /// Whether it waits for nothing but, perhaps, its streams.
     #[serde(default)]
     is_mount_idle: bool,
+    /// For how long this host program has found the store slow, in all.
+    #[serde(default)]
+    slow_time: Duration,
+    /// Whether the lease waits in its mount, and has too little to save to have slowed the store.
+    #[serde(default)]
+    may_be_slowed: bool,
 }
 
 /// What a command's streams need of its caller, who can reach them only through the servers.
@@ -63,7 +75,7 @@ struct Answer {
 pub struct Streams {
     pub is_output_full: bool,
     pub is_input_awaited: bool,
-    /// It grows with each piece of input that arrives, and with its end.
+    /// It grows as the command reads its input, and when that ends with all of it read.
     pub arrivals: u64,
 }
 
@@ -113,6 +125,7 @@ pub struct Clock {
     arrivals: u64,
     /// The host's last count of outages, and whether that had grown.
     last: Option<(Duration, bool)>,
+    last_slow_time: Option<Duration>,
     answered: Instant,
     asked: Option<Instant>,
 }
@@ -131,6 +144,7 @@ impl Clock {
             earned: Account::default(),
             arrivals: 0,
             last: None,
+            last_slow_time: None,
             answered: started,
             asked: None,
         }
@@ -235,6 +249,9 @@ impl Clock {
         let growth = answer.outages.saturating_sub(count);
         self.last = Some((answer.outages, !growth.is_zero()));
         let outage = if growth.is_zero() || was_growing { growth } else { growth + TICK };
+        let before = self.last_slow_time.replace(answer.slow_time).unwrap_or(answer.slow_time);
+        let slowed = answer.slow_time.saturating_sub(before) * u32::from(answer.may_be_slowed);
+        let outage = outage.max(slowed);
         let is_sure = answer.is_waiting && (streams.is_output_full || !answer.is_mount_idle);
         self.granted.note(interval, answer.is_waiting, outage);
         self.earned.note(interval, is_sure, outage);
@@ -266,13 +283,14 @@ async fn ask(registry: &File, question: &Question) -> Answer {
 }
 
 /// Answers the clocks of all the host's commands, for as long as the runtime lasts.
-pub fn serve(host: Host, mount_dir: &Path) -> io::Result<()> {
+pub fn serve(host: Host, store: Arc<dyn Store>, mount_dir: &Path) -> io::Result<()> {
+    let pace = Pace::watch(store);
     let listener = bind_patiently(mount_dir, SOCKET, listen_async)?;
     tokio::spawn(async move {
         let listener = listener.await;
         loop {
             match listener.accept().await {
-                Ok((caller, _)) => _ = tokio::spawn(answer(host.clone(), caller)),
+                Ok((caller, _)) => _ = tokio::spawn(answer(host.clone(), pace.clone(), caller)),
                 Err(_) => sleep(ACCEPT_PAUSE).await,
             }
         }
@@ -280,9 +298,16 @@ pub fn serve(host: Host, mount_dir: &Path) -> io::Result<()> {
     Ok(())
 }
 
-async fn answer(host: Host, mut caller: UnixStream) -> io::Result<()> {
-    let question = timeout(SILENCE_MAX, receive(&mut caller)).await??;
-    send(&mut caller, &look_up(&host, question).await).await
+async fn answer(host: Host, pace: Arc<Pace>, mut caller: UnixStream) -> io::Result<()> {
+    let question: Question = timeout(SILENCE_MAX, receive(&mut caller)).await??;
+    let workspace = host.live_workspace(question.lease).now_or_never().and_then(Result::ok);
+    let is_light = workspace.is_some_and(|it| it.unsaved_bytes() <= BULK_BYTES);
+    let answer = look_up(&host, question).await;
+    let may_be_slowed = is_light && !answer.is_mount_idle;
+    if may_be_slowed {
+        pace.look();
+    }
+    send(&mut caller, &Answer { slow_time: pace.slow_time(), may_be_slowed, ..answer }).await
 }
 
 /// What a clock of the lease would be told now.
@@ -297,7 +322,8 @@ async fn look_up(host: &Host, Question { lease, is_backed_up, settles }: Questio
     let outages = if settles { host.outages().settled().await } else { host.outages().total() };
     let (standstills, stands_still) = host.standstills();
     let (outages, is_waiting) = (outages + standstills, is_waiting || stands_still);
-    Answer { outages, is_waiting: is_waiting || is_backed_up, is_mount_idle: !is_waiting }
+    let (is_waiting, is_mount_idle) = (is_waiting || is_backed_up, !is_waiting);
+    Answer { outages, is_waiting, is_mount_idle, ..Answer::default() }
 }
 
 async fn send(socket: &mut UnixStream, message: &impl Serialize) -> io::Result<()> {
@@ -330,8 +356,12 @@ mod tests {
         let mut clock = Clock::start(registry, lease, limits, true);
         for &(seconds, is_waiting) in answers {
             sleep(Duration::from_secs(1)).await;
-            let answer =
-                Answer { outages: Duration::from_secs(seconds), is_waiting, is_mount_idle };
+            let answer = Answer {
+                outages: Duration::from_secs(seconds),
+                is_waiting,
+                is_mount_idle,
+                ..Answer::default()
+            };
             clock.note(answer, Streams::default(), Duration::ZERO);
         }
         clock

@@ -20,6 +20,7 @@ mod greeting;
 mod init;
 mod mount;
 mod network;
+mod pace;
 mod process;
 mod registry;
 mod remote;

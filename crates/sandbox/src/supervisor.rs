@@ -72,12 +72,14 @@ impl Supervisor {
         self.send_some();
     }
 
-    /// Waits for the command, and kills it when its `clock` runs out or at `stop`.
+    /// Waits for the command, and kills it when its `clock` runs out or at `stop`. `start_helper` starts
+    /// another supervisor beside this one, on the socket that it is given.
     pub async fn wait(
         &self,
         clock: &mut Clock,
         streams: impl Fn() -> Streams,
         stop: impl Future<Output = ()>,
+        start_helper: impl FnOnce(std::os::unix::net::UnixStream) -> io::Result<()>,
     ) -> Result<Ending> {
         let mut report = std::pin::pin!(self.report());
         let verdict = tokio::select! {
@@ -85,8 +87,13 @@ impl Supervisor {
             report = &mut report => return match self.interpret(report)? {
                 Ending::Exited(ExecOutcome { cpu_seconds, .. }) if clock.settle_credit(streams()) => {
                     let outcome = ExecOutcome { cpu_seconds, ..ExecOutcome::at_time_limit() };
-                    let killed = timeout(KILL_TIMEOUT, self.kill_from_outside()).await;
-                    Ok(killed.map_or(Ending::Unconfirmed(Ok(outcome)), |_| Ending::Killed(outcome)))
+                    let kill = async {
+                        self.kill_from_outside().await || self.kill_from_inside(start_helper).await
+                    };
+                    Ok(match timeout(KILL_TIMEOUT, kill).await {
+                        Ok(true) => Ending::Killed(outcome),
+                        _ => Ending::Unconfirmed(Ok(outcome)),
+                    })
                 }
                 ending => Ok(ending),
             },
@@ -120,9 +127,10 @@ impl Supervisor {
                 Ok(Ending::Killed(with_cpu(verdict?, cpu_microseconds)))
             }
             // It has ended by itself at the last moment.
-            Ok(report @ Some(Report::Exited { .. } | Report::Signalled { .. })) => {
-                self.interpret(report)
-            }
+            Ok(
+                report
+                @ Some(Report::Exited { .. } | Report::Signalled { .. } | Report::Terminated),
+            ) => self.interpret(report),
             Ok(_) => verdict.map(Ending::Killed),
             Err(_) => Ok(Ending::Unconfirmed(verdict)),
         }
@@ -143,9 +151,27 @@ impl Supervisor {
         false
     }
 
+    /// For a command whose own supervisor has gone. Returns whether the kill is confirmed.
+    async fn kill_from_inside(
+        &self,
+        start: impl FnOnce(std::os::unix::net::UnixStream) -> io::Result<()>,
+    ) -> bool {
+        let helper = Self::new(Request { number: self.request.number, ..Request::default() });
+        match helper.and_then(|(helper, socket)| start(socket).map(|()| helper)) {
+            Ok(helper) => matches!(helper.report().await, Some(Report::Killed { .. })),
+            Err(_) => false,
+        }
+    }
+
     fn interpret(&self, report: Option<Report>) -> Result<Ending> {
         let (outcome, cpu_microseconds) = match report {
             None | Some(Report::Entered | Report::Killed { .. }) => return Ok(Ending::Unknown),
+            Some(Report::Terminated) => {
+                return Err(Error::interrupted(
+                    "the command's container was sent SIGTERM from outside",
+                )
+                .with_hint("do not score it; its host may be stopping"));
+            }
             Some(Report::NotStarted { step, errno }) => return self.explain(step, errno),
             Some(Report::Exited { status, cpu_microseconds }) => {
                 (ExecOutcome::of_exit(status), cpu_microseconds)

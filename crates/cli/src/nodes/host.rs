@@ -201,7 +201,7 @@ impl HostArgs {
         let name = self.name();
         let same_store = SameStore::of_host(&name, store.clone());
         let net = forklog_net::connect_node(&same_store, &credentials, &throttle);
-        let cache = HostCache::new(store, net.clone(), address.clone(), self.cache.open());
+        let cache = HostCache::new(store.clone(), net.clone(), address.clone(), self.cache.open());
         let runtime = self.containers.open(self.cache.cache_dir.as_deref())?;
         // An upgrade has had its trial, before the old program let go.
         runtime.as_ref().filter(|_| host_state.is_none()).map(|it| it.check()).transpose()?;
@@ -268,7 +268,7 @@ impl HostArgs {
         let mut router = Router::default();
         host.register(&mut router);
         let containers = Relay::new(host.clone(), mount_dir, runtime, chunks, is_signalled)
-            .register(&mut router)?;
+            .register(store, &mut router)?;
         cache.serve(&mut router);
         same_store.register(&mut router);
         let routes = same_store.guard(forklog_net::routes(router.into(), &credentials, &throttle));

@@ -35,6 +35,11 @@ impl Command {
         (rows > 0).then_some((Size { rows, columns }, uid))
     }
 
+    /// A request with no words only has the processes with its mark killed.
+    pub fn is_empty(&self) -> bool {
+        self.header.arguments == 0
+    }
+
     pub fn mark(&self) -> u64 {
         self.header.mark
     }

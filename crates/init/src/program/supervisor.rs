@@ -55,6 +55,9 @@ pub fn supervise(
             terminal.prepare(size, owner);
         }
         let signals = ChildSignals::new()?;
+        if command.is_empty() {
+            return Ok(kill_descendants(will, &signals));
+        }
         // The command may wait for the mount before its `exec`, and must be killable meanwhile.
         let id = sys::fork(told)?;
         if id == 0 {
@@ -64,7 +67,13 @@ pub fn supervise(
         }
         drop(command);
         let_go(signals.0);
-        Ok(watch(caller, will, terminal, &signals))
+        let report = watch(caller, will, terminal, &signals);
+        // A command can handle the signal, and exit in any way, long before its host hears of a stop.
+        if attachment == Attachment::Detached && sys::take_signal_from_outside(sys::SIGTERM) {
+            kill_descendants(will, &signals);
+            return Ok(Report::Terminated);
+        }
+        Ok(report)
     };
     let outcome: Result<Report> = run();
     outcome.unwrap_or_else(|errno| Report::NotStarted { step: Step::Fork, errno }).send(caller);
@@ -128,7 +137,8 @@ pub(super) fn obey(caller: Fd, command: Pid, terminal: Option<Terminal>) -> bool
 impl Will {
     pub(super) fn covers(&self, process: &Process) -> bool {
         let command = self.command.load(SeqCst);
-        process.id == command || process.session == command || process.has(self.mark.load(SeqCst))
+        command != 0 && [process.id, process.session].contains(&command)
+            || process.has(self.mark.load(SeqCst))
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_core::{Error, LeaseId, Result, Snapshot};
+use forklog_core::{Error, LeaseId, Result, Snapshot, Store};
 use forklog_host::Host;
 use forklog_protocol::api::{Base64, Exec, ExecOutcome, ExecProgress, Limits, ReadOutput};
 use forklog_protocol::node::older_shims::{self, Adapted};
@@ -77,8 +77,8 @@ impl Relay {
         }
     }
 
-    pub fn register(self, router: &mut Router) -> Result<ContainerMetrics> {
-        let metrics = clock::serve(self.host.clone(), &self.mount_dir)
+    pub fn register(self, store: Arc<dyn Store>, router: &mut Router) -> Result<ContainerMetrics> {
+        let metrics = clock::serve(self.host.clone(), store, &self.mount_dir)
             .and_then(|()| ContainerMetrics::listen(&self.mount_dir))
             .map_err(|cause| Error::unavailable(format!("cannot listen for commands: {cause}")))?;
         let relay = Arc::new(self);

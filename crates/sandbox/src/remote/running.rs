@@ -26,7 +26,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::WAIT_MAX;
 use super::container::Containers;
-use super::streams::{Input, Output, drain, has_writer};
+use super::streams::{Gauge, Input, Output, drain, has_writer};
 use super::tenancy::{Container, Tenancy};
 use crate::clock::{Clock, Streams};
 use crate::supervisor::{Ending, Supervisor};
@@ -186,7 +186,7 @@ impl Command {
 
     /// Moves its input to its pipe. What is left at the command's end is dropped, though a background
     /// process has the pipe.
-    async fn feed(self: Arc<Self>, pipe: pipe::Sender) {
+    async fn feed(self: Arc<Self>, pipe: pipe::Sender, gauge: Arc<Gauge>) {
         let mut changes = self.input.subscribe();
         let write_all = async {
             while changes
@@ -197,7 +197,10 @@ impl Command {
                 pipe.writable().await?;
                 let written = pipe.try_write(self.input.borrow().unwritten.as_slices().0);
                 match written {
-                    Ok(len) => self.input.send_modify(|it| _ = it.unwritten.drain(..len)),
+                    Ok(len) => self.input.send_modify(|it| {
+                        it.unwritten.drain(..len);
+                        it.written += len as u64;
+                    }),
                     Err(cause) if cause.kind() == io::ErrorKind::WouldBlock => {}
                     Err(cause) => return Err(cause),
                 }
@@ -208,6 +211,7 @@ impl Command {
             _ = write_all => {}
             () = self.ended() => {}
         }
+        gauge.close(pipe);
         self.input.send_modify(Input::discard);
     }
 
@@ -226,19 +230,23 @@ impl Command {
             input,
             outputs: [mut stdout, mut stderr],
         } = launched;
-        tokio::spawn(self.clone().feed(input));
         let ending = {
+            let gauge = Arc::new(Gauge::of(&input));
+            tokio::spawn(self.clone().feed(input, gauge.clone()));
             let pumps =
                 async { tokio::join!(self.pump(0, &mut stdout), self.pump(1, &mut stderr)) };
             let streams = || {
-                let input = self.input.borrow();
+                let (input, unread) = (self.input.borrow(), gauge.unread());
+                let read = input.written.saturating_sub(unread);
                 Streams {
                     is_output_full: self.state.borrow().is_backed_up(),
-                    is_input_awaited: input.is_awaited(),
-                    arrivals: input.offset + u64::from(input.is_closed),
+                    is_input_awaited: input.is_awaited() && unread == 0,
+                    arrivals: read + u64::from(input.is_closed && read == input.offset),
                 }
             };
-            let waiting = supervisor.wait(&mut clock, streams, self.killed.cancelled());
+            let waiting = supervisor.wait(&mut clock, streams, self.killed.cancelled(), |socket| {
+                tenancy.start_helper(socket)
+            });
             let mut waiting = std::pin::pin!(waiting);
             tokio::select! {
                 biased;

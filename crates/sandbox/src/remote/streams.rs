@@ -2,11 +2,13 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 
 use forklog_core::{Error, Result};
 use forklog_protocol::api::{Base64, PIECE_BYTES_MAX, Piece};
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{Mode, OFlags};
 use tokio::net::unix::pipe;
 
 /// An input that holds no more than this takes another piece.
@@ -62,6 +64,8 @@ pub struct Input {
     pub unwritten: VecDeque<u8>,
     /// How much has been taken from the caller.
     pub offset: u64,
+    /// How much the pipe has taken.
+    pub written: u64,
     /// Nothing more is kept, since the input has ended or nobody can read it.
     pub is_closed: bool,
 }
@@ -95,6 +99,25 @@ impl Input {
 
     pub fn discard(&mut self) {
         (self.unwritten, self.is_closed) = (VecDeque::new(), true);
+    }
+}
+
+/// Tells how much of what was written to a command's input it has not read.
+pub struct Gauge(Mutex<Option<OwnedFd>>);
+
+impl Gauge {
+    pub fn of(pipe: &pipe::Sender) -> Self {
+        Self(pipe.as_fd().try_clone_to_owned().ok().into())
+    }
+
+    /// Ends the input. Only from now on may this be a reader, since one would keep writes from failing.
+    pub fn close(&self, pipe: pipe::Sender) {
+        let (path, flags) = (format!("/proc/self/fd/{}", pipe.as_raw_fd()), OFlags::NONBLOCK);
+        *self.0.lock() = rustix::fs::open(path, flags | OFlags::CLOEXEC, Mode::empty()).ok();
+    }
+
+    pub fn unread(&self) -> u64 {
+        self.0.lock().as_ref().and_then(|end| rustix::io::ioctl_fionread(end).ok()).unwrap_or(0)
     }
 }
 

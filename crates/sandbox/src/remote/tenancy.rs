@@ -192,6 +192,13 @@ pub struct Tenancy {
 }
 
 impl Tenancy {
+    /// Has the init start one more supervisor on `socket`, which runs no command.
+    pub fn start_helper(&self, socket: UnixStream) -> io::Result<()> {
+        let (unused, _) = io::pipe()?;
+        let fds = [socket.as_fd(), unused.as_fd(), unused.as_fd(), unused.as_fd()];
+        greeting::send(&self.container.channel.0, &false, &fds)
+    }
+
     /// Completes the outcome that the supervisor gave, or finds out why it gave none.
     pub async fn judge(self, ending: &Result<Ending>) -> Result<ExecOutcome> {
         let container @ Container { counters, started, ended, .. } = &*self.container;
