@@ -76,7 +76,8 @@ class _Causes:
         self.terms = {termed.lease: termed.seconds for termed in history.all(Termed)}
         self._forced = {it.session: it.at for it in history.all(Discarding) if it.force}
         self._relayed: dict[str, list[Called | Ran]] = defaultdict(list)
-        for ran in (ran for ran in history.all(Ran) if ran.promise in (OWN_RESULT, WHOLE_ROOT, KEPT)):
+        by_exec = (OWN_RESULT, WHOLE_ROOT, KEPT)
+        for ran in (ran for ran in history.all(Ran) if ran.promise in by_exec):
             self._relayed[ran.lease].append(ran)
         for call in history.all(Called):
             if call.args[0] in ("put", "get"):
