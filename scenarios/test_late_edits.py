@@ -4,26 +4,30 @@ import shutil
 import signal
 from pathlib import Path
 
+import pytest
+
 from buckets import Bucket, Node
-from harness import BINARY, TRIGGER, Scene, eventually, known_issue, promise
+from harness import BINARY, TRIGGER, Scene, eventually, promise
 
 
-@known_issue(
-    harm="loss",
-    text="Settings that change in the instant between a reload's last look and its start can end a "
-    "host's mounts.",
-)
-def test_an_edit_just_before_a_reloads_start_ends_no_mount(scene: Scene) -> None:
+@pytest.mark.parametrize("edited", ["configuration", "keys", "credentials"])
+def test_an_edit_just_before_a_reloads_start_ends_no_mount(scene: Scene, edited: str) -> None:
     bucket, program = Bucket(scene), Path("forklog").absolute()
     cluster, config = bucket.up("c"), Path("host.toml").absolute()
-    config.write_text(f'[host]\nstore = "{bucket.url("c")}"\n')
+    keys = Path(shutil.copy(bucket.store.keys_file, "keys")).absolute()
+    config.write_text(f'[host]\nstore = "{bucket.url("c")}"\nstore-credentials = "{keys}"\n')
     shutil.copy(BINARY, program)
     host = Node.host(cluster, "extra", f"--config={config}", program=program)
     eventually(host.is_ready)
     mount = cluster.resume(host="extra")
     program.unlink()
     # This puts the operator's edit between the old program's end and the new one's start.
-    edit = f"echo '{'capacty' if TRIGGER else 'capacity'} = 7' >> {config}"
+    edits = {
+        "configuration": f"echo 'capacty = 1' >> {config}",
+        "keys": f"echo > {keys}",
+        "credentials": f"rm {cluster.directory}/nodes/host-0/credentials/*",
+    }
+    edit = edits[edited] if TRIGGER else ":"
     script = f'case "$*" in *--check) ;; *) {edit};; esac; exec {BINARY} "$@"'
     program.write_text(f"#!/bin/sh\n{script}\n")
     program.chmod(0o755)
@@ -34,6 +38,8 @@ def test_an_edit_just_before_a_reloads_start_ends_no_mount(scene: Scene) -> None
             or Path("extra.log").read_text().count("starting a host") == 2
         )
     )
+    if host.process.poll() is None:
+        (mount.path / "after").write_text("saved")
     synced = cluster.run("sync", mount.lease)
     host.stop()
     promise(synced.code == 0, Path("extra.log").read_text())

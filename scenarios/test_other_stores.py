@@ -148,13 +148,22 @@ class OlderServer(socketserver.BaseRequestHandler):
 
 LOOKS_OLDER = known_issue(
     harm="loss",
-    text="A host of 9e01e68 that is upgraded before any server takes a wrong prefix if the edited "
-    "file looks older than the host's start, as when its whole directory is swapped.",
+    text="A host of 9e01e68 that is upgraded before any server takes another cluster's prefix, or "
+    "a copy's, if the edited file looks older than the host's start, as when its whole directory "
+    "is swapped.",
 )
 
 
 @pytest.mark.parametrize(
-    "change", ["none", "typo", "copy", "link", pytest.param("directory", marks=LOOKS_OLDER)]
+    "change",
+    [
+        "none",
+        "typo",
+        "copy",
+        "link",
+        "directory",
+        pytest.param("copy and directory", marks=LOOKS_OLDER),
+    ],
 )
 def test_an_upgrade_before_the_servers_keeps_its_store(scene: Scene, change: str) -> None:
     bucket, program, config = Bucket(scene), Path("forklog").absolute(), Path("host.toml")
@@ -162,7 +171,7 @@ def test_an_upgrade_before_the_servers_keeps_its_store(scene: Scene, change: str
     for prefix in ["prod", "prdo"]:
         Path(f"{prefix}.toml").write_text(f'[host]\nstore = "{bucket.url(prefix)}"\n')
     config.symlink_to("prod.toml")
-    if change == "directory":
+    if change.endswith("directory"):
         sh("mkdir used next; cp prod.toml used/host.toml; cp prdo.toml next/host.toml", Path())
         config = Path("used/host.toml")
     shutil.copy(BINARY, program)
@@ -180,8 +189,10 @@ def test_an_upgrade_before_the_servers_keeps_its_store(scene: Scene, change: str
     program.chmod(0o755)
     if change == "copy":
         bucket.copy("prod", "prdo")
-    if change == "directory":
-        sh("mv used last; mv next used" if TRIGGER else "cp next/host.toml used", Path())
+    if change.endswith("directory"):
+        sh("mv used last; mv next used", Path())
+        if TRIGGER and change == "copy and directory":
+            bucket.copy("prod", "prdo")
     elif change != "none":
         sh(
             "ln -sf prdo.toml host.toml" if change == "link" else "cp -p prdo.toml prod.toml",

@@ -47,41 +47,29 @@ def test_a_store_that_went_back_whole_serves_no_old_file(scene: Scene) -> None:
     promise(is_refused or cluster.cli("cat", session, "file") == "newer")
 
 
-@known_issue(
-    harm="loss",
-    text="An expiry rule is not detected if it is added later or covers only part of the prefix, "
-    "so saves are confirmed that the store will delete.",
-)
-@pytest.mark.parametrize("rule", ["late", "partial"])
-def test_no_save_is_confirmed_that_the_store_will_expire(scene: Scene, rule: str) -> None:
-    bucket, doomed = Bucket(scene), set()
-    proxy, cluster = scene.proxy(bucket.store.url), scene.cluster()
-    covered = "c/packs/" if rule == "partial" else "c/"
+@pytest.mark.parametrize("covered", ["c/", "c/packs/", "c/log/"])
+def test_no_save_is_confirmed_that_the_store_will_expire(scene: Scene, covered: str) -> None:
+    bucket = Bucket(scene)
+    proxy = scene.proxy(bucket.store.url)
+    cluster = scene.up(f"--store={proxy.url}/forklog/c", env=bucket.store.keys)
+    mount = cluster.resume(cluster.create(cluster.base("head -c 1M /dev/urandom > cold")))
 
-    def announce(request: Request) -> Reply | None:
-        key = request.path.removeprefix("/forklog/")
-        if not (TRIGGER and key.startswith(covered)):
-            return None
+    def announce(request: Request) -> Reply:
         reply = request.forward()
-        if request.method == "PUT":
-            doomed.add(key)
+        if not request.path.startswith(f"/forklog/{covered}") or reply.status >= 300:
+            return reply
         date = 'expiry-date="Fri, 1 Jan 2100 00:00:00 GMT", rule-id="old"'
         return replace(reply, headers=reply.headers | {"x-amz-expiration": date})
 
-    def is_confirmed() -> bool:
-        if rule == "partial":
-            proxy.rule = announce
-        flags = ["--servers=1", "--hosts=1", "--shards=1", f"--store={proxy.url}/forklog/c"]
-        if "lifecycle rule" in cluster.run("cluster", "up", *flags).err:
-            return False
-        mount = cluster.resume()
-        proxy.rule = announce
-        doomed.clear()
-        sh("head -c 1M /dev/urandom > result", mount.path)
-        return cluster.run("sync", mount.lease, "--timeout=30").code == 0
+    proxy.rule = announce
+    written = sh("cat cold cold | tr a b | tee result", mount.path)
+    synced = cluster.run("sync", mount.lease, "--timeout=6")
+    promise(synced.code == 5, synced)
+    eventually(lambda: "lifecycle rule" in cluster.log("host-0") + cluster.log("server-0"))
 
-    cluster.environment |= bucket.store.keys
-    promise(not (is_confirmed() and any("/packs/" in key for key in list(doomed))))
+    proxy.rule = lambda _: None
+    cluster.call("pause", mount.lease)
+    promise((cluster.resume(mount.session).path / "result").read_bytes() == written)
 
 
 @known_issue(

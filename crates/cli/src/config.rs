@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, ArgMatches, Command};
-use forklog_core::{Error, Result};
+use forklog_core::{Error, Result, text};
 use toml::{Table, Value};
 
 /// The file that `words` or the environment names, or else the user's own if there is one.
@@ -18,7 +18,8 @@ pub fn find(words: &[OsString]) -> Option<PathBuf> {
         "--config" => words.get(index + 1).cloned(),
         word => word.strip_prefix("--config=").map(OsString::from),
     });
-    let users = || Some(dirs::config_dir()?.join("forklog/config.toml")).filter(|it| it.exists());
+    let users =
+        || Some(dirs::config_dir()?.join("forklog/config.toml")).filter(|it| text::exists(it));
     let from_env = || std::env::var_os("FORKLOG_CONFIG").filter(|path| !path.is_empty());
     named.or_else(from_env).map(PathBuf::from).or_else(users)
 }
@@ -34,7 +35,7 @@ pub fn changed_at(path: &Path) -> io::Result<SystemTime> {
 
 pub fn apply(command: Command, path: &Path, words: &[OsString]) -> Result<Command> {
     let invalid = |cause: String| Error::invalid(format!("{}: {}", path.display(), cause.trim()));
-    let text = forklog_core::text::read_text(path).map_err(|cause| invalid(cause.to_string()))?;
+    let text = text::read_text(path).map_err(|cause| invalid(cause.to_string()))?;
     let table = text.parse::<Table>().map_err(|cause| {
         let before = &text.as_bytes()[..cause.span().map_or(0, |span| span.start)];
         invalid(format!("line {}: {}", before.split(|&it| it == b'\n').count(), cause.message()))

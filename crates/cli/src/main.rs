@@ -43,6 +43,7 @@ fn main() -> ExitCode {
     if nodes::is_heir() {
         signals::take_held_back();
     }
+    nodes::pin_offered_settings();
     let words: Vec<OsString> = std::env::args_os().collect();
     // What follows `--` is another program's.
     let own_words = words.split(|word| word == "--").next().unwrap_or_default();

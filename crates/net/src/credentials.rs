@@ -64,6 +64,11 @@ impl Credentials {
         Ok(credentials)
     }
 
+    /// The files that [`Self::of_node`] reads.
+    pub fn files_in(dir: &Path) -> [PathBuf; 5] {
+        Texts::default().filled().map(|(name, _)| dir.join(name))
+    }
+
     /// The public keys by which a node checks tokens.
     pub fn token_keys(&self) -> String {
         self.current().texts.token_keys.clone().unwrap_or_default()

@@ -16,6 +16,7 @@ mod server;
 mod shard_leader;
 mod soft_state;
 
+pub use cluster::ROSTER_KEY;
 pub use cluster::log_bucket::LogBucket;
 pub use cluster::store_check::require_sound_store;
 pub use collector::{Collection, Limits};

@@ -4,9 +4,11 @@
 //! This layer turns each failing reply into a [`Refusal`] that keeps the store's own error code.
 //! It also checks listings, since the library takes any XML for the last page of one.
 
+use std::collections::VecDeque;
 use std::error::Error as StdError;
 use std::net::Ipv4Addr;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -19,6 +21,7 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
     HttpResponseBody, HttpService,
 };
+use parking_lot::Mutex;
 use url::Url;
 
 use crate::StoreArgs;
@@ -27,8 +30,10 @@ use crate::StoreArgs;
 const IDLE_MAX: Duration = Duration::from_secs(15);
 /// An upload reports progress each time that its connection takes this much more.
 const PIECE_BYTES: usize = 128 << 10;
+/// Far more than the writes that a node has under way.
+const EXPIRING_MAX: usize = 16 << 10;
 
-/// The code of a [`Refusal`] that stands for a trial write which the store says that it will expire.
+/// The code of a [`Refusal`] that stands for a write which the store says that it will expire.
 pub const WOULD_EXPIRE: &str = "with an expiry date";
 
 /// The code of one that stands for a damaged trial write which the store took.
@@ -54,7 +59,11 @@ pub fn causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn StdErro
 
 /// A pool of HTTP/1 connections: stores cap each connection's speed, so sharing one would be slow.
 #[derive(Clone, Debug)]
-pub struct Http(reqwest::Client);
+pub struct Http {
+    client: reqwest::Client,
+    /// The paths of the last writes that were refused for their expiry dates.
+    expiring: Arc<Mutex<VecDeque<String>>>,
+}
 
 impl Http {
     pub fn new(bucket: &Url, args: &StoreArgs) -> Result<Self> {
@@ -79,13 +88,26 @@ impl Http {
             None => builder,
         };
         let failed = |error| Error::invalid(format!("cannot set up TLS for the store: {error:?}"));
-        builder.build().map(Self).map_err(failed)
+        Ok(Self { client: builder.build().map_err(failed)?, expiring: Arc::default() })
+    }
+
+    /// Whether the answer for an object that will expire could confirm a save. A writer that got no
+    /// yes reads the object to see if it is there. All other reads pass, so that files can be rescued.
+    fn would_confirm(&self, is_write: bool, path: &str) -> bool {
+        let mut expiring = self.expiring.lock();
+        let is_known = expiring.iter().any(|it| it == path);
+        let is_save = is_write && (path.contains("/packs/") || path.contains("/slots/"));
+        if is_save && !is_known {
+            expiring.truncate(EXPIRING_MAX);
+            expiring.push_front(path.to_owned());
+        }
+        is_save || is_known
     }
 
     /// The library would hand over a body in one piece, and so hide how far it has got.
     async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         if request.body().content_length() <= PIECE_BYTES {
-            return HttpService::call(&self.0, request).await;
+            return HttpService::call(&self.client, request).await;
         }
         let ((head, body), progress) = (request.into_parts(), Progress::current());
         let pieces = body.into_data_stream().map_ok(|whole| {
@@ -94,7 +116,7 @@ impl Http {
             stream::iter(starts.map(piece).map(Ok::<_, HttpError>))
         });
         let body = pieces.try_flatten().inspect_ok(move |_| progress.note());
-        let request = self.0.request(head.method, head.uri.to_string()).headers(head.headers);
+        let request = self.client.request(head.method, head.uri.to_string()).headers(head.headers);
         let failed = |error| HttpError::new(HttpErrorKind::Request, error);
         let response = request.body(reqwest::Body::wrap_stream(body)).send().await;
         let response = http::Response::from(response.map_err(failed)?);
@@ -104,7 +126,7 @@ impl Http {
 
 fn certificates(path: &Path) -> Result<Vec<reqwest::Certificate>> {
     let shown = path.display();
-    let pem = std::fs::read(path)
+    let pem = forklog_core::text::read_bytes(path)
         .map_err(|error| Error::invalid(format!("cannot read {shown}: {error}")))?;
     // A system's bundle may have comments in any encoding.
     let pem = forklog_core::text::without_marks(&String::from_utf8_lossy(&pem));
@@ -126,10 +148,10 @@ impl HttpService for Http {
         // every refusal may already have picked it, and a read is safe to send again.
         let again = (request.method() == reqwest::Method::GET).then(|| request.clone());
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
-        let is_trial =
-            request.method() == reqwest::Method::PUT && request.uri().path().contains(TRIAL_PREFIX);
+        let (is_write, uri) = (request.method() == reqwest::Method::PUT, request.uri().clone());
+        let is_trial = is_write && uri.path().contains(TRIAL_PREFIX);
         let is_stale = |kind| matches!(kind, HttpErrorKind::Request | HttpErrorKind::Interrupted);
-        if is_trial && request.uri().path().ends_with(DAMAGE_TRIAL_SUFFIX) {
+        if is_trial && uri.path().ends_with(DAMAGE_TRIAL_SUFFIX) {
             let damaged = request.clone().map(|body| vec![0; body.content_length()].into());
             let response = self.send(damaged).await?;
             let status = response.status().as_u16();
@@ -146,7 +168,7 @@ impl HttpService for Http {
             (Err(error), Some(again)) if is_stale(error.kind()) => self.send(again).await?,
             (outcome, _) => outcome?,
         };
-        if is_trial && has_expiry_date(&response) {
+        if has_expiry_date(&response) && (is_trial || self.would_confirm(is_write, uri.path())) {
             let refusal = Refusal { status: response.status().as_u16(), code: WOULD_EXPIRE.into() };
             return Err(HttpError::new(HttpErrorKind::Unknown, refusal));
         }

@@ -10,7 +10,9 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use forklog_core::flow::Progress;
 use forklog_core::retry::retry_slow;
-use forklog_core::{Condition, Error, Listed, Object, PutOutcome, Result, Store, Version};
+use forklog_core::{
+    Condition, Error, Listed, Object, PutOutcome, Result, Store, TRIAL_PREFIX, Version,
+};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
@@ -193,9 +195,16 @@ impl S3Store {
             Some((_, "NoSuchBucket")) => {
                 Error::invalid(message).with_hint("create the bucket, or correct --store")
             }
-            Some((_, WOULD_EXPIRE)) => Error::invalid(message).with_hint(
-                "a lifecycle rule would delete the cluster's data; keep it off this prefix",
-            ),
+            Some((_, WOULD_EXPIRE)) => {
+                let hint =
+                    "a lifecycle rule would delete the cluster's data; keep it off this prefix";
+                if key.starts_with(TRIAL_PREFIX) {
+                    return Error::invalid(message).with_hint(hint);
+                }
+                // A save waits for the rule to go, as it does for the end of an outage.
+                self.log_now_and_then(&message, hint);
+                Error::unavailable(message).with_hint(hint)
+            }
             Some((_, KEEPS_DAMAGE)) => Error::invalid(message).with_hint(
                 "this store would keep a save that was damaged on its way; use one that checks a \
                  body against its signature or its Content-MD5",
@@ -205,7 +214,7 @@ impl S3Store {
                 Error::unavailable(message).with_hint("check this machine's clock")
             }
             Some((401 | 403, _) | (_, "ExpiredToken" | "InvalidToken")) => {
-                self.log_denial(&message);
+                self.log_now_and_then(&message, "the store denied a request; check its keys");
                 Error::denied(message).with_hint("check the store's keys and their permissions")
             }
             Some((301, _) | (_, "AuthorizationHeaderMalformed")) => {
@@ -222,11 +231,11 @@ impl S3Store {
     }
 
     /// Most callers retry in silence, so expired keys would otherwise look like an outage.
-    fn log_denial(&self, message: &str) {
+    fn log_now_and_then(&self, cause: &str, advice: &str) {
         let mut logged = self.denial_logged.lock();
         if logged.is_none_or(|at| at.elapsed() >= DENIAL_LOG_INTERVAL) {
             *logged = Some(Instant::now());
-            tracing::error!(cause = message, "the store denied a request; check its keys");
+            tracing::error!(cause, "{advice}");
         }
     }
 }

@@ -10,10 +10,10 @@ use forklog_cache::{CacheArgs, HostCache};
 use forklog_client::{addresses, machine_name};
 use forklog_cluster::LocalCluster;
 use forklog_core::retry::retry;
-use forklog_core::{Env, Error, Result};
+use forklog_core::{Env, Error, Result, Store, text};
 use forklog_host::{Config, Host, HostState, Limits, Parts, Sandboxes};
 use forklog_mount::{Fuse, MountArgs};
-use forklog_net::{ListenArgs, Listener, SameStore, Throttle};
+use forklog_net::{Credentials, ListenArgs, Listener, SameStore, Throttle};
 use forklog_protocol::api::Owner;
 use forklog_protocol::{Router, Servers};
 use forklog_sandbox::{
@@ -113,7 +113,7 @@ impl HostArgs {
             let _ = std::fs::remove_dir(scratch);
             check_syncfs(tried?, self.allow_unheard_syncfs)?;
             // One on another store could save nothing, and so could never hand over again.
-            let same_store = SameStore::of_host(&self.name(), store);
+            let same_store = SameStore::of_host(&self.name(), store.clone());
             // A mistyped address looks like an outage, which only proven settings may ride out.
             let keeps_settings = LiveUpgrade::keeps_settings(&self.saving_settings());
             if !keeps_settings {
@@ -129,9 +129,12 @@ impl HostArgs {
                     .with_hint("name one that runs, and ask for the upgrade again"));
             }
             // Any prefix takes a write, so only a server can vouch for settings that may be new.
-            let is_as_before =
-                keeps_settings || known.is_none() && self.has_configuration_it_read();
-            if verdict != Verdict::Proved && !is_as_before {
+            let is_sound = verdict == Verdict::Proved
+                || keeps_settings
+                || known.is_none()
+                    && self.has_configuration_it_read()
+                    && !lacks_cluster(&*store, patience / 6).await;
+            if !is_sound {
                 let message = "the host's store or --credentials may have changed, and no server can prove it";
                 return Err(Error::unavailable(message).with_hint(
                     "check those settings, and ask again once a server of this release is running",
@@ -150,10 +153,13 @@ impl HostArgs {
         times.is_some_and(|(changed, started)| changed <= started)
     }
 
-    /// The settings with which a mistake would stop every save. They are hashed, since a proxy's URL
-    /// may hold a password.
+    /// A hash of the settings with which a mistake would stop every save, and of what their files hold.
     fn saving_settings(&self) -> String {
-        forklog_net::token_id(&format!("{:?} {:?}", self.store, self.listen.credentials))
+        let StoreArgs { store_credentials, store_ca, .. } = &self.store;
+        let credentials = Credentials::files_in(&self.listen.credentials);
+        let files = store_credentials.iter().chain(store_ca).chain(&credentials);
+        let contents = Vec::from_iter(files.map(|path| text::read_bytes(path).ok()));
+        forklog_net::token_id(&format!("{:?} {contents:?}", self.store))
     }
 
     fn name(&self) -> String {
@@ -180,6 +186,8 @@ impl HostArgs {
     }
 
     pub async fn run(self, signals: &mut Signals, patience: Duration) -> Result<()> {
+        // A later trial must be held against the very files that this start has used.
+        text::pin([]);
         let (upgrade, host_state, socket) = (
             LiveUpgrade::listen(self.identity(), self.saving_settings())?,
             LiveUpgrade::host_state()?,
@@ -286,6 +294,12 @@ impl HostArgs {
         };
         host.shutdown_unless(told_again, patience).await
     }
+}
+
+/// A file's times can mislead, but a mistyped prefix has no roster. Keys that may not read one say nothing.
+async fn lacks_cluster(store: &dyn Store, patience: Duration) -> bool {
+    let roster = retry(patience, || store.get(forklog_server::ROSTER_KEY)).await;
+    roster.map_or_else(|cause| cause.is_retryable(), |it| it.is_none())
 }
 
 fn check_syncfs(is_heard: bool, may_go_unheard: bool) -> Result<()> {

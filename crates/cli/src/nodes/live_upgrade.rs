@@ -4,7 +4,7 @@
 //! so callers must wait in the socket's backlog however long the new program takes to start.
 
 use std::collections::BTreeSet;
-use std::ffi::{CStr, OsStr};
+use std::ffi::{CStr, OsStr, OsString};
 use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
@@ -13,12 +13,13 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output, Stdio};
+use std::process::{Command, Output};
 use std::time::Duration;
 
-use forklog_core::{Error, Result};
+use forklog_core::{Error, Result, text};
 use forklog_host::{Host, HostState, LEGACY_FORMAT};
 use forklog_mount::FROZEN_FORMAT;
+use forklog_net::Credentials;
 use forklog_protocol::version::NODE_VERSION;
 use forklog_protocol::{Address, Servers};
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -32,6 +33,9 @@ use crate::signals::holding_back;
 const HEIR: &str = "FORKLOG_HEIR";
 /// Set with it, to the descriptor of the listening socket.
 const HEIRS_SOCKET: &str = "FORKLOG_HEIRS_SOCKET";
+/// Set with it, to the descriptor of a file that has the [`Settings`]. A trial reads the same from its
+/// standard input.
+const HEIRS_SETTINGS: &str = "FORKLOG_HEIRS_SETTINGS";
 /// Set for a trial and for a heir, to the servers that the host knows. Its seeds may all be gone.
 const KNOWN_SERVERS: &str = "FORKLOG_HAND_OVER_SERVERS";
 /// A program that does not say this in its trial would find its own port taken.
@@ -49,6 +53,9 @@ const OFFERED_STORE: &str = "FORKLOG_HAND_OVER_STORE";
 /// fail its trial. What such a program hands over can be adopted.
 const SEALS_PLACES: &str = "+sealed";
 const RESTART_HINT: &str = "drain the host, and then restart it";
+
+/// Each file of settings, with its bytes.
+type Settings = Vec<(OsString, Vec<u8>)>;
 
 pub struct LiveUpgrade {
     /// Noted at the start, since the kernel's answer changes once the file is replaced.
@@ -82,10 +89,7 @@ impl LiveUpgrade {
 
     /// The socket on which this process listened before its `exec`. Call it only once.
     pub fn socket() -> Result<Option<OwnedFd>> {
-        let number = std::env::var(HEIRS_SOCKET).ok().filter(|_| is_heir());
-        let Some(number) = number.and_then(|number| number.parse().ok()) else { return Ok(None) };
-        // SAFETY: the last program left this descriptor open, and nothing in this one owns it.
-        let socket = unsafe { OwnedFd::from_raw_fd(number) };
+        let Some(socket) = inherited(HEIRS_SOCKET) else { return Ok(None) };
         fcntl_setfd(&socket, FdFlags::CLOEXEC)
             .map_err(|cause| failed("keep the listening socket")(cause.into()))?;
         Ok(Some(socket))
@@ -110,6 +114,7 @@ impl LiveUpgrade {
         socket: BorrowedFd<'_>,
         patience: Duration,
     ) {
+        text::unpin();
         while self.requests.recv().await.is_some() {
             tracing::info!(program = %self.program.display(), "handing over");
             let Err(cause) = self.hand_over(host, servers, socket, patience).await;
@@ -126,7 +131,8 @@ impl LiveUpgrade {
         patience: Duration,
     ) -> Result<std::convert::Infallible> {
         let tried = self.versions_of_files();
-        let adopts_socket = self.try_successor(servers, patience).await?;
+        let settings = serde_json::to_vec(&tried.1).expect("paths and bytes are plain data");
+        let adopts_socket = self.try_successor(servers, &settings, patience).await?;
         let (host_state, _standstill) = host.hand_over(patience).await?;
         // Saving may have taken long, and a program that fails now takes every mount with it.
         if self.versions_of_files() != tried {
@@ -134,10 +140,10 @@ impl LiveUpgrade {
             return Err(Error::invalid(message).with_hint("ask for the upgrade again"));
         }
         let exec = || {
-            let mut file = File::from(memfd_create("legacy", MemfdFlags::CLOEXEC)?);
-            file.write_all(&host_state.encode())?;
-            file.rewind()?;
+            let file = file_of(&host_state.encode(), MemfdFlags::CLOEXEC)?;
+            let settings = file_of(&settings, MemfdFlags::empty())?;
             let mut heir = self.command(servers);
+            heir.env(HEIRS_SETTINGS, settings.as_raw_fd().to_string());
             heir.env(HEIR, std::process::id().to_string()).env_remove(HEIRS_SOCKET).stdin(file);
             // Unlike the original, the copy stays open in an `exec`.
             let copy = adopts_socket.then(|| rustix::io::dup(socket)).transpose()?;
@@ -149,10 +155,17 @@ impl LiveUpgrade {
 
     /// Once this program is gone, a new one that stops would take every mount with it. Returns
     /// whether it adopts the listening socket.
-    async fn try_successor(&self, servers: &Servers, patience: Duration) -> Result<bool> {
+    async fn try_successor(
+        &self,
+        servers: &Servers,
+        settings: &[u8],
+        patience: Duration,
+    ) -> Result<bool> {
+        let settings =
+            file_of(settings, MemfdFlags::CLOEXEC).map_err(failed("keep the settings"))?;
         let mut trial = tokio::process::Command::from(self.command(servers));
         trial.arg("--check").env(OFFERED_FORMAT, format()).env(OFFERED_IDENTITY, &self.identity);
-        trial.env(OFFERED_STORE, &self.store).stdin(Stdio::null()).kill_on_drop(true);
+        trial.env(OFFERED_STORE, &self.store).stdin(settings).kill_on_drop(true);
         let output =
             timeout(patience, trial.output()).await.unwrap_or_else(|late| Err(late.into()));
         let Output { status, stdout, stderr } = output.map_err(failed("run the new program"))?;
@@ -201,8 +214,9 @@ impl LiveUpgrade {
     }
 
     /// Something that changes whenever the program or a file of its settings is written or replaced.
-    fn versions_of_files(&self) -> impl PartialEq + use<> {
-        let settings = files_of_settings().into_iter().map(|it| (std::fs::read(&it).ok(), it));
+    fn versions_of_files(&self) -> (impl PartialEq + use<>, Settings) {
+        let read = |path: PathBuf| std::fs::read(&path).ok().map(|bytes| (path.into(), bytes));
+        let settings = files_of_settings().into_iter().filter_map(read);
         let program = self.program.metadata().ok();
         let program = program.map(|it| (it.dev(), it.ino(), it.len(), it.modified().ok()));
         (program, Vec::from_iter(settings))
@@ -220,8 +234,7 @@ fn files_of_settings() -> BTreeSet<PathBuf> {
         let values = given.try_get_raw(flag.get_id().as_str()).ok().flatten();
         let paths = values.into_iter().flatten().map(PathBuf::from);
         if flag.get_long() == Some("credentials") {
-            let entries = paths.flat_map(std::fs::read_dir).flatten().flatten();
-            files.extend(entries.map(|entry| entry.path()));
+            files.extend(paths.flat_map(|dir| Credentials::files_in(&dir)));
         } else if flag.get_value_names().is_some_and(|names| names == ["FILE"]) {
             files.extend(paths);
         }
@@ -240,6 +253,32 @@ fn program_as_started() -> io::Result<PathBuf> {
     // A descriptor's path would always lead to the old file.
     let is_lasting = !given.starts_with("/proc") && !given.starts_with("/dev/fd");
     Ok(if is_lasting && given.canonicalize().is_ok_and(|it| it == real) { given } else { real })
+}
+
+/// Has a trial and its heir see the same settings, since a heir that stopped at a later edit would
+/// take every mount with it. An earlier release offers none. Call it only once.
+pub fn pin_offered_settings() {
+    let of_trial = || {
+        std::env::var_os(OFFERED_FORMAT).and_then(|_| io::stdin().as_fd().try_clone_to_owned().ok())
+    };
+    let file = inherited(HEIRS_SETTINGS).or_else(of_trial).map(File::from);
+    let Some(file) = file.filter(|it| it.metadata().is_ok_and(|it| it.is_file())) else { return };
+    let tried: Settings = serde_json::from_reader(io::BufReader::new(file)).unwrap_or_default();
+    text::pin(tried.into_iter().map(|(path, bytes)| (path.into(), bytes)));
+}
+
+/// The descriptor that a heir finds in `variable`. Call it only once for each.
+fn inherited(variable: &str) -> Option<OwnedFd> {
+    let number = std::env::var(variable).ok().filter(|_| is_heir())?.parse().ok()?;
+    // SAFETY: the last program left this descriptor open, and nothing in this one owns it.
+    Some(unsafe { OwnedFd::from_raw_fd(number) })
+}
+
+fn file_of(bytes: &[u8], flags: MemfdFlags) -> io::Result<File> {
+    let mut file = File::from(memfd_create("legacy", flags)?);
+    file.write_all(bytes)?;
+    file.rewind()?;
+    Ok(file)
 }
 
 pub fn is_heir() -> bool {

@@ -20,7 +20,7 @@ use crate::context::Context;
 use crate::report::Report;
 use crate::signals::Signals;
 
-pub use self::live_upgrade::is_heir;
+pub use self::live_upgrade::{is_heir, pin_offered_settings};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

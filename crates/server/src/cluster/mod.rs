@@ -32,6 +32,7 @@ pub use log_health::WatchedStore;
 pub use membership::{keep_membership, leave};
 pub use outsiders::tell_members;
 use parking_lot::Mutex;
+pub use roster::KEY as ROSTER_KEY;
 pub(crate) use roster::Member;
 use roster::Roster;
 use tokio::sync::watch;
