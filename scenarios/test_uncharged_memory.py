@@ -12,7 +12,7 @@ from uuid import uuid4
 import httpx
 import pytest
 
-from harness import TRIGGER, Cluster, Scene, known_issue, promise, sh
+from harness import TRIGGER, Cluster, Scene, promise, sh
 from harness.loads import Storm, has_killed
 
 WORK_MIB, CACHE_MIB = 256, 16
@@ -75,11 +75,6 @@ def test_a_merge_is_charged_for_the_paths_in_an_index(cluster: Cluster) -> None:
     promise(taken <= WORK_MIB, taken)
 
 
-@known_issue(
-    harm="crash or hang",
-    text="An import is not charged for the windows of zstd, up to 256 MiB, so it can take more "
-    "memory than a job may.",
-)
 def test_an_import_is_charged_for_its_decompression(cluster: Cluster) -> None:
     zstd = f"zstd -1 --long={27 if TRIGGER else 20}"
     # The layer and the archive around it each fill a window.
@@ -103,11 +98,6 @@ def test_an_import_is_charged_for_its_decompression(cluster: Cluster) -> None:
 
 
 @pytest.mark.heavy
-@known_issue(
-    harm="crash or hang",
-    text="A merge between shards is not charged for its source's earlier merges, which it reads "
-    "whole, so several can take more memory than `--work-memory-mib`.",
-)
 def test_a_merge_is_charged_for_the_links_of_its_source(cluster: Cluster) -> None:
     base = cluster.base()
     source = cluster.create(base)

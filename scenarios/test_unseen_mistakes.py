@@ -72,11 +72,6 @@ def test_no_save_is_confirmed_that_the_store_will_expire(scene: Scene, covered: 
     promise((cluster.resume(mount.session).path / "result").read_bytes() == written)
 
 
-@known_issue(
-    harm="loss",
-    text="A drill on a copy with the original's name can take the live `--log-store` if no server "
-    "has started since the copy.",
-)
 def test_a_drill_leaves_the_live_log_alone(scene: Scene) -> None:
     bucket = Bucket(scene)
     cluster = bucket.up("c", f"--server-arg=--log-store={bucket.url('log')}")
@@ -98,3 +93,25 @@ def test_a_drill_leaves_the_live_log_alone(scene: Scene) -> None:
     drill.stop()
     up = cluster.run("cluster", "up")
     promise(up.code == 0 and cluster.run("show", session).code == 0, up)
+
+
+def test_a_new_route_to_the_main_bucket_needs_a_server_or_an_operator(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster = bucket.up("c", f"--server-arg=--log-store={bucket.url('log')}")
+    session = cluster.create()
+    first, second = (f"{scene.proxy(bucket.store.url).url}/forklog/c" for _ in range(2))
+
+    def serves(route: str) -> bool:
+        server = Node.server(cluster, "added", route, log=bucket.url("log"))
+        eventually(lambda: server.process.poll() is not None or server.is_ready())
+        if server.process.poll() is None:
+            cluster.call(*cluster.through(server.url), "show", session)
+        return server.stop() == 0
+
+    promise(serves(first))
+    cluster.call("cluster", "down")
+    promise(serves(first))
+    promise(not serves(second))
+    for key in bucket.keys("log/log/routes/"):
+        bucket.delete(key)
+    promise(serves(second))

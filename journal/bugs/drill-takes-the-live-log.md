@@ -8,12 +8,12 @@
 
 **Fix.** Each server that starts stores an empty object under `cluster/marks/`, and then names it in `log/mark`. A server whose main bucket lacks the named object does not start. A backup is made while the servers are stopped, so it lacks the mark of their next start.
 
-**What was rejected.** Recording the endpoint refuses servers that reach one store by different routes. Holding the log against `cluster/ends/` refuses a log that 9e01e68 led last, since it keeps no such record.
+**What was rejected.** Recording only one endpoint refuses servers that reach one store by different routes. Holding the log against `cluster/ends/` refuses a log that 9e01e68 led last, since it keeps no such record.
 
-**What is left.** Until the original starts again, it and its copy are the same bytes, and a drill cannot be told from a move. The original then refuses the log that the drill has used.
+**A second fix.** Until the original starts again, it and its copy are the same bytes, and only their addresses differ. Each server now records under `log/routes/` the pair of addresses at which it reaches the log and the main bucket. One that reaches the log at a known address, and the main bucket at a new one, starts only if a running member passes the proof of one store with it. That lets servers use different routes. A move of both buckets changes both addresses, and needs nothing.
 
-**Test.** `a_backup_with_the_originals_name_cannot_take_its_log` in `crates/server/tests/damage.rs`.
+**What is left.** A log that only 9e01e68 has used has no record. Nor is a drill seen that also reaches the live log by a new address, or a copy that is put at the original's own address.
 
-**Cost.** With `--log-store`, four more requests at each start, and one empty object that stays.
+**Tests.** `a_backup_with_the_originals_name_cannot_take_its_log` in `crates/server/tests/damage.rs`. `test_a_drill_leaves_the_live_log_alone` and `test_a_new_route_to_the_main_bucket_needs_a_server_or_an_operator` in `scenarios/test_unseen_mistakes.py`.
 
-**What is left** has an expected failure, `test_a_drill_leaves_the_live_log_alone` in `scenarios/test_unseen_mistakes.py`, with two stand-ins. After the drill, the original does not start.
+**Cost.** With `--log-store`, six more requests at each start, and one empty object that stays. A stopped cluster whose main bucket alone gets a new address does not start until `log/routes/` is deleted.

@@ -46,3 +46,8 @@ untracked file is an input of a tracked output, and git's side of the comparison
 
 Such a merge compares the target with its base, and the next build redoes what depends on the files that were
 taken along.
+
+## Other expected failures
+
+`scenarios/test_merged_builds.py` has one for a tracked output whose input is untracked, and one for the scratch
+directories of an image, which `--preset code` leaves behind by their names. No further fix was tried for either.

@@ -30,3 +30,8 @@ server five minutes behind. `a_file_that_is_dated_ahead_takes_no_other_into_the_
 
 Every true merge reads the keys that the target has changed since the ancestor, in its turn, and waits up to 5
 ms after the merge before it.
+
+## What is left
+
+A clock that is over 30 minutes ahead is not followed. `test_an_edit_comes_after_an_output_from_a_clock_far_ahead` in
+`scenarios/test_merged_builds.py` is the expected failure. No fix was tried for it.

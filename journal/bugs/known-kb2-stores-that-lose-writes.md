@@ -8,10 +8,12 @@
 
 **Fix.** A server does not start if the store says that its trial objects will expire. S3 documents the header `x-amz-expiration` for this, and that directory buckets put only `NotImplemented` in it. A replica or a partial restore whose log is behind the rest [stays closed](known-kb1-newest-slots-lost.md), and nodes on different replicas [fail their proof](host-left-on-old-bucket.md) unless the copy arrives at once.
 
-**What is left.** A node cannot see a rule that covers only `packs/` or `log/`, or is added later, until objects are gone. Nor can it see a whole store that went back to one instant, or writes that two regions both accept.
+**A second fix.** A rule that came later, or covered only `packs/` or `log/`, went unseen. A pack or a slot whose reply has an expiry date now counts as not stored, and so does the read by which its writer would find it there after all. The save waits as in an outage, and the node logs why. Other reads pass, so that files can be rescued.
 
-**Test.** `test_a_bucket_that_expires_objects_is_refused` in `scenarios/test_other_stores.py`, with a proxy that adds the header. No real store with such a rule was tried.
+**What is left.** What was stored before the rule is saved only by removing the rule in time. One save can still be confirmed if the reply to its write is lost. A node cannot see a rule that the store does not announce, a whole store that went back to one instant, or writes that two regions both accept.
 
-**Cost.** A cluster whose bucket has such a rule no longer starts until the rule is kept off its prefix.
+**Tests.** `test_a_bucket_that_expires_objects_is_refused` in `scenarios/test_other_stores.py`, and `test_no_save_is_confirmed_that_the_store_will_expire` in `scenarios/test_unseen_mistakes.py`, both with a proxy that adds the header. No real store with such a rule was tried.
 
-**What is left** has two expected failures in `scenarios/test_unseen_mistakes.py`. In `test_a_store_that_went_back_whole_serves_no_old_file`, a stopped cluster gets an earlier copy of its prefix, and serves the earlier file. In `test_no_save_is_confirmed_that_the_store_will_expire`, a proxy announces a date for a pack, and its save is confirmed. Refusing such a write was not tried: it would stop a running cluster for a rule of any length, and save nothing that was already stored.
+**Cost.** A cluster whose bucket has such a rule no longer starts, or stops saving, until the rule is kept off its prefix, however distant the date.
+
+**The expected failure** is `test_a_store_that_went_back_whole_serves_no_old_file` in `scenarios/test_unseen_mistakes.py`: a stopped cluster gets an earlier copy of its prefix, and serves the earlier file.

@@ -1,4 +1,4 @@
-# A merge between shards is not charged for its source's links
+# A merge between shards was not charged for its source's links
 
 **Found by** the developers, by reading: see [bounded merges](../bounded-merges.md).
 
@@ -6,6 +6,10 @@
 
 **Cause.** The source's leader sends all of its links in one answer, and each merge keeps its own copy. Neither side is charged.
 
-**What is left.** It is open, and no fix was tried. The leader that answers cannot simply wait for the budget, since the merge that asks may hold it on the same server.
+**Fix.** The leader that answers cannot wait for the budget, since the merge that asks may hold it on the same server. So the merge pays ahead, for four copies of an answer of 512 KiB, and says how much it has paid for. The leader reads one row at a time and keeps no more than that. If there is more, it gives only the size, and the merge pays and asks again.
 
-**Test.** `test_a_merge_is_charged_for_the_links_of_its_source` in `scenarios/test_uncharged_memory.py` is the expected failure.
+**What is left.** When the two are on different servers, the leader's copy counts against the budget of the one that asks.
+
+**Test.** `test_a_merge_is_charged_for_the_links_of_its_source` in `scenarios/test_uncharged_memory.py`.
+
+**Cost.** Over 512 KiB of links take a second call, and a merge whose links pass a ninth of the budget is `invalid`. The leader makes one scan for each row, where it made one for each session. Neither was timed.

@@ -8,10 +8,10 @@
 
 **Fix.** Just before the `exec`, the program's file, the configuration and every file that the settings name are compared with what they were before the trial. If either has changed, the old program carries on.
 
-**What is left.** An edit between that comparison and the new program's reading of the file is not seen. A second trial was rejected, since every mount would be frozen for it.
+**A second fix.** An edit between that comparison and the new program's reading of the files still ended every mount. A second trial was rejected, since every mount would be frozen for it. The running program now reads the files once, and gives those bytes to both the trial and the new program, which looks at the files again only once it serves.
 
-**Test.** `test_a_reload_starts_nothing_that_it_has_not_tried` in `scenarios/test_reloads.py`.
+**Tests.** `test_a_reload_starts_nothing_that_it_has_not_tried` in `scenarios/test_reloads.py`, and `test_an_edit_just_before_a_reloads_start_ends_no_mount` in `scenarios/test_late_edits.py`, where a script in the place of the program makes the edit.
 
 **Cost.** None.
 
-**What is left** has an expected failure, `test_an_edit_just_before_a_reloads_start_ends_no_mount` in `scenarios/test_late_edits.py`. A script in the place of the program makes the edit. No fix was tried for it.
+**What is left.** A host of 9e01e68 passes on no bytes. The program's own file can still be replaced in the last instant.

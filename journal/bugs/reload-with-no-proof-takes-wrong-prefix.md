@@ -13,14 +13,18 @@
 
 | Option | Why not |
 |---|---|
-| Require a roster under the new prefix | A copy of the bucket has one. |
+| Require only a roster under the new prefix | A copy of the bucket has one. |
 | Have the old server read an object that the trial wrote | It reads only packs, and not for a host's token. |
 | Always upgrade the servers first | Either order is promised, and is safe with the same settings. |
 
-**What is left.** The file's age is misjudged if the clock was set back by more than the time from the host's start to the edit, or if a whole directory with an older file is renamed into the path. It matters only in an upgrade from 9e01e68 before any server. That release also does not notice an edit between the trial and the start.
+**What is left.** The file's age is misjudged if the clock was set back by more than the time from the host's start to the edit, or if a whole directory with an older file is renamed into the path. It matters only in an upgrade from 9e01e68 before any server, to a prefix that holds a cluster. That release also does not notice an edit between the trial and the start.
 
 **Tests.** `test_an_upgrade_before_the_servers_keeps_its_store` and `test_a_reload_with_no_server_keeps_its_store` in `scenarios/test_other_stores.py`.
 
 **Cost.** A reload that changes the store's settings is refused while no server answers. A host of 9e01e68 whose configuration file has changed in any way since its start or last reload can be upgraded only after one of its servers.
 
-**What is left** has an expected failure: the case `directory` of the first test, which swaps two directories. Counting the times of the directories in the path was not tried, since any new file in `/etc` moves one.
+**A second fix.** Such an upgrade also needs a roster under its prefix, so a mistyped one is refused whatever the times say. The case `directory` of the first test shows it, and so did a real host and server of 9e01e68. Keys that may not read the roster leave the decision to the times.
+
+**What failed.** Counting each directory of the path whose change time differs from its modification time was built, and catches a plain swap. But one new file in that directory hides the swap again, and a `chown` of it, as by an installer, would refuse a sound upgrade. It was dropped.
+
+**The expected failure** is the case `copy and directory`, where the wrong prefix holds a copy of the cluster.

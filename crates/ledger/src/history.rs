@@ -146,7 +146,8 @@ pub async fn last_links(from: &impl Reader, point: Point) -> Result<Vec<Link>> {
     Ok(last)
 }
 
-async fn first_links(
+/// The links at the first position from `first` to `last` that has any.
+pub async fn first_links(
     from: &impl Reader,
     session: SessionId,
     first: Position,

@@ -78,7 +78,13 @@ impl Server {
     ) -> Result<Self> {
         let store = config.log_bucket.as_ref().map_or(store.clone(), |log| log.beside(store));
         let store = WatchedStore::new(store);
+        if let Some(bucket) = &config.log_bucket {
+            bucket.require_route(&*store, &net).await?;
+        }
         let cluster = Cluster::open(&config, &env, store.clone()).await?;
+        if let Some(bucket) = &config.log_bucket {
+            bucket.record_route().await?;
+        }
         let store: Arc<dyn Store> = store;
         let packs = Arc::new(StorePacks::new(store.clone()));
         let node = Arc::new(Node {

@@ -131,7 +131,12 @@ async fn a_shard_that_has_lost_objects_stays_closed_and_the_other_serves() {
 async fn a_log_in_its_own_bucket_opens_only_from_there() {
     let [main, log, other] = [(); 3].map(|()| Arc::<MemoryStore>::default());
     let bucket = |name: &str, store: &Arc<MemoryStore>| {
-        Some(LogBucket { name: name.into(), owner: "main".into(), store: store.clone() })
+        Some(LogBucket {
+            name: name.into(),
+            owner: "main".into(),
+            route: Default::default(),
+            store: store.clone(),
+        })
     };
     for _ in 0..2 {
         assert_eq!(run_with(&main, bucket("fast", &log)).await, Ok(vec![0, 1]));
@@ -203,7 +208,12 @@ async fn copy_all(from: &MemoryStore, to: &MemoryStore) {
 async fn a_backup_with_the_originals_name_cannot_take_its_log() {
     let [main, log, main_copy, log_copy] = [(); 4].map(|()| Arc::<MemoryStore>::default());
     let bucket = |store: &Arc<MemoryStore>| {
-        Some(LogBucket { name: "fast".into(), owner: "main".into(), store: store.clone() })
+        Some(LogBucket {
+            name: "fast".into(),
+            owner: "main".into(),
+            route: Default::default(),
+            store: store.clone(),
+        })
     };
     assert_eq!(run_with(&main, bucket(&log)).await, Ok(vec![0, 1]));
     copy_all(&main, &main_copy).await;
@@ -220,7 +230,12 @@ async fn a_backup_with_the_originals_name_cannot_take_its_log() {
 async fn an_older_copy_of_a_log_in_its_own_bucket_stays_closed() {
     let [main, log, copy] = [(); 3].map(|()| Arc::<MemoryStore>::default());
     let bucket = |store: &Arc<MemoryStore>| {
-        Some(LogBucket { name: "fast".into(), owner: "main".into(), store: store.clone() })
+        Some(LogBucket {
+            name: "fast".into(),
+            owner: "main".into(),
+            route: Default::default(),
+            store: store.clone(),
+        })
     };
     assert_eq!(run_with(&main, bucket(&log)).await, Ok(vec![0, 1]));
     copy_all(&log, &copy).await;
@@ -237,6 +252,7 @@ async fn a_copy_of_the_main_bucket_cannot_take_the_originals_log() {
             log_bucket: Some(LogBucket {
                 name: "fast".into(),
                 owner: owner.into(),
+                route: Default::default(),
                 store: log.clone(),
             }),
             ..Config::new("server".into(), Address("server".into()))

@@ -81,6 +81,10 @@ fn name_of(store: &StoreArgs) -> Result<String> {
     store.location().map(|location| format!("{}/{}", location.bucket, location.prefix))
 }
 
+fn address_of(store: &StoreArgs) -> Result<String> {
+    Ok(forklog_net::token_id(&store.location()?.endpoint.unwrap_or_default()))
+}
+
 impl ServerArgs {
     pub async fn run(self, signals: &mut Signals) -> Result<()> {
         let (metrics, throttle) = (Metrics::default(), Throttle::default());
@@ -88,7 +92,8 @@ impl ServerArgs {
         let open_log_bucket = |url| {
             let args = StoreArgs { store: url, ..self.store.clone() };
             let (name, owner) = (name_of(&args)?, name_of(&self.store)?);
-            Result::Ok(LogBucket { name, owner, store: metrics.measure(args.open()?) })
+            let route = [address_of(&args)?, address_of(&self.store)?];
+            Result::Ok(LogBucket { name, owner, route, store: metrics.measure(args.open()?) })
         };
         let log_bucket = self.log_store.map(open_log_bucket).transpose()?;
         let listener = Listener::bind(&self.listen)?;

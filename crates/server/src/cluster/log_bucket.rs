@@ -13,9 +13,14 @@ use forklog_core::retry::retry;
 use forklog_core::{Condition, Error, Listed, Object, PutOutcome, Result, Store};
 use forklog_log::envelope::Envelope;
 use forklog_log::read_object;
+use forklog_protocol::Net;
+use forklog_protocol::same_store::Greet;
+use futures::StreamExt;
 use futures::future::try_join;
+use futures::stream::FuturesUnordered;
 
-use super::START_TIMEOUT;
+use super::roster::{self, Member, Roster};
+use super::{START_TIMEOUT, STORE_TIMEOUT};
 
 /// Every shard's head and slots lie under it.
 pub const LOG_PREFIX: &str = "log/";
@@ -33,6 +38,8 @@ pub struct LogBucket {
     /// The same for the main bucket. The log records it, so that no other cluster uses this log.
     pub owner: String,
     pub store: Arc<dyn Store>,
+    /// Hashes of the addresses at which this server reaches the log and the main bucket.
+    pub route: [String; 2],
 }
 
 impl LogBucket {
@@ -74,6 +81,49 @@ impl LogBucket {
                 "give --store and --log-store as they were at one stop; or, if {key} was lost \
                  from the right bucket, delete {MARK_KEY}"
             )))
+    }
+
+    /// Until the original starts again, only its address tells it from a copy with the same name. So a
+    /// log that is where it was takes a main bucket at a new address only on a running server's proof.
+    pub(crate) async fn require_route(&self, main: &dyn Store, net: &Net) -> Result<()> {
+        let (routes, own) = self.route_keys();
+        let known = retry(START_TIMEOUT, || self.store.list(&routes)).await?;
+        if known.is_empty() || known.iter().any(|it| it.key == own) {
+            return Ok(());
+        }
+        let roster = read_object(main, roster::KEY, START_TIMEOUT, Roster::decode).await?;
+        let members = roster.iter().flat_map(|(roster, _)| roster.members.values());
+        let greet = |it: &Member| {
+            let (net, address) = (net.clone(), it.address.clone());
+            async move { retry(STORE_TIMEOUT, || net.call(&address, &Greet {})).await }
+        };
+        let mut answers = FuturesUnordered::from_iter(members.map(greet));
+        while let Some(answer) = answers.next().await {
+            if answer.is_ok() {
+                return Ok(());
+            }
+        }
+        let Self { name, owner, .. } = self;
+        let message = format!(
+            "the log in {name} has been used with {owner} at another address, which may be another copy"
+        );
+        Err(Error::invalid(message).with_hint(format!(
+            "give a copy its own --log-store; or, if this is the same bucket, start beside a running \
+             server, or delete the objects under {routes}"
+        )))
+    }
+
+    pub(crate) async fn record_route(&self) -> Result<()> {
+        let (_, own) = self.route_keys();
+        retry(START_TIMEOUT, || self.store.put(&own, Bytes::new(), Condition::Always))
+            .await
+            .map(drop)
+    }
+
+    /// The prefix of all routes that share this one's way to the log, and this one's key.
+    fn route_keys(&self) -> (String, String) {
+        let [log, main] = &self.route;
+        (format!("log/routes/to-{log}/"), format!("log/routes/to-{log}/from-{main}"))
     }
 
     /// No marked object is ever deleted, so a write that arrives late names one that is there.

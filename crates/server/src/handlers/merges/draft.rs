@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use super::answer;
 use super::attempt::Shared;
-use super::lineage::state;
+use super::lineage::{Searches, state};
 
 /// Enough for a merge of a thousand files, and little enough to start beside large jobs.
 const START_BYTES: u64 = 8 << 20;
@@ -96,7 +96,8 @@ impl Draft {
         }
         offload(async move {
             let Planned { plan, job, .. } = early;
-            let plan = plan.follow(&state(&self.target), &self).await?;
+            let plan =
+                plan.follow(&state(&self.target), &Searches { draft: &self, job: &job }).await?;
             tracing::debug!(%target, is_kept = plan.is_some(), "a plan followed its target");
             Ok(plan.map(|plan| Planned { plan, job, target, may_fast_forward: true }))
         })
@@ -128,7 +129,7 @@ impl Draft {
             job: &job,
             source: &state(source),
             target: &state(&self.target),
-            ancestry: self,
+            ancestry: &Searches { draft: self, job: &job },
             policy,
             source_session: source.point.session,
             may_fast_forward,

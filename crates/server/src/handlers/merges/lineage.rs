@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
-use forklog_core::{Error, Position, Result, SessionId, Snapshot};
+use forklog_core::{Error, Position, Reservation, Result, SessionId, Snapshot};
 use forklog_ledger::history::{self, Cause};
 use forklog_ledger::pins::{self, Held};
 use forklog_log::View;
@@ -21,28 +23,60 @@ use super::attempt::Shared;
 use super::draft::Draft;
 use crate::ShardLeader;
 
+/// Enough for a thousand plain links, and within what a merge reserves at its start.
+const FIRST_LINKS_BYTES: u64 = 512 << 10;
+/// An answer is held as the leader's links, as bytes on either side, and as the merge's links.
+const ANSWER_COPIES: u64 = 4;
+/// What a list or a glob takes besides its contents.
+const PART_BYTES: usize = 48;
+
 type LinksBySession = BTreeMap<SessionId, Vec<history::Link>>;
 
 /// The links of a session and of all in its family that it descends from. They come in one answer
 /// because the collector may move a link from one session to another between two reads.
+///
+/// The leader cannot wait for memory, which the merge that asks may be holding. So that merge pays
+/// ahead, and is told only the size of links that need more than `bytes_max`.
 #[derive(Serialize, Deserialize)]
-pub struct LinksBelow(SessionId);
-call!(LinksBelow => LinksBySession, "server/links-below", Binary, Admin, |c| [c.0.family]);
+pub struct LinksBelow {
+    tip: SessionId,
+    bytes_max: u64,
+}
+call!(LinksBelow => Below, "server/links-below", Binary, Admin, |c| [c.tip.family]);
 
-pub async fn links_below(
-    led: Arc<ShardLeader>,
-    LinksBelow(tip): LinksBelow,
-) -> Result<LinksBySession> {
-    let view = led.shard.view();
-    let (mut found, mut unread) = (LinksBySession::new(), vec![tip]);
+#[derive(Serialize, Deserialize)]
+pub struct Below {
+    bytes: u64,
+    links: Option<LinksBySession>,
+}
+
+pub async fn links_below(led: Arc<ShardLeader>, call: LinksBelow) -> Result<Below> {
+    let (view, LinksBelow { tip, bytes_max }) = (led.shard.view(), call);
+    let (mut found, mut unread, mut bytes) = (LinksBySession::new(), vec![tip], 0);
     while let Some(session) = unread.pop() {
-        if session.family == tip.family && !found.contains_key(&session) {
-            let links = history::links(&view, session).await?;
+        if session.family != tip.family || found.contains_key(&session) {
+            continue;
+        }
+        let (kept, mut next) = (found.entry(session).or_default(), Position(0));
+        loop {
+            let links = history::first_links(&view, session, next, Position(u64::MAX)).await?;
+            let Some(link) = links.first() else { break };
+            next = link.at.next();
             unread.extend(links.iter().map(|link| link.to.session));
-            found.insert(session, links);
+            bytes += links.iter().map(bytes_of).sum::<u64>();
+            if bytes <= bytes_max {
+                kept.extend(links);
+            }
         }
     }
-    led.confirmed(Ok(found)).await
+    led.confirmed(Ok(Below { bytes, links: (bytes <= bytes_max).then_some(found) })).await
+}
+
+fn bytes_of(link: &history::Link) -> u64 {
+    let lists = link.policies.iter().flat_map(|it| [&it.exclude, &it.keep_target, &it.take_source]);
+    let globs =
+        lists.map(|list| list.iter().map(|it| PART_BYTES + it.len()).sum::<usize>() + PART_BYTES);
+    (size_of_val(link) + PART_BYTES + globs.sum::<usize>()) as u64
 }
 
 /// What a point was forked from, if it is the start of a fork.
@@ -72,11 +106,39 @@ struct Ledgers<'a> {
     led: &'a ShardLeader,
     own: View,
     others: Mutex<BTreeMap<SessionId, Vec<Link>>>,
+    job: &'a Reservation,
+    /// What `job` is charged for `others`.
+    charged: AtomicU64,
     tips: [Point; 2],
     doubted: &'a Mutex<BTreeSet<Exclusion>>,
 }
 
+impl Drop for Ledgers<'_> {
+    fn drop(&mut self) {
+        self.job.refund(*self.charged.get_mut());
+    }
+}
+
 impl Ledgers<'_> {
+    /// Each further round allows an eighth more than the last one needed, up to what a job may use.
+    async fn links_below(&self, tip: SessionId) -> Result<LinksBySession> {
+        let mut bytes_max = FIRST_LINKS_BYTES;
+        loop {
+            let paid = ANSWER_COPIES * bytes_max;
+            self.charged.fetch_add(paid, Relaxed);
+            self.job.charge(paid).await?;
+            let call = LinksBelow { tip, bytes_max };
+            let Below { bytes, links } = self.led.node.call(tip.shard(), &call).await?;
+            let spare = paid - if links.is_some() { bytes } else { 0 };
+            self.charged.fetch_sub(spare, Relaxed);
+            self.job.refund(spare);
+            match links {
+                Some(links) => return Ok(links),
+                None => bytes_max = bytes + bytes / 8,
+            }
+        }
+    }
+
     /// An older link does not say which of its globs the preset wrote, but its record may show that
     /// there was no preset. Nor does it matter if its source is an earlier state of one of the tips,
     /// since such a glob is true of the source itself, and misleads only about what came before.
@@ -106,7 +168,7 @@ impl Ledgers<'_> {
             return Ok(convert(history::last_links(&self.own, point).await?));
         }
         if !self.others.lock().contains_key(&session) {
-            let below = self.led.node.call(session.shard(), &LinksBelow(session)).await?;
+            let below = self.links_below(session).await?;
             let mut others = self.others.lock();
             for (session, links) in below {
                 others.entry(session).or_insert_with(|| convert(links));
@@ -137,46 +199,53 @@ fn convert(links: Vec<history::Link>) -> Vec<Link> {
     links.into_iter().map(link).collect()
 }
 
-impl Draft {
+/// A draft's searches for ancestors, and the job that pays for them.
+pub struct Searches<'a> {
+    pub draft: &'a Draft,
+    pub job: &'a Reservation,
+}
+
+impl Searches<'_> {
     fn graph(&self) -> Ledgers<'_> {
-        let Shared { led, source, doubted, .. } = &*self.shared;
-        let (own, tips) = (led.shard.view(), [source.point, self.target.point]);
-        Ledgers { led, own, others: Mutex::default(), tips, doubted }
+        let Self { draft, job } = self;
+        let Shared { led, source, doubted, .. } = &*draft.shared;
+        let (own, tips) = (led.shard.view(), [source.point, draft.target.point]);
+        Ledgers { led, own, others: Mutex::default(), job, charged: 0.into(), tips, doubted }
     }
 }
 
-impl Ancestry for Draft {
+impl Ancestry for Searches<'_> {
     async fn ancestors(
         &self,
         ignored: &BTreeSet<Exclusion>,
         met: &mut BTreeSet<Exclusion>,
     ) -> Result<Vec<State>> {
-        let Shared { source, ancestors, .. } = &*self.shared;
-        let (tips, graph, mut states) = ([source, &self.target], self.graph(), Vec::new());
+        let Shared { source, ancestors, .. } = &*self.draft.shared;
+        let (tips, graph, mut states) = ([source, &self.draft.target], self.graph(), Vec::new());
         for point in newest_common_ancestors(&graph, graph.tips, ignored, met).await? {
             let tip = tips.into_iter().find(|tip| tip.point == point);
             let known = tip.map(state).or_else(|| ancestors.lock().get(&point).cloned());
             let state = match known {
                 Some(state) => state,
                 // This takes a lock, so it must not wait for a thread that is busy with trees.
-                None => on_own_task(self.shared.clone().hold(point)).await?,
+                None => on_own_task(self.draft.shared.clone().hold(point)).await?,
             };
             ancestors.lock().insert(point, state.clone());
             states.push(state);
         }
         if states.is_empty() {
-            let snapshot = Snapshot::of_root(self.target.base_root);
+            let snapshot = Snapshot::of_root(self.draft.target.base_root);
             states.push(State { session: None, position: Position(0), snapshot });
         }
         Ok(states)
     }
 
     async fn is_source_at(&self, ancestor: &State) -> Result<bool> {
-        is_only_forked_from(&self.graph(), self.shared.source.point, ancestor).await
+        is_only_forked_from(&self.graph(), self.draft.shared.source.point, ancestor).await
     }
 
     fn is_doubted(&self, exclusion: &Exclusion) -> bool {
-        self.shared.doubted.lock().contains(exclusion)
+        self.draft.shared.doubted.lock().contains(exclusion)
     }
 }
 

@@ -1,0 +1,94 @@
+"""A merge leaves no build stale, drops no file for its name, and costs what it brings."""
+
+from itertools import pairwise
+from pathlib import Path
+
+from harness import TRIGGER, Cluster, Scene, known_issue, promise, sh
+from test_merge_limits import work
+
+PROJECT = r"printf 'out: in\n\tcp in out\n' > Makefile; echo old > in; git init -q"
+COMMIT = "git add .; git -c user.name=a -c user.email=a commit -qm a"
+FAST_HOST = """
+#include <string.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+static int is_host;
+__attribute__((constructor)) static void start(int count, char **words) {
+    for (int at = 1; at < count; at++) is_host |= !strcmp(words[at], "host");
+}
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int status = syscall(SYS_clock_gettime, clock, time);
+    if (is_host && clock == CLOCK_REALTIME && !access(FLAG, F_OK)) time->tv_sec += AHEAD;
+    return status;
+}
+"""
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A tracked output is stale after a merge if an untracked file is its input.",
+)
+def test_a_tracked_output_is_redone_for_an_untracked_input(cluster: Cluster) -> None:
+    untrack = "git rm -q --cached in; git -c user.name=a -c user.email=a commit -qm b"
+    base = cluster.base(f"{PROJECT}; make -s; {COMMIT}; {untrack if TRIGGER else ':'}")
+    target = cluster.create(base)
+    (source,) = cluster.call("fork", target)["children"]
+    work(cluster, target, "make -sB; touch own")
+    work(cluster, source, "echo new > in")
+    cluster.call("merge", source, "--into", target, "--preset=code")
+    promise(work(cluster, target, "make -s; cat out") == "new\n")
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A merge's times can leave a build stale if a host's clock is over 30 minutes ahead.",
+)
+def test_an_edit_comes_after_an_output_from_a_clock_far_ahead(scene: Scene) -> None:
+    Path("fast.c").write_text(FAST_HOST)
+    flag, seconds = Path("ahead").absolute(), 2400 if TRIGGER else 300
+    sh(f"""cc -shared -fPIC -DFLAG='"{flag}"' -DAHEAD={seconds} -o fast.so fast.c""", Path())
+    cluster = scene.up(env={"LD_PRELOAD": str(Path("fast.so").resolve())})
+    target = cluster.create(cluster.base(f"{PROJECT}; echo out > .gitignore; {COMMIT}"))
+    (source,) = cluster.call("fork", target)["children"]
+    # The edit comes first, so that no time of the source's is late enough for the merge.
+    work(cluster, source, "echo new > in")
+    # The store refuses a clock that is 15 minutes off, so this one is right again for the save.
+    work(cluster, target, f"make -n; cat in; touch {flag}; make -s; rm {flag}")
+    cluster.call("merge", source, "--into", target, "--preset=code")
+    promise(work(cluster, target, "make -s; cat out") == "new\n")
+
+
+@known_issue(
+    harm="wrong answer",
+    text="In an image, `--preset code` leaves [scratch directories](docs/merging.md#images) behind "
+    "by their names.",
+)
+def test_the_preset_drops_no_file_of_an_image_for_its_name(cluster: Cluster) -> None:
+    target, path = cluster.create(cluster.image()), "tmp/result" if TRIGGER else "work/result"
+    (source,) = cluster.call("fork", target)["children"]
+    work(cluster, target, "touch work/own")
+    work(cluster, source, f"echo 42 > {path}")
+    cluster.call("merge", source, "--into", target, "--preset=code")
+    promise(cluster.run("cat", target, path).out == "42\n")
+
+
+@known_issue(
+    harm="other",
+    text="Merges in a row that bring untracked files cost the square of their number, since each "
+    "dates again all that the earlier ones brought.",
+)
+def test_a_merge_leaves_alone_what_earlier_ones_brought(cluster: Cluster) -> None:
+    target = cluster.create(cluster.base(f"{PROJECT}; {COMMIT}"))
+    work(cluster, target, "touch own")
+    listings = []
+    for source in cluster.call("fork", target, "-n", 4)["children"]:
+        work(
+            cluster,
+            source,
+            f"mkdir {source}; touch {source}/{{1..10}}" + "; git add ." * (not TRIGGER),
+        )
+        cluster.call("merge", source, "--into", target, "--preset=code")
+        listings.append(set(work(cluster, target, "find s-* -type f -printf '%p:%T@\n'").split()))
+    rewritten = [len(before - after) for before, after in pairwise(listings)]
+    promise(rewritten[-1] <= rewritten[0], rewritten)
