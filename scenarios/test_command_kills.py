@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TRIGGER, Cluster, Result, Scene, eventually, known_issue, promise, within
+from harness import TRIGGER, Cluster, Result, Scene, eventually, promise, within
 from harness.processes import Marked, shim_of
 
 HOG = "dd if=/dev/zero of=/dev/null bs=300M count=1"
@@ -199,17 +199,46 @@ def test_an_overfull_host_is_not_the_commands_doing(scene: Scene, cluster: Clust
     promise(set(codes) <= {0, 125}, codes)
 
 
-@known_issue(
-    harm="other",
-    text="After its shim is killed, a lease runs no command and takes no `put` or `get` until it"
-    " is paused and resumed.",
-)
 def test_a_killed_shim_is_replaced(cluster: Cluster) -> None:
     mount = cluster.container()
     shim = shim_of(cluster, mount)
     if TRIGGER:
         os.kill(shim, signal.SIGKILL)
     promise(within(5, lambda: cluster.exec(mount, "true", "--timeout=10").code == 0))
+
+
+def test_a_new_shim_repeats_nothing_and_tells_of_the_old_ones_end(cluster: Cluster) -> None:
+    mount = cluster.container()
+    Path("given").write_text("first")
+    calls = [
+        ["exec", mount.lease, "--key=command", "--", "sh", "-c", "echo ran >> log"],
+        ["put", mount.lease, "--key=file", "given", "/work/given"],
+    ]
+    for call in calls:
+        cluster.call(*call)
+    cluster.exec(mount, "echo later > given").ok()
+    for death in range(2):
+        shim = shim_of(cluster, mount)
+        os.kill(shim, signal.SIGKILL)
+        eventually(lambda shim=shim: not Path(f"/proc/{shim}/cwd").exists())
+        # Nobody was waiting, so the next command hears of it, and so does its repeat.
+        calls.insert(0, ["exec", mount.lease, f"--key=next-{death}", "--", "touch", "never"])
+        for call in calls * 2:
+            assert cluster.run("--json", *call).kind == "interrupted", call
+        assert cluster.exec(mount, "ls; cat log given").ok().out == "given\nlog\nran\nlater\n"
+    cluster.call("put", mount.lease, "given", "/work/given")
+    assert cluster.run("get", mount.lease, "/work/given", "-").ok().out == "first"
+
+
+def test_a_shim_that_left_no_keys_is_not_replaced(cluster: Cluster) -> None:
+    """So it is with one of an earlier release."""
+    mount = cluster.container()
+    shim = shim_of(cluster, mount)
+    (mount.path.parents[1] / ".sandboxes" / mount.lease / "shim-keys").unlink()
+    os.kill(shim, signal.SIGKILL)
+    eventually(lambda: not Path(f"/proc/{shim}/cwd").exists())
+    for _ in range(3):
+        assert "pause and resume" in cluster.exec(mount, "true").err
 
 
 TRACED = """#include <signal.h>

@@ -266,6 +266,22 @@ def test_an_outage_between_two_probes_is_not_the_agents_timeout(cluster: Cluster
     assert not trial["reward_valid"]
 
 
+@pytest.mark.parametrize("rest", ["", "> /dev/null 2>&1 &"], ids=["command", "background"])
+def test_an_outage_is_not_the_tasks_own_timeout(cluster: Cluster, rest: str) -> None:
+    add_task(cluster, "test -e /tmp/done")
+    body = f"""
+        work = "sleep 4; timeout 4 dd if=/bin/tar of=/tmp/f conv=fsync && touch /tmp/done"
+        command = asyncio.create_task(environment.exec(f"({{work}}) {rest}"))
+        await asyncio.sleep(2)
+        if {TRIGGER}:
+            forklog("cluster", "faults", "--outage")
+        await asyncio.sleep(10)
+        forklog("cluster", "faults")
+        await command
+        await asyncio.sleep(3)"""
+    promise_reward(harbor_trial(cluster, TASK, "", agent(body)), 1)
+
+
 def test_an_agent_that_blocks_the_event_loop_is_not_held_up(cluster: Cluster) -> None:
     """The block begins while a probe waits, and outlasts the limit on that call."""
     add_task(cluster, "true")

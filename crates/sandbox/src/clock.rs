@@ -14,6 +14,7 @@
 //! The clock asks its host about both a few times a second, so a quick command asks nothing. A host
 //! that does not answer stands still, and so has a machine on which the clock itself wakes late.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io;
 use std::path::Path;
@@ -23,15 +24,17 @@ use std::time::Duration;
 use forklog_core::retry::FOREVER;
 use forklog_core::{Error, LeaseId, Result, Store};
 use forklog_host::Host;
-use forklog_protocol::api::LeaseOutages;
 use futures::FutureExt;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::pace::Pace;
-use crate::registry::{ACCEPT_PAUSE, address, bind_patiently, listen_async};
+use crate::registry::{
+    ACCEPT_PAUSE, address, bind_patiently, is_listed, listen_async, registry_of,
+};
 
 const SOCKET: &str = "outages";
 const TICK: Duration = Duration::from_millis(250);
@@ -266,6 +269,34 @@ impl Clock {
     }
 }
 
+/// A clock for each lease whose caller keeps limits of its own. It sees background processes too.
+#[derive(Default)]
+pub struct LeaseClocks(Arc<Mutex<HashMap<LeaseId, Duration>>>);
+
+impl LeaseClocks {
+    /// The first call starts the lease's clock, which runs until the lease ends.
+    pub fn waited(&self, mount_dir: &Path, lease: LeaseId) -> io::Result<Duration> {
+        let mut readings = self.0.lock();
+        if let Some(waited) = readings.get(&lease) {
+            return Ok(*waited);
+        }
+        let limits = Limits { time_limit: None, timeout: FOREVER, spares_daemons: false };
+        let mut clock =
+            Clock::start(File::open(registry_of(mount_dir))?.into(), lease, limits, true);
+        readings.insert(lease, Duration::ZERO);
+        let readings = self.0.clone();
+        tokio::spawn(async move {
+            while is_listed(&clock.registry, lease) {
+                let _ = clock.ask(FOREVER, Streams::default(), false).await;
+                readings.lock().insert(lease, clock.waited());
+                clock.sleep(TICK).await;
+            }
+            readings.lock().remove(&lease);
+        });
+        Ok(Duration::ZERO)
+    }
+}
+
 async fn ask(registry: &File, question: &Question) -> Answer {
     let exchange = async || {
         let mut socket = UnixStream::connect(address(registry, SOCKET)).await?;
@@ -308,12 +339,6 @@ async fn answer(host: Host, pace: Arc<Pace>, mut caller: UnixStream) -> io::Resu
         pace.look();
     }
     send(&mut caller, &Answer { slow_time: pace.slow_time(), may_be_slowed, ..answer }).await
-}
-
-/// What a clock of the lease would be told now.
-pub async fn outages_of(host: &Host, lease: LeaseId) -> LeaseOutages {
-    let answer = look_up(host, Question { lease, is_backed_up: false, settles: false }).await;
-    LeaseOutages { seconds: answer.outages.as_secs_f64(), is_waiting: answer.is_waiting }
 }
 
 async fn look_up(host: &Host, Question { lease, is_backed_up, settles }: Question) -> Answer {

@@ -15,7 +15,7 @@ from typing import Any, Self, Unpack
 import anyio
 
 from ._config import key_or_fresh
-from ._disturbance import Disturbance
+from ._disturbance import SILENCE_MAX, Disturbance
 from ._exec import ExecOptions, StartOptions
 from ._output import CompletedCommand
 from .client import AsyncClient, LimitOptions
@@ -42,8 +42,6 @@ MESSAGE_BYTES_MAX = 4096
 # A command that takes longer than this to die is held by an outage.
 DEATH_WAIT = 30.0
 SIGNAL_INTERVAL = 1.0
-# As on a host, an answer that takes longer than this has met an outage and not mere latency.
-SILENCE_MAX = 2.0
 PROBE_INTERVAL, TICK = 0.5, 0.25
 
 
@@ -163,14 +161,18 @@ class DisposableSession:
     def _note_delay(self, seconds: float) -> None:
         self.disturbance.held_up += seconds
 
+    def _note_wait(self, seconds: float) -> None:
+        self._note_delay(seconds)
+        self.disturbance.processes_waited(seconds)
+
     async def _probe_for_outages(self) -> None:
         """Counts those that no call fails for, and those that hold up only a background process.
 
         The answer takes a server, the store and the host, and nothing that the task can slow down.
-        It also has the host's own count, for outages that only the host meets.
+        It also says for how long outages have kept any process of the lease waiting.
         """
         body = {"lease": self.workspace.lease, "key": "", "stdout_offset": 0, "stderr_offset": 0}
-        last = None
+        last = waited = 0.0
         while self.disturbance.failure is None:
             await asyncio.sleep(PROBE_INTERVAL)
             probe = asyncio.create_task(self.client._servers.call_unnoticed("exec/read", body))
@@ -192,10 +194,12 @@ class DisposableSession:
             if isinstance(probe.exception(), Fenced):
                 return
             # A host or a server of an earlier release tells of none.
-            if probe.exception() is None and (outages := probe.result().get("outages")):
-                if last and (last["is_waiting"] or outages["is_waiting"]):
-                    self._note_delay(max(outages["seconds"] - last["seconds"], 0))
-                last = outages
+            if probe.exception() is None and "outages" in probe.result():
+                # An upgrade starts the host's count again.
+                growth, last = max(probe.result()["outages"] - last, 0), probe.result()["outages"]
+                waited += growth
+                self._note_delay(growth)
+                self.disturbance.processes_waited(waited)
 
     async def _exec(
         self, words: Sequence[str], options: ExecOptions, patience: float | None
@@ -206,9 +210,9 @@ class DisposableSession:
             try:
                 done = await self.workspace.exec(*words, **options)
             except TimedOut as timeout:
-                self._note_delay(timeout.waited_seconds)
+                self._note_wait(timeout.waited_seconds)
                 raise
-            self._note_delay(done.waited_seconds)
+            self._note_wait(done.waited_seconds)
             return done
 
     async def _exec_within(
@@ -231,7 +235,7 @@ class DisposableSession:
             finally:
                 running.cancel()
         done = running.result()
-        self._note_delay(done.waited_seconds)
+        self._note_wait(done.waited_seconds)
         if not in_time:
             self.disturbance.time_ran_out(since=held_up)
             if done.signal == SIGKILL:

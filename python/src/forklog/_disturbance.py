@@ -12,6 +12,8 @@ from .errors import Interrupted
 
 # An agent that runs out of time is scored, unless outages took this many seconds of it.
 HELD_UP_MIN = 1.0
+# As on a host, an answer that takes longer than this has met an outage and not mere latency.
+SILENCE_MAX = 2.0
 
 
 class Disturbance:
@@ -29,6 +31,11 @@ class Disturbance:
     def check(self) -> None:
         if self.failure is not None:
             raise self.failure
+
+    def processes_waited(self, seconds: float) -> None:
+        """Clocks in the container run on through an outage, so a test may have failed of it."""
+        if seconds >= SILENCE_MAX:
+            self.record(Interrupted(f"outages kept its processes waiting for {seconds:.1f} s"))
 
     def time_ran_out(self, since: float = 0.0) -> None:
         """No outage puts off a framework's own time limit. `since` is `held_up` at its start."""

@@ -76,19 +76,10 @@ pub struct ExecProgress {
     pub stderr: Piece,
     /// It comes with the last of the output.
     pub outcome: Option<ExecOutcome>,
-    /// Only an `exec/read` with an empty key gets it.
+    /// Only an `exec/read` with an empty key gets it: for how many seconds outages have kept any
+    /// process of the lease waiting, since the first such call or the host's last upgrade.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub outages: Option<LeaseOutages>,
-}
-
-/// What a command's clock goes by, for a caller that keeps a time limit of its own.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct LeaseOutages {
-    /// For how long the lease's host has been failed, or has stood still, since it started or was
-    /// upgraded.
-    pub seconds: f64,
-    /// Whether any process of the lease is waiting in its mount.
-    pub is_waiting: bool,
+    pub outages: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

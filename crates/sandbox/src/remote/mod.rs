@@ -27,6 +27,7 @@ mod runtime;
 mod seccomp;
 mod shim;
 mod spec;
+mod spent_keys;
 mod streams;
 mod tenancy;
 

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
+use std::io::ErrorKind::{ConnectionRefused, NotFound};
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::Arc;
@@ -53,6 +54,7 @@ pub struct Relay {
     filter: OnceCell<Option<Base64>>,
     /// The shims that are being started.
     starts: Mutex<HashMap<LeaseId, Arc<OnceCell<()>>>>,
+    clocks: clock::LeaseClocks,
 }
 
 impl Relay {
@@ -74,6 +76,7 @@ impl Relay {
             chunks,
             filter: OnceCell::new(),
             starts: Mutex::default(),
+            clocks: clock::LeaseClocks::default(),
         }
     }
 
@@ -98,7 +101,9 @@ impl Relay {
         let tree = self.host.live_workspace(lease).await?.tree();
         if name == ReadOutput::NAME && ReadOutput::WIRE.decode::<ReadOutput>(&body)?.key.is_empty()
         {
-            let outages = Some(clock::outages_of(&self.host, lease).await);
+            let failed = |cause| Error::unavailable(format!("cannot start a clock: {cause}"));
+            let waited = self.clocks.waited(&self.mount_dir, lease).map_err(failed)?;
+            let outages = Some(waited.as_secs_f64());
             return Ok(Wire::Json.encode(&ExecProgress { outages, ..ExecProgress::default() }));
         }
         let answer = while_wanted(async {
@@ -195,7 +200,7 @@ impl Relay {
     ) -> Result<Bytes> {
         let mount = LeaseMount { lease, mount_dir: self.mount_dir.clone() };
         let answer = match ask_running_shim(&mount, name, body).await {
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound => {
+            Err(cause) if matches!(cause.kind(), NotFound | ConnectionRefused) => {
                 let is_slow = |_| Error::unavailable(format!("{lease} has no shim yet"));
                 let start = timeout(WAIT_MAX, self.start_shim_once(&mount, tree, limits));
                 start.await.map_err(is_slow)??;
@@ -204,8 +209,8 @@ impl Relay {
             answer => answer,
         };
         answer.map_err(|cause| match cause.kind() {
-            // A new shim would not know which keys have run.
-            io::ErrorKind::ConnectionRefused => Error::interrupted(format!(
+            // It has left no record of which keys have run, so no other has taken its place.
+            ConnectionRefused => Error::interrupted(format!(
                 "the shim of {lease} was killed, and its commands with it"
             ))
             .with_hint("do not score them; pause and resume to run more"),

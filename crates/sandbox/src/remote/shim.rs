@@ -16,8 +16,6 @@ use forklog_protocol::api::{Base64, Limits};
 use forklog_protocol::{Caller, Incoming, Router};
 use forklog_tree::ImageConfig;
 use nix::sys::signal::SigSet;
-use rustix::fs::{RenameFlags, renameat_with};
-use rustix::io::Errno;
 use rustix::process::setsid;
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use serde::{Deserialize, Serialize};
@@ -30,6 +28,7 @@ use super::container::Containers;
 use super::files::Files;
 use super::limits::ContainerLimits;
 use super::runtime::{Runtime, no_runtime};
+use super::spent_keys::SpentKeys;
 use crate::process::{close_all_but, exited, fork};
 use crate::registry::{ACCEPT_PAUSE, address, ask_host, is_listed, listen, registry_of};
 use crate::view::View;
@@ -101,6 +100,7 @@ struct Shim {
     listener: UnixListener,
     registry: File,
     host: OwnedFd,
+    keys: Arc<SpentKeys>,
 }
 
 impl Shim {
@@ -122,16 +122,22 @@ impl Shim {
         // The socket gets its name once it listens, so one that refuses a call is a dead shim's.
         let unnamed = format!("{SOCKET}-{}", rand::random::<u64>());
         let listener = listen(&address(&registration, &unnamed))?;
-        match renameat_with(&registration, unnamed, &registration, SOCKET, RenameFlags::NOREPLACE) {
-            Err(Errno::EXIST) => return Ok(None),
-            renamed => renamed?,
-        }
+        let Some(keys) = SpentKeys::take_over(&registration, &unnamed)? else {
+            return std::fs::remove_file(address(&registration, &unnamed)).map(|()| None);
+        };
         listener.set_nonblocking(true)?;
-        Ok(Some(Self { settings, workspace, listener, registry, host: host.process }))
+        Ok(Some(Self {
+            settings,
+            workspace,
+            listener,
+            registry,
+            host: host.process,
+            keys: keys.into(),
+        }))
     }
 
     async fn serve(self) -> io::Result<()> {
-        let Self { settings, workspace, listener, registry, host } = self;
+        let Self { settings, workspace, listener, registry, host, keys } = self;
         let (listener, lease) = (tokio::net::UnixListener::from_std(listener)?, settings.lease);
         let mut router = Router::default();
         let root = if settings.image.is_some() { Path::new("/") } else { &settings.fixed_path };
@@ -149,7 +155,7 @@ impl Shim {
                     continue;
                 };
                 let _ = greeting::send(&caller, &Some(VERSION), &[own.as_fd()]);
-                tokio::spawn(answer(router.clone(), caller));
+                tokio::spawn(answer(router.clone(), keys.clone(), caller));
             }
         };
         tokio::select! {
@@ -162,7 +168,7 @@ impl Shim {
 }
 
 /// A call is its name, a line break and its JSON. The host has checked the caller's rights.
-async fn answer(router: Arc<Router>, mut host: UnixStream) -> io::Result<()> {
+async fn answer(router: Arc<Router>, keys: Arc<SpentKeys>, mut host: UnixStream) -> io::Result<()> {
     if host.peer_cred()?.uid() != rustix::process::geteuid().as_raw() {
         return Ok(());
     }
@@ -172,7 +178,7 @@ async fn answer(router: Arc<Router>, mut host: UnixStream) -> io::Result<()> {
     let incoming = Incoming { caller: Caller::Admin, name, body: body.as_bytes() };
     let reply: Result<_> = tokio::select! {
         biased;
-        reply = router.answer(incoming) => reply,
+        reply = async { keys.admit(name, body)?; router.answer(incoming).await } => reply,
         // An answer that nobody gets must not count as sent.
         Ok(()) = hung_up(&host) => return Ok(()),
     };
