@@ -48,6 +48,41 @@ def test_a_time_limit_kills_a_daemon_after_kill_all(cluster: Cluster) -> None:
     promise(within(4, lambda: cluster.exec(mount, f"kill -0 {pid}").code == 1))
 
 
+@pytest.mark.parametrize(
+    "runtime",
+    [
+        "runc",
+        "crun",
+        pytest.param(
+            "runsc",
+            marks=known_issue(
+                harm="wrong answer",
+                text="Under gVisor, a daemon that resets `ulimit -m`, as `su` does, outlives its"
+                " command's time limit.",
+            ),
+        ),
+    ],
+)
+def test_a_time_limit_kills_a_daemon_that_has_shed_its_mark(scene: Scene, runtime: str) -> None:
+    cluster = scene.up(f"--runtime={runtime}")
+    mount, shed = cluster.container(), "ulimit -m 4000000;" * TRIGGER
+    script = f"""{CONFINED}
+        {"kill -9 -1; sleep 1" * (runtime != "runsc")}
+        ({shed} setsid sh -c 'echo $$ > pid; exec sleep 999' > /dev/null 2>&1 &); sleep 999"""
+    assert cluster.exec(mount, script, "--time-limit=8").code == 124
+    pid = int(cluster.exec(mount, "cat pid").ok().out)
+    promise(within(4, lambda: cluster.exec(mount, f"kill -0 {pid}").code == 1))
+
+
+@pytest.mark.parametrize("memory", ["32m", "64m", "128m"])
+def test_full_shared_memory_leaves_a_small_container_running(cluster: Cluster, memory: str) -> None:
+    mount = cluster.resume(cluster.create(None, f"--memory={memory if TRIGGER else '512m'}"))
+    cluster.exec(mount, "echo kept > /dev/shm/first", f"--image={cluster.image()}").ok()
+    fills = [cluster.exec(mount, f"cat /dev/zero > {it}/full") for it in ("/dev/shm", "/etc")]
+    done = cluster.exec(mount, "rm /dev/shm/full /etc/full; cat /dev/shm/first")
+    promise(all("No space" in it.err for it in fills) and done.out == "kept\n", (fills, done))
+
+
 def test_a_terminal_survives_kill_all(cluster: Cluster) -> None:
     script = f"""{CONFINED}
         sleep 999 & kill -9 {"-1" if TRIGGER else "$!"}; sleep 3; echo after; exit 3"""

@@ -6,6 +6,7 @@
 //!
 //! The kernel keeps a removed cgroup for as long as it has cached files, so empty cells are used again.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -13,13 +14,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rustix::process::Pid;
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::counters::{Counter, Group};
 
 const PREFIX: &str = "cell-";
 /// A cell is taken while any process of its command lives. Past this many, commands get none.
 const CELLS_MAX: usize = 256;
+/// A killed process forks no more, so a few are enough even for a fork bomb.
+const KILL_ROUNDS_MAX: usize = 100;
 const VERSION_1_LIMITS: &[&str] = &["memory.limit_in_bytes", "memory.memsw.limit_in_bytes"];
 const VERSION_2_LIMITS: &[&str] = &["memory.max", "memory.swap.max", "cpu.max"];
 
@@ -51,6 +54,19 @@ impl Tenant {
     /// A process with one thread joins the cell by writing `0` to this.
     pub fn door(&self) -> BorrowedFd<'_> {
         self.0.door.as_fd()
+    }
+
+    /// Kills whatever is in the cell. Returns whether none of it can run again.
+    pub fn kill_all(&self) -> bool {
+        let mut killed = HashSet::new();
+        (0..KILL_ROUNDS_MAX).any(|_| {
+            let (members, known) = (self.0.members(), killed.len());
+            let ids = members.iter().flat_map(|it| it.lines()).filter_map(|id| id.parse().ok());
+            for process in ids.filter_map(Pid::from_raw).filter(|it| killed.insert(*it)) {
+                let _ = kill_process(process, Signal::KILL);
+            }
+            members.is_ok() && killed.len() == known
+        })
     }
 
     /// How many of the command's processes have been killed for memory.
@@ -141,7 +157,11 @@ impl Cell {
     }
 
     fn is_empty(&self) -> bool {
-        fs::read(self.dir.join("cgroup.procs")).is_ok_and(|members| members.is_empty())
+        self.members().is_ok_and(|members| members.is_empty())
+    }
+
+    fn members(&self) -> io::Result<String> {
+        fs::read_to_string(self.dir.join("cgroup.procs"))
     }
 }
 

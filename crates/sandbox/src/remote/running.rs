@@ -255,6 +255,11 @@ impl Command {
             }
         };
         drop(supervisor);
+        match &ending {
+            Ok(Ending::Killed(outcome)) if outcome.timed_out && clock.spares_daemons() => {}
+            Ok(Ending::Killed(_)) | Err(_) => tenancy.kill_rest(),
+            Ok(_) => {}
+        }
         *self.controls.lock() = VecDeque::new();
         let (mut outcome, mut complaint) = (tenancy.judge(&ending).await, "");
         match (&ending, &mut outcome) {

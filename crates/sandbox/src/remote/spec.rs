@@ -33,15 +33,15 @@ const CAPABILITIES: [Capability; 14] = [
     Capability::SysChroot,
 ];
 /// Each one's mount point, type, source and options.
-const FILE_SYSTEMS: [[&str; 4]; 7] = [
+const FILE_SYSTEMS: [[&str; 4]; 6] = [
     ["/proc", "proc", "proc", "nosuid,noexec,nodev"],
     ["/dev", "tmpfs", "tmpfs", "nosuid,strictatime,mode=755,size=65536k"],
     ["/dev/pts", "devpts", "devpts", "nosuid,noexec,newinstance,ptmxmode=0666,mode=0620,gid=5"],
     ["/sys", "sysfs", "sysfs", "nosuid,noexec,nodev,ro"],
     ["/sys/fs/cgroup", "cgroup", "cgroup", "ro,nosuid,noexec,nodev"],
     ["/dev/mqueue", "mqueue", "mqueue", "nosuid,noexec,nodev"],
-    ["/dev/shm", "tmpfs", "shm", "nosuid,noexec,nodev,mode=1777,size=65536k"],
 ];
+const SHARED_MEMORY_KIB_MAX: u64 = 64 << 10;
 const MASKED: [&str; 12] = [
     "/proc/acpi",
     "/proc/asound",
@@ -116,6 +116,10 @@ impl Plan<'_> {
     fn spec(self) -> Result<Spec> {
         let own = FILE_SYSTEMS
             .map(|[at, kind, source, options]| mount(at.as_ref(), kind, source.as_ref(), options));
+        // No kill frees these pages, so they and a full layer must leave room to run `rm`.
+        let kibibytes = SHARED_MEMORY_KIB_MAX.min((self.limits.memory.bytes / 4) >> 10);
+        let options = format!("nosuid,noexec,nodev,mode=1777,size={kibibytes}k");
+        let shared = mount("/dev/shm".as_ref(), "tmpfs", "shm".as_ref(), &options);
         SpecBuilder::default()
             .version("1.0.2")
             .root(RootBuilder::default().path(self.root).readonly(false).build()?)
@@ -125,7 +129,7 @@ impl Plan<'_> {
             ))
             .process(self.process()?)
             .linux(self.linux()?)
-            .mounts(Vec::from_iter(own.into_iter().chain(self.binds)))
+            .mounts(Vec::from_iter(own.into_iter().chain([shared]).chain(self.binds)))
             .build()
     }
 

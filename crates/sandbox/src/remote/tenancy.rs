@@ -199,6 +199,13 @@ impl Tenancy {
         greeting::send(&self.container.channel.0, &false, &fds)
     }
 
+    /// Kills what a supervisor may have missed, since a process can shed its mark but not its cell.
+    pub fn kill_rest(&self) {
+        if self.cell.as_ref().is_some_and(|cell| !cell.kill_all()) {
+            self.container.kill();
+        }
+    }
+
     /// Completes the outcome that the supervisor gave, or finds out why it gave none.
     pub async fn judge(self, ending: &Result<Ending>) -> Result<ExecOutcome> {
         let container @ Container { counters, started, ended, .. } = &*self.container;
