@@ -3,6 +3,8 @@
 import shutil
 from pathlib import Path
 
+import pytest
+
 from harness import TRIGGER, Cluster, Mount, Scene, promise, sh, within
 
 
@@ -65,3 +67,31 @@ def test_a_shared_root_keeps_a_replaced_fixed_path(scene: Scene, cluster: Cluste
         repo.mkdir()
     let_it_run()
     promise((mount.path / "file").exists() and not (repo / "file").exists())
+
+
+@pytest.fixture
+def outside(scene: Scene) -> Path:
+    """A directory that is in no temporary one, which a sandbox would not show."""
+    top = Path("/", f"outside-{scene.directory.name}")
+    top.mkdir()
+    scene.cleanup.callback(shutil.rmtree, top)
+    return top
+
+
+@pytest.mark.parametrize("exists", [True, False])
+def test_a_wide_share_works_above_the_fixed_path_and_a_secret(
+    cluster: Cluster, outside: Path, exists: bool
+) -> None:
+    repo, token = outside / "above/repo", outside / "keys/token"
+    sh(f"mkdir -p keys results {'above/repo' * exists}; touch keys/other", outside)
+    token.write_text(cluster.admin_token)
+    mount = cluster.resume(cluster.create(cluster.base("true", f"--at={repo}")))
+    script = f"echo work > {repo}/file; cd {outside}; echo shared > keys/other"
+    flags = ["--share=/", "--private=/usr", f"--url={cluster.url}", f"--token-file={token}"]
+    assert leave_waiting(cluster, mount, f"{script}; cat {token} > results/seen", *flags)
+    if TRIGGER:
+        sh("rm -rf above; mkdir -p above/repo; echo renewed > new; mv new keys/token", outside)
+    let_it_run()
+    promise((mount.path / "file").exists() and not (repo / "file").exists())
+    seen = [(outside / it).read_text() for it in ("results/seen", "keys/other")]
+    promise(seen == ["", "shared\n"], seen)

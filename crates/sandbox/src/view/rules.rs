@@ -58,7 +58,10 @@ pub struct Rules {
 
 /// What a sandbox hides of the `secrets`, which must have been resolved.
 pub fn hidden_paths(at: &Path, sharing: &Sharing, secrets: &Secrets) -> io::Result<Vec<PathBuf>> {
-    let Rules { by_path, secrets, .. } = Rules::of_sandbox(at, sharing, secrets, &BTreeSet::new())?;
+    // Another's sandbox has only plain binds, and a root of its own.
+    let keeps_names = |dir: &Path| dir.parent().is_none();
+    let Rules { by_path, secrets, .. } =
+        Rules::with(at, sharing, secrets, &BTreeSet::new(), keeps_names)?;
     let holders = by_path.into_iter().filter(|it| it.1 == Rule::Hidden).map(|it| it.0);
     Ok(secrets.into_iter().chain(holders).filter(|it| it.exists()).collect())
 }
@@ -70,6 +73,17 @@ impl Rules {
         sharing: &Sharing,
         secrets: &Secrets,
         workspaces: &BTreeSet<PathBuf>,
+    ) -> io::Result<Self> {
+        Self::with(at, sharing, secrets, workspaces, can_stand_in)
+    }
+
+    /// `keeps_names` says whether a shared directory can be a stand-in.
+    fn with(
+        at: &Path,
+        sharing: &Sharing,
+        secrets: &Secrets,
+        workspaces: &BTreeSet<PathBuf>,
+        keeps_names: fn(&Path) -> bool,
     ) -> io::Result<Self> {
         let mut rules = Self::over(Rule::ReadOnly);
         let sys = if sharing.net { Rule::ReadOnly } else { Rule::Sys };
@@ -99,7 +113,8 @@ impl Rules {
             }
         }
         let commands_home = sharing.home.as_deref().and_then(real_home);
-        for home in callers_home.iter().chain(&commands_home).collect::<BTreeSet<_>>() {
+        let homes = BTreeSet::from_iter(callers_home.iter().chain(&commands_home));
+        for &home in &homes {
             if !is_hidden(&rules, home) {
                 rules.add_home(home.clone(), sharing);
             }
@@ -114,12 +129,23 @@ impl Rules {
         let starts_empty =
             |it: &PathBuf| matches!(rules.by_path.get(it), Some(Rule::Empty | Rule::Run));
         rules.secrets.retain(|it| !starts_empty(it));
+        // Programs make names in a home and in a directory that was asked for, but not in the root.
+        let may_stand_in = |dir: &Path| {
+            let takes_names = homes.iter().copied().chain(&sharing.paths).any(|it| it == dir);
+            dir.parent().is_none() || !takes_names && keeps_names(dir)
+        };
         for path in &secrets.named {
-            rules.keep_name_covered(path)?;
+            if let Some(dir) = rules.keep_name_covered(path) {
+                rules.own_names(dir, may_stand_in, "the secret", path)?;
+            }
         }
         // Its writes would reach the machine if any directory on the way there were replaced.
-        for dir in at.ancestors().skip(1).chain(real_name(at).ancestors().skip(1)) {
-            rules.require_unshared(dir, "the fixed path", at)?;
+        let ends =
+            at.ancestors().skip(1).map(real_name).chain(real_name(at).parent().map(Into::into));
+        for end in ends {
+            for dir in end.ancestors().filter(|dir| dir.is_dir()) {
+                rules.own_names(dir, may_stand_in, "the fixed path", at)?;
+            }
         }
         Ok(rules)
     }
@@ -166,31 +192,40 @@ impl Rules {
     }
 
     /// A cover on the machine's own name would go when that is replaced, as a token is at its renewal.
-    /// A layer's names are the view's already.
-    fn keep_name_covered(&mut self, secret: &Path) -> io::Result<()> {
+    /// A layer's names are the view's already. Returns the directory that shows the name.
+    fn keep_name_covered<'a>(&mut self, secret: &'a Path) -> Option<&'a Path> {
         let dir = secret.ancestors().skip(1).find(|dir| dir.is_dir());
         let shows = |dir: &&Path| real_name(dir) == *dir && !is_within(dir, &self.secrets);
-        let Some(dir) = dir.filter(shows) else { return Ok(()) };
+        let dir = dir.filter(shows)?;
         if self.nearest(dir).1 == Rule::ReadOnly && can_stand_in(dir) {
             self.by_path.insert(dir.to_owned(), Rule::ReadOnly);
             self.stand_ins.insert(dir.to_owned());
         }
-        self.require_unshared(dir, "the secret", secret)
+        Some(dir)
     }
 
-    /// A shared directory has to stay the real one, so no mount in it lasts once the machine replaces
-    /// the name. Programs make no names in the root, which can therefore be a stand-in.
-    fn require_unshared(&mut self, dir: &Path, what: &str, held: &Path) -> io::Result<()> {
-        if self.nearest(dir).1 != Rule::Shared || dir == TERMINALS {
+    /// No mount in the real directory lasts once the machine replaces the name. So a shared one gets a
+    /// stand-in, whose entries are shared, and which takes no new ones.
+    fn own_names(
+        &mut self,
+        dir: &Path,
+        may_stand_in: impl Fn(&Path) -> bool,
+        what: &str,
+        held: &Path,
+    ) -> io::Result<()> {
+        if self.nearest(dir).1 != Rule::Shared || dir == TERMINALS || is_within(dir, &self.secrets)
+        {
             return Ok(());
         }
-        if dir.parent().is_none() {
+        if may_stand_in(dir) {
+            self.by_path.insert(dir.to_owned(), Rule::Shared);
             self.stand_ins.insert(dir.to_owned());
             return Ok(());
         }
         let (dir, held) = (dir.display(), held.display());
         Err(io::Error::other(format!(
-            "{dir} cannot be shared, since it holds {what} {held}; share only its other entries"
+            "{dir} cannot be shared, since it holds {what} {held}; \
+             share only its other entries, or make it --private"
         )))
     }
 
@@ -218,9 +253,10 @@ impl Rules {
     pub fn make_room(&mut self, at: &Path, hidden: &BTreeSet<PathBuf>) -> io::Result<PathBuf> {
         let (existing, missing) = split_at_missing(at, hidden)?;
         let at = existing.join(&missing);
-        if at.parent().is_some_and(|dir| self.stand_ins.contains(dir)) {
+        let entry = PathBuf::from_iter(existing.iter().chain(missing.iter().take(1)));
+        if entry.parent().is_some_and(|dir| self.stand_ins.contains(dir)) {
             // A copy of the machine's entry would put the workspace on the machine's name again.
-            self.by_path.insert(at.clone(), Rule::Hidden);
+            self.by_path.insert(entry, Rule::Hidden);
             return Ok(at);
         }
         if missing.as_os_str().is_empty() || is_within(&existing, &self.secrets) {
