@@ -12,11 +12,11 @@ use forklog_protocol::api::{LINK_LOCAL, Network};
 use ipnet::Ipv4Net;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::mount::{UnmountFlags, mount_bind, unmount};
-use rustix::process::{PidfdFlags, pidfd_open};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use rustix::thread::{UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
 use super::routes::Routes;
-use super::{GATEWAY, RESOLVER, RESOLVER_SETTINGS, SUBNET, arrivals, filter};
+use super::{GATEWAY, RESOLVER, RESOLVER_SETTINGS, SUBNET, arrivals, departures, filter};
 use super::{name_server_in, prepare_namespace, resolver_settings, start_helper, through_helper};
 use crate::process::exited;
 
@@ -27,6 +27,7 @@ pub struct ContainerNetwork {
     _lifeline: PipeWriter,
     /// A pidfd.
     helper: OwnedFd,
+    helpers_id: Pid,
     _filter_of_arrivals: Option<OwnedFd>,
 }
 
@@ -52,12 +53,17 @@ impl ContainerNetwork {
         for network in allowed.into_iter().filter(|it| !LINK_LOCAL.contains(it)) {
             routes.add(network, GATEWAY)?;
         }
-        let helper = pidfd_open(helper, PidfdFlags::empty())?;
-        Ok(Some(Self { _lifeline: held, helper, _filter_of_arrivals: arrivals }))
+        let (helpers_id, helper) = (helper, pidfd_open(helper, PidfdFlags::empty())?);
+        Ok(Some(Self { _lifeline: held, helper, helpers_id, _filter_of_arrivals: arrivals }))
     }
 
     pub fn is_alive(&self) -> bool {
         poll(&mut [PollFd::new(&self.helper, PollFlags::IN)], Some(&Timespec::default())) != Ok(1)
+    }
+
+    /// Passes on what the container had sent. All of its processes must be gone.
+    pub async fn flush(&self) {
+        departures::flush(self.helpers_id, &self.helper).await;
     }
 
     /// It returns once the helper has exited.

@@ -5,6 +5,7 @@
 
 mod arrivals;
 mod container;
+mod departures;
 mod filter;
 mod routes;
 mod sandbox;

@@ -189,6 +189,7 @@ impl Containers {
             }
         }
         if let Some(dead) = current.take() {
+            let _ = tokio::time::timeout(STOP_TIMEOUT, dead.end()).await;
             self.delete(&dead.id).await;
         }
         let id = cgroups::container_id(&self.settings.mount_dir, self.settings.lease);
@@ -266,8 +267,7 @@ impl Containers {
     pub async fn stop(&self) {
         let stop = async {
             if let Some(container) = self.current.lock().await.take() {
-                container.kill();
-                container.exit.clone().await;
+                container.end().await;
                 // All else that such a runtime has made goes with this process.
                 let is_plain = self.runtime().is_ok_and(Runtime::leaves_only_cgroups);
                 if !(is_plain && cgroups::remove_those_of(&container.id)) {

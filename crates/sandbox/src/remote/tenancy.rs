@@ -108,6 +108,15 @@ impl Container {
         }
     }
 
+    /// Returns once it is dead, and what it had sent has left.
+    pub async fn end(&self) {
+        self.kill();
+        self.exit.clone().await;
+        if let Some(network) = &self.network {
+            network.flush().await;
+        }
+    }
+
     /// Kills it if its way out closes, since its connections cannot be brought back.
     pub fn depend_on_network(self: &Arc<Self>) -> io::Result<()> {
         let Some(network) = &self.network else { return Ok(()) };
