@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -72,3 +73,36 @@ def test_a_signal_that_comes_before_the_hosts_is_not_the_commands_doing(
 def test_no_command_can_pass_its_own_signal_off_as_a_stop(cluster: Cluster) -> None:
     done = cluster.exec(cluster.container(), f"{'kill $PPID 1;' * TRIGGER} exit 3")
     promise(done.code == 3, done)
+
+
+# With no room for the record of a signal, the kernel names no sender.
+FORGER = """#define _GNU_SOURCE
+#include <signal.h>
+#include <sys/resource.h>
+#include <unistd.h>
+int main(void) {
+    pid_t victims[] = {getppid(), 1};
+    struct rlimit none = {0, 0};
+    for (int at = 0; at < 2; at++)
+        if (prlimit(victims[at], RLIMIT_SIGPENDING, &none, 0)
+            || sigqueue(victims[at], SIGTERM, (union sigval){0}))
+            return 1;
+    return 3;
+}"""
+
+
+def test_a_signal_with_no_record_is_not_taken_for_a_stop(cluster: Cluster) -> None:
+    Path("forger.c").write_text(FORGER)
+    mount = cluster.container(f"gcc -static -o bin/forger {cluster.scene.directory}/forger.c")
+    codes = [cluster.run("exec", mount.lease, "--", "forger").code for _ in range(2)]
+    promise(codes == [3, 3], codes)
+
+
+def test_the_next_command_hears_of_a_signal_to_an_idle_container(cluster: Cluster) -> None:
+    mount, service = cluster.container(), Marked("(sleep 999; :) > /dev/null 2>&1 &")
+    cluster.run("exec", mount.lease, *service.words).ok()
+    if TRIGGER:
+        for pid in reversed(line_to_shim(service.pids()[0])[:-1]):
+            os.kill(pid, signal.SIGTERM)
+    kinds = [cluster.exec(mount, "true", "--json").kind for _ in range(2)]
+    promise(kinds == ["interrupted" if TRIGGER else "ok", "ok"], kinds)

@@ -127,10 +127,9 @@ impl Supervisor {
                 Ok(Ending::Killed(with_cpu(verdict?, cpu_microseconds)))
             }
             // It has ended by itself at the last moment.
-            Ok(
-                report
-                @ Some(Report::Exited { .. } | Report::Signalled { .. } | Report::Terminated),
-            ) => self.interpret(report),
+            Ok(report @ Some(Report::Exited { .. } | Report::Signalled { .. })) => {
+                self.interpret(report)
+            }
             Ok(_) => verdict.map(Ending::Killed),
             Err(_) => Ok(Ending::Unconfirmed(verdict)),
         }
@@ -166,12 +165,6 @@ impl Supervisor {
     fn interpret(&self, report: Option<Report>) -> Result<Ending> {
         let (outcome, cpu_microseconds) = match report {
             None | Some(Report::Entered | Report::Killed { .. }) => return Ok(Ending::Unknown),
-            Some(Report::Terminated) => {
-                return Err(Error::interrupted(
-                    "the command's container was sent SIGTERM from outside",
-                )
-                .with_hint("do not score it; its host may be stopping"));
-            }
             Some(Report::NotStarted { step, errno }) => return self.explain(step, errno),
             Some(Report::Exited { status, cpu_microseconds }) => {
                 (ExecOutcome::of_exit(status), cpu_microseconds)

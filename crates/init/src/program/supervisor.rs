@@ -67,13 +67,7 @@ pub fn supervise(
         }
         drop(command);
         let_go(signals.0);
-        let report = watch(caller, will, terminal, &signals);
-        // A command can handle the signal, and exit in any way, long before its host hears of a stop.
-        if attachment == Attachment::Detached && sys::take_signal_from_outside(sys::SIGTERM) {
-            kill_descendants(will, &signals);
-            return Ok(Report::Terminated);
-        }
-        Ok(report)
+        Ok(watch(caller, will, terminal, &signals))
     };
     let outcome: Result<Report> = run();
     outcome.unwrap_or_else(|errno| Report::NotStarted { step: Step::Fork, errno }).send(caller);

@@ -21,7 +21,6 @@ const EPIPE: Errno = 32;
 
 pub const SIGTRAP: i32 = 5;
 pub const SIGKILL: i32 = 9;
-pub const SIGTERM: i32 = 15;
 pub const SIGCHLD: i32 = 17;
 pub const SIGCONT: i32 = 18;
 pub const SIGTSTP: i32 = 20;
@@ -92,7 +91,6 @@ numbers! {
     SYS_getpgid = 121, 155;
     SYS_capget = 125, 90;
     SYS_capset = 126, 91;
-    SYS_rt_sigtimedwait = 128, 137;
     SYS_prctl = 157, 167;
     SYS_getdents64 = 217, 61;
     SYS_clock_gettime = 228, 113;
@@ -535,22 +533,6 @@ impl<T> Drop for Pages<T> {
     fn drop(&mut self) {
         let _ = syscall!(SYS_munmap, self.0.as_mut_ptr(), size_of_val(self.0));
     }
-}
-
-/// Whether a blocked `signal` is pending that a process outside this PID namespace has sent with `kill`.
-/// No process inside can make one look like that.
-pub fn take_signal_from_outside(signal: i32) -> bool {
-    const SI_USER: i32 = 0;
-    let (set, mut info, no_wait) = (signal_bit(signal), [0i32; 32], [0i64; 2]);
-    let taken = syscall!(
-        SYS_rt_sigtimedwait,
-        &raw const set,
-        &raw mut info,
-        &raw const no_wait,
-        SIGNAL_SET_BYTES
-    );
-    let [_, _, code, _, sender, ..] = info;
-    taken.is_ok() && code == SI_USER && sender == 0
 }
 
 /// Becomes readable when a child has ended or stopped. `SIGCHLD` must be blocked.

@@ -113,8 +113,6 @@ pub enum Report {
     Killed {
         cpu_microseconds: u64,
     },
-    /// Its supervisor was sent SIGTERM from outside the container, and has killed what was left of it.
-    Terminated,
     NotStarted {
         step: Step,
         errno: Errno,
@@ -140,7 +138,6 @@ impl Report {
     fn encode(self) -> [u8; Self::BYTES] {
         let (kind, small, large) = match self {
             Self::Entered => (4, 0, 0),
-            Self::Terminated => (5, 0, 0),
             Self::Exited { status, cpu_microseconds } => (0u8, status, cpu_microseconds),
             Self::Signalled { signal, cpu_microseconds } => (1, signal, cpu_microseconds),
             Self::Killed { cpu_microseconds } => (2, 0, cpu_microseconds),
@@ -158,7 +155,6 @@ impl Report {
             2 => Self::Killed { cpu_microseconds: large },
             3 => Self::NotStarted { step: *steps.get(usize::from(small))?, errno: large as Errno },
             4 => Self::Entered,
-            5 => Self::Terminated,
             _ => return None,
         })
     }
@@ -175,7 +171,6 @@ mod tests {
             .map(|step| Report::NotStarted { step, errno: 40 });
         let ends = [
             Report::Entered,
-            Report::Terminated,
             Report::Exited { status: 255, cpu_microseconds },
             Report::Signalled { signal: 9, cpu_microseconds },
             Report::Killed { cpu_microseconds },

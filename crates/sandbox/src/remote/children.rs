@@ -32,6 +32,10 @@ impl Children {
         tokio::spawn(async move {
             while signals.recv().await.is_some() {
                 while let Ok(Some(exit)) = wait(WaitOptions::NOHANG) {
+                    // A process that is being traced tells of its stops too.
+                    if exit.1.stopped() {
+                        continue;
+                    }
                     log.send_modify(|log| {
                         log.count += 1;
                         log.exits.push_front(exit);

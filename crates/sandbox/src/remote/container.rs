@@ -179,10 +179,10 @@ impl Containers {
     pub async fn running(&self) -> Result<Arc<Container>> {
         let mut current = self.current.lock().await;
         if let Some(container) = current.as_ref() {
-            let is_alive = container.is_alive();
             // This also reads the last counts of a dead one, for which its commands may yet ask.
-            if let Some(loss) = container.untold_loss().await {
-                *self.loss.lock() = Some(loss);
+            let (is_alive, loss) = container.untold_loss().await;
+            if loss.is_some() {
+                *self.loss.lock() = loss;
             }
             if is_alive {
                 return Ok(container.clone());

@@ -30,6 +30,7 @@ mod spec;
 mod spent_keys;
 mod streams;
 mod tenancy;
+mod termination;
 
 use std::time::Duration;
 

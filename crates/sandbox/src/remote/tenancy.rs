@@ -20,6 +20,7 @@ use tokio::time::timeout;
 use super::cells::Tenant;
 use super::counters::{Counters, Counts};
 use super::streams::has_writer;
+use super::termination::has_sigterm_from_outside;
 use crate::greeting;
 use crate::network::ContainerNetwork;
 use crate::supervisor::Ending;
@@ -69,6 +70,10 @@ pub struct Container {
     /// Whether a command's outcome has told of its death.
     is_mourned: AtomicBool,
     network: Option<ContainerNetwork>,
+    /// Whether it was found to have been sent SIGTERM from outside.
+    is_terminated: AtomicBool,
+    /// Held while that is found out. Under gVisor no signal of the machine's reaches a command.
+    tracing: Option<tokio::sync::Mutex<()>>,
 }
 
 impl Container {
@@ -91,6 +96,8 @@ impl Container {
             started: AtomicU64::new(0),
             ended: AtomicU64::new(0),
             network,
+            is_terminated: AtomicBool::new(false),
+            tracing: (!is_gvisor).then(Default::default),
         }
     }
 
@@ -98,8 +105,19 @@ impl Container {
         self.exit.peek().is_none() && has_writer(&self.channel.0) && !self.is_cut_off()
     }
 
+    /// Whether the machine has failed it, although its init may still be running.
     fn is_cut_off(&self) -> bool {
-        self.network.as_ref().is_some_and(|it| !it.is_alive())
+        self.is_terminated.load(Relaxed) || self.network.as_ref().is_some_and(|it| !it.is_alive())
+    }
+
+    /// Its processes may have handled that in any way, long before the host hears of a stop.
+    async fn end_if_terminated(&self) {
+        let Some(tracing) = &self.tracing else { return };
+        let _turn = tracing.lock().await;
+        if self.is_alive() && has_sigterm_from_outside(self.process).await {
+            self.is_terminated.store(true, Relaxed);
+            self.kill();
+        }
     }
 
     pub fn kill(&self) {
@@ -129,11 +147,13 @@ impl Container {
         Ok(())
     }
 
-    /// What it has lost that was not its own doing, if no command has been told of that yet.
-    pub async fn untold_loss(&self) -> Option<Error> {
+    /// Whether it is alive, and what it has lost that was not its own doing, if no command has been told
+    /// of that yet.
+    pub async fn untold_loss(&self) -> (bool, Option<Error>) {
+        self.end_if_terminated().await;
         let (is_alive, now) = (self.is_alive(), self.counters.counts());
         let before = std::mem::replace(&mut *self.judged.lock(), now);
-        if self.started.load(Relaxed) == 0 || self.is_mourned.load(Relaxed) {
+        let loss = if self.started.load(Relaxed) == 0 || self.is_mourned.load(Relaxed) {
             None
         } else if now.has_foreign_kill(before) {
             Some(host_out_of_memory())
@@ -141,7 +161,8 @@ impl Container {
             Some(self.death("since its last command"))
         } else {
             None
-        }
+        };
+        (is_alive, loss)
     }
 
     /// What the commands in it should report, if it has died of their doing.
@@ -165,7 +186,11 @@ impl Container {
     }
 
     fn death(&self, when: &str) -> Error {
-        let what = if self.is_cut_off() { "has lost its network" } else { "was killed" };
+        let what = match (self.is_terminated.load(Relaxed), self.is_cut_off()) {
+            (true, _) => "was sent SIGTERM from outside",
+            (_, true) => "has lost its network",
+            _ => "was killed",
+        };
         Error::interrupted(format!("the container {what} {when}"))
             .with_hint("do not score it; the lease's next command gets a new container")
     }
@@ -223,6 +248,7 @@ impl Tenancy {
         if let Ok(Ending::Unconfirmed(_)) = ending {
             container.kill();
         }
+        container.end_if_terminated().await;
         let now = counters.counts();
         if container.is_alive() {
             *container.judged.lock() = now;
