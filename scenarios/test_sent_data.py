@@ -2,8 +2,10 @@
 
 import subprocess
 import sys
+from collections.abc import Callable
 
 from harness import TRIGGER, Cluster, Scene, promise
+from harness.labs import with_programs
 from test_container_helpers import NEAR, apart  # noqa: F401
 
 SIZE = 20_000_000
@@ -18,14 +20,28 @@ while data := peer.recv(1 << 16):
 print(total)"""
 
 
-def test_run_delivers_what_its_command_sent(scene: Scene, apart: Cluster) -> None:  # noqa: F811
-    def is_cut_silently() -> bool:
-        words = [*apart.inside, sys.executable, "-c", COLLECTOR]
-        collector = scene.spawn(*words, stdout=subprocess.PIPE)
-        assert collector.stdout and collector.stdout.readline()
-        send = f"head -c {SIZE} /dev/zero > /dev/tcp/{NEAR}/9000; sleep {0 if TRIGGER else 15}"
-        apart.run("run", apart.create(), "--", "bash", "-ec", send).ok()
-        said = collector.communicate(timeout=120)[0]
-        return bool(said) and int(said) < SIZE
+def is_cut_silently(scene: Scene, cluster: Cluster, run: Callable[[str], object]) -> bool:
+    words = [*cluster.inside, sys.executable, "-c", COLLECTOR]
+    collector = scene.spawn(*words, stdout=subprocess.PIPE)
+    assert collector.stdout and collector.stdout.readline()
+    run(f"head -c {SIZE} /dev/zero > /dev/tcp/{NEAR}/9000; sleep {0 if TRIGGER else 15}")
+    said = collector.communicate(timeout=120)[0]
+    return bool(said) and int(said) < SIZE
 
-    promise(not any(is_cut_silently() for _ in range(5 if TRIGGER else 1)))
+
+def test_a_pause_delivers_what_a_container_sent(scene: Scene, apart: Cluster) -> None:  # noqa: F811
+    base = apart.image(with_programs("bash"))
+
+    def run(send: str) -> None:
+        mount = apart.resume(apart.create(base))
+        apart.run("exec", mount.lease, "--", "bash", "-ec", send).ok()
+        apart.call("pause", mount.lease)
+
+    promise(not any(is_cut_silently(scene, apart, run) for _ in range(3 if TRIGGER else 1)))
+
+
+def test_run_delivers_what_its_command_sent(scene: Scene, apart: Cluster) -> None:  # noqa: F811
+    def run(send: str) -> None:
+        apart.run("run", apart.create(), "--", "bash", "-ec", send).ok()
+
+    promise(not any(is_cut_silently(scene, apart, run) for _ in range(5 if TRIGGER else 1)))
