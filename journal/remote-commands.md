@@ -19,7 +19,7 @@ The first version freed output as soon as a caller had taken it. Eight callers t
 
 The host could have held the pipes and keys. But an upgrade is an `exec`, which would close the first and forget the second, and a forgotten key runs a command twice. A host must also never block in a call to its own mount, which `put` would do. So a shim for each lease holds them, as containerd's does, and the host only relays. The shim registers as a sandbox's init does, and so shares [the end of a lease](lease-sandbox.md) with no code of its own for it.
 
-A shim that is killed is not replaced within its lease, since the new one could not know which keys had run.
+A shim that was killed was at first not replaced within its lease, since the new one could not know which keys had run. It [now is](bugs/killed-shim-is-not-replaced.md).
 
 ## Exit codes
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TRIGGER, Cluster, Result, Scene, eventually, promise, within
+from harness import TRIGGER, Cluster, Result, Scene, eventually, known_issue, promise, within
 from harness.processes import Marked, shim_of
 
 HOG = "dd if=/dev/zero of=/dev/null bs=300M count=1"
@@ -262,7 +262,8 @@ def test_a_new_shim_repeats_nothing_and_tells_of_the_old_ones_end(cluster: Clust
             assert cluster.run("--json", *call).kind == "interrupted", call
         assert cluster.exec(mount, "ls; cat log given").ok().out == "given\nlog\nran\nlater\n"
     cluster.call("put", mount.lease, "given", "/work/given")
-    assert cluster.run("get", mount.lease, "/work/given", "-").ok().out == "first"
+    cluster.call("get", mount.lease, "/work/given", "got")
+    assert Path("got").read_text() == "first"
 
 
 def test_a_shim_that_left_no_keys_is_not_replaced(cluster: Cluster) -> None:

@@ -2,11 +2,13 @@
 
 import os
 import textwrap
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from harness import TRIGGER, Cluster, Reply, Request, Scene, promise, sh
+from harness import TRIGGER, Cluster, Reply, Request, Scene, eventually, promise, sh
 from harness.labs import harbor_trial, reward_of, verifier, with_programs
 
 TOOLS = with_programs("bash", "tar")
@@ -150,6 +152,12 @@ def test_an_agent_that_kills_the_idle_command_is_scored(cluster: Cluster, start:
     assert (trial["reward_valid"], reward_of(trial)) == (True, 1), trial["exception_info"]
 
 
+def test_a_service_that_docker_would_have_spared_costs_no_reward(cluster: Cluster) -> None:
+    service = "echo $$ > /tmp/pid; while :; do sleep 1; done"
+    add_task(cluster, "kill -0 $(cat /tmp/pid)", Entrypoint=["sh", "-c", service, "sh"])
+    promise_reward(harbor_trial(cluster, TASK, f"{'kill $(cat /tmp/pid);' * TRIGGER} sleep 3"), 1)
+
+
 @pytest.mark.parametrize("is_disturbed", [False, True])
 def test_a_last_steps_verifier_counts_after_a_timeout(cluster: Cluster, is_disturbed: bool) -> None:
     """The agent's container has been deleted by then, and only the verifier's has an entrypoint."""
@@ -235,7 +243,7 @@ def test_an_outage_of_the_host_alone_is_not_the_agents_timeout(scene: Scene) -> 
         os.remove("cut")
         raise TimeoutError"""
     trial = harbor_trial(cluster, TASK, "", agent(body))
-    assert "time ran out after outages" in trial["exception_info"]["exception_message"]
+    assert "outages kept its processes waiting" in trial["exception_info"]["exception_message"]
     assert not trial["reward_valid"]
 
 
@@ -280,6 +288,38 @@ def test_an_outage_is_not_the_tasks_own_timeout(cluster: Cluster, rest: str) -> 
         await command
         await asyncio.sleep(3)"""
     promise_reward(harbor_trial(cluster, TASK, "", agent(body)), 1)
+
+
+def test_a_slow_store_is_not_the_agents_timeout(cluster: Cluster) -> None:
+    """No process waits in the mount, but each call waits for the store."""
+    add_task(cluster, "true")
+    body = f"""
+        await asyncio.sleep(2)
+        forklog("cluster", "faults", "--latency-ms={400 * TRIGGER}")
+        for _ in range(20):
+            await environment.exec(":")
+        forklog("cluster", "faults")
+        if {TRIGGER}:
+            raise TimeoutError"""
+    promise(harbor_trial(cluster, TASK, "", agent(body))["reward_valid"] != TRIGGER)
+
+
+def test_an_outage_starts_no_task_before_its_entrypoint_is_done(cluster: Cluster) -> None:
+    start = (
+        "touch /tmp/begun; sleep 2; dd if=/bin/tar of=/tmp/f conv=fsync; sleep 3; touch /tmp/ready"
+    )
+    add_task(cluster, "test -e /tmp/done", Entrypoint=["sh", "-c", f'{start}; exec "$@"', "sh"])
+
+    def outage() -> None:
+        eventually(lambda: any(cluster.directory.glob("mounts/*/*/files/tmp/begun")))
+        with cluster.faults(*["--outage"] * TRIGGER):
+            time.sleep(12)
+
+    with ThreadPoolExecutor() as pool:
+        fault = pool.submit(outage)
+        trial = harbor_trial(cluster, TASK, "test -e /tmp/ready && touch /tmp/done")
+        fault.result()
+    promise(reward_of(trial) == 1 or (TRIGGER and not trial["reward_valid"]), trial)
 
 
 def test_an_agent_that_blocks_the_event_loop_is_not_held_up(cluster: Cluster) -> None:

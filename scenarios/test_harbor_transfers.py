@@ -60,6 +60,17 @@ def separate_reward(
     return reward_of(trial)
 
 
+@pytest.mark.parametrize("artifact", ["/work/out/model", "/work/out"])
+def test_an_artifact_needs_no_room_among_temporary_files(
+    scene: Scene, cluster: Cluster, artifact: str
+) -> None:
+    sh(f"mkdir small; mount -t tmpfs -o size={'200m' if TRIGGER else '1g'} small small", Path())
+    cluster.environment["TMPDIR"] = str(scene.directory / "small")
+    solution = "mkdir /work/out; yes | head -c 100000000 > /work/out/model"
+    check = '[ "$(wc -c < /work/out/model)" = 100000000 ]'
+    promise(separate_reward(cluster, artifact, solution, check) == 1)
+
+
 def test_a_file_artifact_keeps_its_mode(cluster: Cluster) -> None:
     artifact = "/work/out/tool" if TRIGGER else "/work/out"
     solution = "mkdir /work/out; echo true > /work/out/tool; chmod 755 /work/out/tool"

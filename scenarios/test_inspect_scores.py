@@ -248,6 +248,22 @@ def test_a_commands_timeout_spares_a_daemon_of_another_group(cluster: Cluster) -
     promise(score == 1)
 
 
+@pytest.mark.parametrize("rest", ["exit", "sleep 999"], ids=["exits", "stays"])
+def test_a_commands_timeout_lets_it_remove_its_lock(cluster: Cluster, rest: str) -> None:
+    cluster.image("", "--name=task")
+    script = f"trap 'sleep 1; rm /tmp/lock; {rest}' TERM; touch /tmp/lock; sleep 999 & wait"
+    program = f"""
+        async def work(state):
+            try:
+                await sandbox().exec(["sh", "-c", {script!r}], timeout=5)
+            except TimeoutError:
+                await sandbox().exec(["touch", "/tmp/timed-out"])
+        async def judge(state):
+            return (await sandbox().exec(["ls", "/tmp"])).stdout == "timed-out\\n"
+        answer = score_of(work, judge)"""
+    promise(in_lab(cluster, INSPECT, SCORING, program) == 1)
+
+
 def test_a_commands_timeout_kills_its_own_group(cluster: Cluster) -> None:
     cluster.image("", "--name=task")
     program = """
@@ -263,3 +279,41 @@ def test_a_commands_timeout_kills_its_own_group(cluster: Cluster) -> None:
             return done.success and state.metadata["said"] == "so far\\n"
         answer = score_of(work, judge)"""
     assert in_lab(cluster, INSPECT, SCORING, program) == 1
+
+
+@pytest.mark.parametrize("call", ["read_file(path)", "write_file(path, '')"])
+def test_a_nul_in_a_path_is_a_tools_error(cluster: Cluster, call: str) -> None:
+    cluster.image("", "--name=task")
+    program = f"""
+        from inspect_ai.model import ChatMessageAssistant, execute_tools
+        from inspect_ai.tool import ToolCall, ToolDef
+        async def use(path: str):
+            await sandbox().{call}
+        async def work(state):
+            asked = ToolCall("1", "use", {{"path": "a\\0b"}})
+            tools = [ToolDef(use, description="?", parameters={{"path": "?"}})]
+            state.messages.append(ChatMessageAssistant(content="", tool_calls=[asked]))
+            state.messages += (await execute_tools(state.messages, tools)).messages
+        async def judge(state):
+            return state.messages[-1].error is not None
+        answer = score_of(work, judge)"""
+    promise(in_lab(cluster, INSPECT, SCORING, program) == 1)
+
+
+def test_a_write_that_outlives_its_sample_takes_no_score_away(cluster: Cluster) -> None:
+    cluster.image("", "--name=task")
+    program = """
+        import asyncio, contextlib, time
+        def write(box, loop):
+            while not loop.is_closed():
+                with contextlib.suppress(Exception):
+                    asyncio.run_coroutine_threadsafe(box.write_file("late", "x"), loop).result(5)
+                time.sleep(0.001)
+        async def work(state):
+            given = (sandbox(), asyncio.get_running_loop())
+            threading.Thread(target=write, args=given, daemon=True).start()
+            await asyncio.sleep(1)
+        async def judge(state):
+            return True
+        answer = score_of(work, judge)"""
+    promise(in_lab(cluster, INSPECT, SCORING, program) == 1)

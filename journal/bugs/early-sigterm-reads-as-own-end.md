@@ -6,7 +6,7 @@
 
 **Cause.** The only evidence of a stop was the host's own signal.
 
-**Fix.** A command's supervisor blocks every signal, so such a SIGTERM stays pending there, and the kernel shows that its sender was outside the container. The supervisor looks for one when the command ends. It then kills what is left, and the command is `interrupted`. No process inside can forge that sender.
+**Fix.** A command's supervisor blocks every signal, so such a SIGTERM stays pending there, and the kernel shows that its sender was outside the container. The supervisor looks for one when the command ends. It then kills what is left, and the command is `interrupted`. We took it that no process inside can forge that sender, which [was wrong](sigterm-to-container-is-misjudged.md).
 
 **What is left.** If the command alone is signalled, its parent learns only the signal's number, or nothing if it was handled, and the outcome is delivered before anything else happens. Only tracing the command or the kernel would show the sender, and that was not tried. Under gVisor a command is no process of the machine.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A mount goes when the name under it is replaced. Elsewhere that name is the sandbox's own, or what shows is read-only. A shared directory has to stay the machine's, and only the watch was left, which is late and runs only during a command.
 
-**Fix.** A sandbox or a spec is refused if any directory above the fixed path, or the directory of a named secret, would be shared. The root becomes a stand-in instead, so that `--share /` keeps working.
+**Fix.** A sandbox or a spec is refused if any directory above the fixed path, or the directory of a named secret, would be shared. The root becomes a stand-in instead, so that `--share /` keeps working. That [took more](wide-share-is-refused.md).
 
 **Options that lost.** A stand-in for every such directory would refuse new files in it with `EROFS`, which a trainer would score as the command's failure. A watch in the init would only shorten the race.
 

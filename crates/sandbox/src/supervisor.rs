@@ -22,6 +22,8 @@ use crate::clock::{Clock, Streams};
 const HELP_AFTER: Duration = Duration::from_secs(1);
 const SPARING_TIMEOUT: Duration = Duration::from_secs(10);
 const KILL_TIMEOUT: Duration = Duration::from_secs(15);
+/// For how long a command that spares its daemons may outlast its SIGTERM, as under Inspect.
+const GRACE: Duration = Duration::from_secs(5);
 /// More than any request that the kernel would run.
 const UNSENT_BYTES_MAX: usize = 8 << 20;
 /// As a shell has them.
@@ -82,7 +84,7 @@ impl Supervisor {
         start_helper: impl FnOnce(std::os::unix::net::UnixStream) -> io::Result<()>,
     ) -> Result<Ending> {
         let mut report = std::pin::pin!(self.report());
-        let verdict = tokio::select! {
+        let mut verdict = tokio::select! {
             biased;
             report = &mut report => return match self.interpret(report)? {
                 Ending::Exited(ExecOutcome { cpu_seconds, .. }) if clock.settle_credit(streams()) => {
@@ -103,14 +105,25 @@ impl Supervisor {
         if let Ok(outcome @ ExecOutcome { timed_out: true, .. }) = verdict
             && clock.spares_daemons()
         {
-            self.order(Order::KillGroup);
-            match timeout(SPARING_TIMEOUT, &mut report).await {
-                Ok(Some(Report::Signalled { cpu_microseconds, .. })) => {
-                    return Ok(Ending::Killed(with_cpu(outcome, cpu_microseconds)));
+            // These are the steps of `timeout -k`, so that a program can remove its locks.
+            let signal_group = |signal: i32| self.order(Order::SignalGroup(signal as u8));
+            [libc::SIGTERM, libc::SIGCONT].into_iter().for_each(signal_group);
+            let ended = tokio::select! {
+                report = &mut report => Some(report),
+                grace = clock.run_until(clock.elapsed() + GRACE, &streams) => {
+                    verdict = grace.map(|()| outcome);
+                    signal_group(libc::SIGKILL);
+                    timeout(SPARING_TIMEOUT, &mut report).await.ok()
                 }
-                Ok(report) => return self.interpret(report),
-                // Only the kill of all its processes can do without the supervisor.
-                Err(_) => {}
+            };
+            // Only the kill of all its processes can do without the supervisor.
+            if let Some(report) = ended {
+                return match self.interpret(report)? {
+                    Ending::Exited(ExecOutcome { cpu_seconds, .. }) => {
+                        verdict.map(|it| Ending::Killed(ExecOutcome { cpu_seconds, ..it }))
+                    }
+                    ending => Ok(ending),
+                };
             }
         }
         let _ = shutdown(&self.socket, Shutdown::Write);

@@ -43,6 +43,8 @@ TAR_TIME_LIMIT = 600
 TAR_MESSAGES_BYTES_MAX = 1 << 20
 # If there is no room for a download of this size, the fault is the machine's and not the agent's.
 SMALL_BYTES = 64 << 20
+# A large download leaves this much of a disk to other trials.
+RESERVE_BYTES = 2 * SMALL_BYTES
 BLOCK_BYTES = 4096
 MEMBER_TYPES = {"file": tarfile.REGTYPE, "directory": tarfile.DIRTYPE, "symlink": tarfile.SYMTYPE}
 
@@ -52,12 +54,21 @@ class TooLarge(OSError):
 
 
 class Room:
-    """A download may take a quarter of the free space as an archive, and as much again unpacked."""
+    """How much may be written to `target`, and first to an archive in `staging`, if any."""
 
-    def __init__(self, target: Path) -> None:
-        existing = next(it for it in (target.absolute(), *target.absolute().parents) if it.exists())
-        free = min(shutil.disk_usage(it).free for it in (existing, tempfile.gettempdir()))
-        self.size = max(free // 4, SMALL_BYTES)
+    def __init__(self, target: Path, staging: Path | None = None) -> None:
+        places = [_existing(it) for it in (target, staging) if it is not None]
+        sharers = len(places) // len({it.stat().st_dev for it in places})
+        spare = min(shutil.disk_usage(it).free for it in places) - RESERVE_BYTES
+        self.size, self._staging = max(spare // sharers, SMALL_BYTES), staging
+
+    @classmethod
+    def with_best_staging(cls, target: Path) -> "Room":
+        rooms = (cls(target, it) for it in (Path(tempfile.gettempdir()), _existing(target)))
+        return max(rooms, key=lambda it: it.size)
+
+    def new_archive(self) -> IO[bytes]:
+        return tempfile.TemporaryFile(dir=self._staging)
 
     def require(self, size: int) -> None:
         if size > self.size:
@@ -114,6 +125,10 @@ class Mirror:
         return {path: (it.st_ino, it.st_mtime_ns, it.st_ctime_ns) for path, it in found}
 
 
+def _existing(path: Path) -> Path:
+    return next(it for it in (path.absolute(), *path.absolute().parents) if it.is_dir())
+
+
 async def upload(session: DisposableSession, source: Path, target: str) -> None:
     """A directory `target` takes in a file, or a directory's files, and keeps its mode and time.
 
@@ -160,7 +175,7 @@ def _below(top: Path) -> Iterator[Path]:
 async def download_directory(session: DisposableSession, source: str, target: Path) -> None:
     at, real = await _saved(session, source)
     with session.disturbance.watching(Invalid):
-        room = Room(target)
+        room = Room(target, Path(tempfile.gettempdir()))
         try:
             exported = session.client._exported(at, real, privileged=False, on_size=room.require)
             async with exported as (archive, _):
@@ -169,7 +184,8 @@ async def download_directory(session: DisposableSession, source: str, target: Pa
         except (TooLarge, Invalid):
             # A server refuses a whole export for one long path. The directory may hold the reward,
             # so the rest of it must still come.
-            with tempfile.TemporaryFile() as smaller:
+            room = Room.with_best_staging(target)
+            with room.new_archive() as smaller:
                 async for part in _smallest_as_archive(session, at, real, room.size):
                     await asyncio.to_thread(smaller.write, part)
                 copies = await asyncio.to_thread(_unpack, smaller, target)

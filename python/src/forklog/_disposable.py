@@ -7,6 +7,7 @@ limits, variables and user, its entrypoint running, and its health check passed.
 import asyncio
 import contextlib
 import dataclasses
+import os
 import time
 from collections.abc import Mapping, Sequence
 from signal import SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGKILL, SIGSEGV, SIGSYS, SIGTRAP
@@ -15,7 +16,7 @@ from typing import Any, Self, Unpack
 import anyio
 
 from ._config import key_or_fresh
-from ._disturbance import SILENCE_MAX, Disturbance
+from ._disturbance import SILENCE_MAX, Disturbance, Pace
 from ._exec import ExecOptions, StartOptions
 from ._output import CompletedCommand
 from .client import AsyncClient, LimitOptions
@@ -30,6 +31,12 @@ READY = "forklog-entrypoint-has-finished"
 # It keeps a container up as `sleep infinity` does, and also shows that the entrypoint got this far.
 # The script has no spaces, since some entrypoints split their arguments again.
 IDLE = ("sh", "-c", f"echo {READY};exec sleep infinity".replace(" ", "${IFS}"))
+# Any of these only keeps a container up, if it is what the first command has become.
+IDLE_PROGRAMS = {"(sleep)", "(tail)", "(cat)"}
+# Each command leads a session, so this names the first among others.
+LIST_LEADERS = """for it in /proc/[0-9]*/stat; do
+    read -r pid name state parent group session rest < "$it" && [ "$pid" = "$session" ] &&
+    echo "$name"; done; :"""
 # With its input open, a shell waits for ever.
 SHELLS = ("sh", "bash", "/bin/sh", "/bin/bash")
 # Docker waits for no entrypoint, but its own start takes a second or so, and tasks rely on that.
@@ -79,6 +86,7 @@ class DisposableSession:
         self.disturbance = disturbance
         self._main: asyncio.Task[None] | None = None
         self._probing: asyncio.Task[None] | None = None
+        self._is_main_idle = False
 
     @classmethod
     async def start(
@@ -118,7 +126,6 @@ class DisposableSession:
                         await client.delete(session, force=True)
             raise
         client._servers.on_delay = started._note_delay
-        started._probing = asyncio.create_task(started._probe_for_outages())
         return started
 
     async def end(self, *, keep: bool = False) -> None:
@@ -163,7 +170,8 @@ class DisposableSession:
 
     def _note_wait(self, seconds: float) -> None:
         self._note_delay(seconds)
-        self.disturbance.processes_waited(seconds)
+        if self._probing is not None:
+            self.disturbance.processes_waited(seconds)
 
     async def _probe_for_outages(self) -> None:
         """Counts those that no call fails for, and those that hold up only a background process.
@@ -172,19 +180,21 @@ class DisposableSession:
         It also says for how long outages have kept any process of the lease waiting.
         """
         body = {"lease": self.workspace.lease, "key": "", "stdout_offset": 0, "stderr_offset": 0}
-        last = waited = 0.0
+        pace, last, waited = Pace(), 0.0, 0.0
         while self.disturbance.failure is None:
-            await asyncio.sleep(PROBE_INTERVAL)
             probe = asyncio.create_task(self.client._servers.call_unnoticed("exec/read", body))
             # An outage may have begun as soon as the last answer came.
-            silence = PROBE_INTERVAL
+            silence, asked, was_blocked = PROBE_INTERVAL, time.monotonic(), False
             try:
                 while True:
                     began = time.monotonic()
-                    if (await asyncio.wait([probe], timeout=TICK))[0]:
-                        break
+                    answered, _ = await asyncio.wait([probe], timeout=TICK)
                     # A framework that blocks this loop has held the probe up by itself.
-                    if time.monotonic() - began > 2 * TICK:
+                    is_blocked = time.monotonic() - began > 2 * TICK
+                    was_blocked |= is_blocked
+                    if answered:
+                        break
+                    if is_blocked:
                         continue
                     silence += TICK
                     if silence >= SILENCE_MAX:
@@ -193,6 +203,8 @@ class DisposableSession:
                 probe.cancel()
             if isinstance(probe.exception(), Fenced):
                 return
+            if probe.exception() is None and not was_blocked and silence < SILENCE_MAX:
+                self._note_delay(pace.lost_by(asked, time.monotonic()))
             # A host or a server of an earlier release tells of none.
             if probe.exception() is None and "outages" in probe.result():
                 # An upgrade starts the host's count again.
@@ -200,6 +212,7 @@ class DisposableSession:
                 waited += growth
                 self._note_delay(growth)
                 self.disturbance.processes_waited(waited)
+            await asyncio.sleep(PROBE_INTERVAL)
 
     async def _exec(
         self, words: Sequence[str], options: ExecOptions, patience: float | None
@@ -279,6 +292,8 @@ class DisposableSession:
             *((image.entrypoint if entrypoint is None else entrypoint) or ()),
             *(command or ()),
         ]
+        # From here on the task's own processes run.
+        self._probing = asyncio.create_task(self._probe_for_outages())
         if words and tuple(words) != IDLE:
             await self._start_main(words, wanted)
         inherited = image.healthcheck or Healthcheck(test=[])
@@ -286,14 +301,21 @@ class DisposableSession:
         self.disturbance.check()
 
     async def _start_main(self, words: list[str], wanted: Container) -> None:
-        ready = asyncio.Event()
-        self._main = asyncio.create_task(self._run_main(words, wanted, ready))
+        begun, ready = asyncio.Event(), asyncio.Event()
+        self._main = asyncio.create_task(self._run_main(words, wanted, begun, ready))
+        self._main.add_done_callback(lambda _: begun.set())
         self._main.add_done_callback(lambda _: ready.set())
+        await begun.wait()
         is_idle = tuple(words[-len(IDLE) :]) == IDLE
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(ready.wait(), ENTRYPOINT_WAIT if is_idle else COMMAND_WAIT)
+        if not ready.is_set():
+            leaders = await self.require("/bin/sh", "-c", LIST_LEADERS, user=0, cwd="/")
+            self._is_main_idle = not IDLE_PROGRAMS.isdisjoint(os.fsdecode(leaders).split())
 
-    async def _run_main(self, words: list[str], wanted: Container, ready: asyncio.Event) -> None:
+    async def _run_main(
+        self, words: list[str], wanted: Container, begun: asyncio.Event, ready: asyncio.Event
+    ) -> None:
         """Under Docker its end is the container's, so the task then has no score."""
         options = StartOptions(env=wanted.env, user=wanted.user, cwd=wanted.workdir, tty=wanted.tty)
         options["output_limit"], tail = MESSAGE_BYTES_MAX, b""
@@ -301,6 +323,7 @@ class DisposableSession:
             async with await self.workspace.start(*words, **options) as process:
                 if not (wanted.tty or wanted.stdin_open):
                     await process.write(b"", close=True)
+                begun.set()
                 async for printed in process:
                     seen = (tail + printed.stdout + printed.stderr).replace(b"\r", b"")
                     tail = seen[-len(READY) :]
@@ -308,9 +331,9 @@ class DisposableSession:
                     if f"{READY}\n".encode() in seen:
                         ready.set()
                 done = await process.wait()
-            # Docker's process 1 would have ignored a signal of the agent's.
+            # Docker's process 1 would have ignored the agent's signal. An idle one is not missed.
             has_failed = done.out_of_memory or done.signal in FAULTS
-            is_agents_doing = self._probing is not None and not has_failed
+            is_agents_doing = self._is_main_idle and not has_failed
             if not (done.signal and (ready.is_set() or is_agents_doing)):
                 raise CannotStart(f"its first command, {words}, {_describe(done)}")
         except Exception as failure:

@@ -6,6 +6,7 @@ later call raises it again, and each adapter gives it to its framework before th
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable, Iterator
 
 from .errors import Interrupted
@@ -14,6 +15,29 @@ from .errors import Interrupted
 HELD_UP_MIN = 1.0
 # As on a host, an answer that takes longer than this has met an outage and not mere latency.
 SILENCE_MAX = 2.0
+# So has a run of answers that all take this much longer than the quickest, and that lasts as long.
+EXCESS_MAX = 0.25
+
+
+class Pace:
+    """Finds the time for which a call that is always the same has been slow."""
+
+    def __init__(self) -> None:
+        self._quickest = math.inf
+        self._spell: float | None = None
+        self._counted = 0.0
+
+    def lost_by(self, asked: float, answered: float) -> float:
+        """The seconds that this answer adds. A spell is recognised late, and counted in full."""
+        self._quickest = min(self._quickest, answered - asked)
+        if answered - asked <= self._quickest + EXCESS_MAX:
+            self._spell = None
+        elif self._spell is None or asked - self._counted > SILENCE_MAX * 2:
+            self._spell = self._counted = asked
+        elif answered - self._spell >= SILENCE_MAX:
+            lost, self._counted = answered - self._counted, answered
+            return lost
+        return 0.0
 
 
 class Disturbance:

@@ -6,7 +6,6 @@ Each trial is a session of the base that is named as its task's `docker_image`.
 import asyncio
 import contextlib
 import tarfile
-import tempfile
 import traceback
 import weakref
 from collections.abc import Generator, Iterator
@@ -258,8 +257,9 @@ class ForklogEnvironment(BaseEnvironment):
     async def download_dir_with_exclusions(
         self, *, source_dir: str, target_dir: Path | str, exclude: list[str]
     ) -> None:
-        with self._reporting(), tempfile.TemporaryFile() as archive:
-            session, room = self._running, _copies.Room(Path(target_dir))
+        room = _copies.Room.with_best_staging(Path(target_dir))
+        with self._reporting(), room.new_archive() as archive:
+            session = self._running
             done = await _copies.download_excluding(session, source_dir, archive, exclude, room)
             said = done.stderr.decode(errors="replace")
             if not tar_pack_succeeded(done.returncode, stderr=said, logger=self.logger):

@@ -127,7 +127,7 @@ class ForklogSandbox(SandboxEnvironment):
                 env=env,
                 user=user,
                 time_limit=timeout,
-                # Docker's provider runs the command under `timeout`, which kills a process group.
+                # Docker's provider runs the command under `timeout`, which ends a process group.
                 spares_daemons=timeout is not None,
                 output_limit=SandboxEnvironmentLimits.MAX_EXEC_OUTPUT_SIZE,
             )
@@ -191,6 +191,9 @@ class ForklogSandbox(SandboxEnvironment):
     async def _shell(
         self, script: str, *arguments: str, **options: Unpack[ExecOptions]
     ) -> CompletedCommand:
+        if any("\0" in it for it in arguments):
+            # Inspect tells the model of an error with these words, and fails the sample for others.
+            raise ValueError("embedded null byte")
         options |= {"env": SYSTEM_ENV, "time_limit": FILE_TIME_LIMIT, "cwd": "/"}
         try:
             return await self._exec("/bin/sh", "-c", script, "sh", *arguments, **options)

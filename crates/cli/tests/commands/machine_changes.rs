@@ -91,11 +91,11 @@ fn a_token_whose_directory_is_replaced_ends_the_sandbox() {
     for (forklog, owner) in both_users(&cluster) {
         cluster.sh(&renew);
         let caller = format!("env FORKLOG_TOKEN_FILE={dir}/keys/token {forklog}");
-        let mount = lease(&cluster, owner);
-        let running = Entered::start(&cluster, &caller, &mount, "", "touch started; sleep 600");
+        let (mount, share) = (lease(&cluster, owner), format!("--share {dir}"));
+        let running = Entered::start(&cluster, &caller, &mount, &share, "touch started; sleep 600");
         cluster.sh(&renew);
         running.expect_error("interrupted");
-        assert_eq!(enter(&cluster, &caller, &mount, "", &format!("cat {dir}/keys/token")), "");
+        assert_eq!(enter(&cluster, &caller, &mount, &share, &format!("cat {dir}/keys/token")), "");
     }
 }
 

@@ -118,10 +118,10 @@ pub(super) fn obey(caller: Fd, command: Pid, terminal: Option<Terminal>) -> bool
     match Order::receive(caller) {
         Some(Order::Signal(signal)) => sys::kill(command, signal.into()),
         Some(Order::Resize(size)) => terminal.into_iter().for_each(|it| it.resize(size)),
-        Some(Order::KillGroup) => {
-            sys::kill_group(command, sys::SIGKILL);
+        Some(Order::SignalGroup(signal)) => {
+            sys::kill_group(command, signal.into());
             // It may not have made its group yet.
-            sys::kill(command, sys::SIGKILL);
+            sys::kill(command, signal.into());
         }
         None => return false,
     }

@@ -57,7 +57,7 @@ pub enum Order {
     Signal(u8),
     Resize(Size),
     /// For a command that leads a process group.
-    KillGroup,
+    SignalGroup(u8),
 }
 
 impl Order {
@@ -68,7 +68,7 @@ impl Order {
                 let ([a, b], [c, d]) = (rows.to_le_bytes(), columns.to_le_bytes());
                 [1, a, b, c, d]
             }
-            Self::KillGroup => [2, 0, 0, 0, 0],
+            Self::SignalGroup(signal) => [2, signal, 0, 0, 0],
         }
     }
 
@@ -81,7 +81,7 @@ impl Order {
         Some(match kind {
             0 => Self::Signal(a),
             1 => Self::Resize(size),
-            _ => Self::KillGroup,
+            _ => Self::SignalGroup(a),
         })
     }
 }
