@@ -16,7 +16,7 @@ SCATTERER = """#include <fcntl.h>
 #include <sys/mman.h>
 #include <unistd.h>
 int main(int count, char **words) {
-    int file = open(words[1], O_RDWR | O_CREAT, 0644), size = atoi(words[2]) * 8192;
+    int file = open(words[1], O_RDWR | O_CREAT, atoi(words[3])), size = atoi(words[2]) * 8192;
     if (ftruncate(file, size)) return 1;
     volatile char *bytes = mmap(0, size, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     for (int round = 0;; round++) {
@@ -26,13 +26,8 @@ int main(int count, char **words) {
 }"""
 
 
-@pytest.mark.heavy
-@known_issue(
-    harm="crash or hang",
-    text="A save never ends while programs keep more separate mapped ranges dirty than the kernel"
-    " queues: 65,535 for root's host, and a few hundred for each GB for any other.",
-)
-def test_a_save_ends_beside_many_dirty_ranges(scene: Scene) -> None:
+def saves_end(scene: Scene, mode: int) -> bool:
+    """Whether they do beside three scattering programs, whose new files have `mode`."""
     bucket, own = Bucket(scene), Path("own").absolute()
     cluster = bucket.up("c")
     shutil.copytree(cluster.directory / "nodes/host-0/credentials", own / "credentials")
@@ -50,7 +45,7 @@ def test_a_save_ends_beside_many_dirty_ranges(scene: Scene) -> None:
     mount, pages = cluster.call(*resume), 2048 if TRIGGER else 8
     beside = ["nsenter", "--mount", f"--target={host.pid}", *NOBODY, own / "scatter"]
     programs = [
-        scene.spawn(*beside, f"{mount['path']}/{name}", pages, stdout=subprocess.PIPE)
+        scene.spawn(*beside, f"{mount['path']}/{name}", pages, mode, stdout=subprocess.PIPE)
         for name in "abc"
     ]
     saves = []
@@ -70,4 +65,20 @@ def test_a_save_ends_beside_many_dirty_ranges(scene: Scene) -> None:
     assert not any(it.wait() for it in saves)
     host.terminate()
     host.wait()
-    promise(have_ended)
+    return have_ended
+
+
+@pytest.mark.heavy
+def test_a_save_ends_beside_many_dirty_ranges(scene: Scene) -> None:
+    promise(saves_end(scene, 0o644))
+
+
+@pytest.mark.heavy
+@known_issue(
+    harm="crash or hang",
+    text="In a mount that 9e01e68 made, or beside a mapped file that an ordinary user's host may"
+    " not read, a save never ends while programs keep more separate ranges dirty than the kernel"
+    " queues: 65,535 for root's host, and a few hundred for each GB for any other.",
+)
+def test_a_save_ends_beside_dirty_ranges_of_unreadable_files(scene: Scene) -> None:
+    promise(saves_end(scene, 0o200))

@@ -9,6 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from harness import TRIGGER, Scene, known_issue, promise, within
+from harness.filters import HANDING_OVER_LESS
 
 WRITE = "os.pwrite(file, b'new', 0)"
 TRIES = 6
@@ -62,15 +63,13 @@ def descendants(pid: int) -> list[int]:
     return [it for child in map(int, found) for it in (child, *descendants(child))]
 
 
-@known_issue(
-    harm="crash or hang",
-    text="If a host is killed with its helpers while they drop a file's pages, calls in that mount"
-    " hang until another host starts there.",
-)
-def test_a_mount_fails_once_its_host_and_helpers_are_killed(scene: Scene) -> None:
+def mounts_fail_after_a_kill(scene: Scene, is_of_earlier_release: bool) -> bool:
     def fails_at_once(name: str) -> bool:
-        cluster = scene.up(name=name)
+        cluster = scene.cluster(name, HANDING_OVER_LESS * is_of_earlier_release)
+        cluster.call("cluster", "up", "--servers=1", "--hosts=1", "--shards=1")
         mount = cluster.resume(cluster.create(cluster.base("head -c 24M /dev/urandom > file")))
+        if is_of_earlier_release:
+            cluster.call("cluster", "restart", "host-0", "--keep-mounts")
         host, file = cluster.pid("host-0"), os.open(mount.path / "file", os.O_RDWR)
         os.posix_fadvise(file, 0, 0, os.POSIX_FADV_RANDOM)
         os.pwrite(file, b"one", 0)
@@ -102,4 +101,18 @@ def test_a_mount_fails_once_its_host_and_helpers_are_killed(scene: Scene) -> Non
         cluster.call("cluster", "restart", "host-0")
         return has_failed
 
-    promise(all(fails_at_once(f"cluster-{n}") for n in range(TRIES if TRIGGER else 1)))
+    return all(fails_at_once(f"cluster-{n}") for n in range(TRIES if TRIGGER else 1))
+
+
+def test_a_mount_fails_once_its_host_and_helpers_are_killed(scene: Scene) -> None:
+    promise(mounts_fail_after_a_kill(scene, is_of_earlier_release=False))
+
+
+@known_issue(
+    harm="crash or hang",
+    text="If a host is killed with its helpers while they drop a file's pages, calls in that mount"
+    " hang until another host starts there. That takes a mount that 9e01e68 made, a file that an"
+    " ordinary user's host may not read, or the instant of a lease's end.",
+)
+def test_an_earlier_releases_mount_fails_once_its_host_is_killed(scene: Scene) -> None:
+    promise(mounts_fail_after_a_kill(scene, is_of_earlier_release=True))

@@ -16,7 +16,7 @@ CLONE = Path(__file__).parents[1]
 KERNEL = "/opt/forklog-labs/kernel.deb"
 
 
-def loses_a_store(test: str) -> bool:
+def loses_a_store(test: str, user: int) -> bool:
     """Runs one of the mount's own tests on Debian's kernel, which is 6.1 or 6.12."""
     built = sh("cargo test --workspace --test kernel --no-run --message-format json", CLONE)
     programs = [
@@ -24,18 +24,34 @@ def loses_a_store(test: str) -> bool:
     ]
     (program,) = [it for it in programs if Path(it).name.startswith("kernel-")]
     inside = [CLONE / "scripts/on-kernel", KERNEL] * TRIGGER
-    ran = subprocess.run([*inside, program, test], capture_output=True, text=True)
+    # Another user may not be let into the clone, so the program is opened first.
+    script = f"prlimit --nice=40 setpriv --reuid={user} --regid={user} --clear-groups"
+    script = f'exec {script} /proc/self/fd/3 "$1" --include-ignored 3<"$0"'
+    ran = subprocess.run(
+        [*inside, "sh", "-c", script, program, test], capture_output=True, text=True
+    )
     assert "a store was lost" in ran.stdout or " 1 passed;" in ran.stdout, ran
     return ran.returncode != 0
 
 
-def test_a_save_has_the_stores_that_a_truncation_holds_back() -> None:
-    promise(not loses_a_store("a_save_has_the_stores_that_a_truncation_holds_back"))
+@pytest.mark.parametrize("user", [0, 65534])
+def test_a_save_has_the_stores_that_a_truncation_holds_back(user: int) -> None:
+    promise(not loses_a_store("a_save_has_the_stores_that_a_truncation_holds_back", user))
 
 
-@pytest.mark.parametrize("ending", ["refused", "killed"])
-def test_a_failed_write_undoes_no_store(ending: str) -> None:
-    promise(not loses_a_store(f"a_{ending}_write_undoes_no_store_to_its_page"))
+@pytest.mark.parametrize(("ending", "user"), [("refused", 0), ("killed", 0), ("refused", 65534)])
+def test_a_failed_write_undoes_no_store(ending: str, user: int) -> None:
+    promise(not loses_a_store(f"a_{ending}_write_undoes_no_store_to_its_page", user))
+
+
+@known_issue(
+    harm="loss",
+    text="On Linux 6.1 and 6.12, an ordinary user's host can lose `mmap` stores to a file that it "
+    "may not read, or in a mount that 9e01e68 made. A failed `write` and then a `read` undo the "
+    "page's stores, and a save can miss those behind a truncation.",
+)
+def test_a_failed_write_undoes_no_store_to_an_unreadable_file() -> None:
+    promise(not loses_a_store("a_refused_write_undoes_no_store_to_an_unreadable_file", 65534))
 
 
 @known_issue(

@@ -4,11 +4,16 @@ import shutil
 import signal
 import subprocess
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 from buckets import Bucket, Node
-from harness import BINARY, TRIGGER, Scene, eventually, promise, sh, within
+from harness import BINARY, TRIGGER, Cluster, Scene, eventually, known_issue, promise, sh, within
+from harness.filters import HANDING_OVER_LESS
+
+NOBODY: dict[str, Any] = {"user": 65534, "group": 65534, "extra_groups": []}
+AS_NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
 
 
 def reload(host: Node) -> None:
@@ -94,7 +99,8 @@ def test_a_reload_starts_nothing_that_it_has_not_tried(scene: Scene, edited: str
     assert host.stop() == 0
 
 
-def test_a_reload_of_a_users_host_keeps_a_private_mount(scene: Scene) -> None:
+def mount_as_user(scene: Scene, mode: int, *inside: str) -> tuple[Cluster, Node, dict[str, str]]:
+    """Starts an ordinary user's host, with a mount whose top directory has `mode`."""
     bucket = Bucket(scene)
     cluster = bucket.up("c")
     own = Path("own").absolute()
@@ -104,21 +110,51 @@ def test_a_reload_of_a_users_host_keeps_a_private_mount(scene: Scene) -> None:
     words = ["host", "--name=own", "--listen=127.0.0.1:0", "--allow-unheard-syncfs"]
     words += [f"--credentials={own}/credentials", f"--mount-dir={own}/mounts"]
     words += [f"--servers={cluster.url}", f"--store={bucket.url('c')}"]
-    user = {"user": 65534, "group": 65534, "extra_groups": [], "env": cluster.environment}
     with Path("own.log").open("w") as log:
-        host = Node(scene.spawn(own / "forklog", *words, stderr=log, **user), "")
-    session = cluster.create(cluster.base(f"chmod {300 if TRIGGER else 700} ."))
+        words = [*inside, *AS_NOBODY, own / "forklog", *words]
+        host = Node(scene.spawn(*words, stderr=log, env=cluster.environment), "")
+    session = cluster.create(cluster.base(f"chmod {mode} ."))
     resume = ["resume", session, "--host=own", "--key=k"]
     eventually(lambda: cluster.run(*resume).code == 0)
-    mount = cluster.call(*resume)
+    return cluster, host, cluster.call(*resume)
+
+
+def test_a_reload_of_a_users_host_keeps_a_private_mount(scene: Scene) -> None:
+    cluster, host, mount = mount_as_user(scene, 300 if TRIGGER else 700)
     reload(host)
     promise(outcome("own") == "reloaded" and cluster.run("sync", mount["lease"]).code == 0)
     script = 'echo saved > "$0/new"; stat -c %a "$0"'
-    mode = subprocess.check_output(["sh", "-ec", script, mount["path"]], **user)
+    mode = subprocess.check_output(["sh", "-ec", script, mount["path"]], **NOBODY)
     assert int(mode) == (300 if TRIGGER else 700)
     cluster.call("pause", mount["lease"])
-    assert cluster.cli("cat", session, "new").strip() == "saved"
+    assert cluster.cli("cat", mount["session"], "new").strip() == "saved"
     assert host.stop() == 0
+
+
+def reloads_let_nobody_in(scene: Scene, tries: int, *inside: str) -> bool:
+    cluster, host, mount = mount_as_user(scene, 300, *inside)
+    poll = ["sh", "-c", 'until test -r "$0"; do :; done', mount["path"]]
+    programs = [scene.spawn(*poll, **NOBODY) for _ in range(8)]
+    for reloads in range(1, 1 + tries * TRIGGER):
+        reload(host)
+        eventually(lambda n=reloads: Path("own.log").read_text().count("starting a host") > n)
+        cluster.call("sync", mount["lease"])
+        if any(it.poll() is not None for it in programs):
+            return False
+    return True
+
+
+def test_a_reload_of_a_users_host_lets_nobody_into_a_private_mount(scene: Scene) -> None:
+    promise(reloads_let_nobody_in(scene, 20))
+
+
+@known_issue(
+    harm="security",
+    text="While an ordinary user's host is upgraded from 9e01e68, a program can for a moment pass"
+    " the mode of a mount's top directory.",
+)
+def test_an_upgrade_from_an_earlier_release_lets_nobody_in(scene: Scene) -> None:
+    promise(reloads_let_nobody_in(scene, 300, *HANDING_OVER_LESS))
 
 
 def test_a_disk_that_fills_after_the_trial_ends_no_mount(scene: Scene) -> None:

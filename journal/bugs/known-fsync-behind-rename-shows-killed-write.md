@@ -8,8 +8,12 @@
 
 **Fix.** A lock that has not come for 5 s, while no write to its file waits for us, is held by something that writes nothing. So the `fsync` now drops those files' pages before it returns. They stay marked, and are dropped again under the lock.
 
-**What is left.** Only four files are evicted at a time. If other calls hold all four, the files behind them have not been tried, and a write may be on its way there. Dropping those could lose that write, which is worse. The same holds just after an upgrade, until the host can reach files again.
+Only four files are evicted at a time, and if other calls held all four, the files behind them had not been tried. A write may be on its way to those, and dropping their pages could lose it. So such an `fsync` now starts 28 more evictions, and goes on until each file that it waits for is evicted or known to be locked. With all 32 locked and more files behind them, it fails with `EIO`.
 
-**Test.** `a_killed_write_does_not_show_after_an_fsync_that_its_files_rename_waits_for` in `mount/kernel/stale_pages`. Its first version hung in 2 of about 16 runs on Linux 6.12. The doomed write had to ask for the file's capabilities again, from a mount that the test had frozen in the middle of a flush. The `fsync` now begins before the writer does.
+An `fsync` also did not wait just after an upgrade, until the host could reach files again. The directory of aliases is now [handed over](reload-of-users-host-ends-private-mount.md), so it always can.
+
+**What is left.** 9e01e68 hands none over. In the upgrade from it, a call waits 5 s for the directory, and then returns as before. That takes a call that holds the top directory's lock throughout.
+
+**Test.** `a_killed_write_does_not_show_after_an_fsync_that_its_files_rename_waits_for` in `mount/kernel/stale_pages`. Its first version hung in 2 of about 16 runs on Linux 6.12. The doomed write had to ask for the file's capabilities again, from a mount that the test had frozen in the middle of a flush. The `fsync` now begins before the writer does. `a_killed_write_does_not_show_after_an_fsync_that_many_renames_wait_for` has ten renames. No test has a killed write in an upgrade, or reaches the `EIO`.
 
 **Cost.** None outside that wait.

@@ -12,8 +12,10 @@
 
 We then wrote that a killed write could not be mended, since failing the `READ` would fail honest readers after every kill. We had missed that the page's lock itself tells the two apart.
 
-**What is left.** A host that is not root cannot open a file by its number, and is as it was. The error cannot be spared: the kernel has no answer that makes it repeat a read.
+A host that is not root cannot open a file by its handle, and at first was left as it was. It now hears `OPEN` too, and reaches the file by its alias.
 
-**Test.** `test_a_failed_write_undoes_no_store` in `scenarios/test_old_kernels.py`, for both endings. Both failed on 6.1 and 6.12, and now pass on both.
+**What is left.** That fails for a file that it may not read, and in a mount that it made before an upgrade. The error cannot be spared: the kernel has no answer that makes it repeat a read.
+
+**Test.** `test_a_failed_write_undoes_no_store` in `scenarios/test_old_kernels.py`, for both endings. Both failed on 6.1 and 6.12, and now pass on both. The refusal also runs as an ordinary user.
 
 **Cost.** Before Linux 6.18, each read of a file that is stale and open for writing makes a call into the mount, or waits for an upgrade that is under way. It was not timed.

@@ -304,7 +304,7 @@ fn a_host_that_is_killed_while_it_drops_pages_dies_and_frees_its_programs() {
     let cluster = Cluster::with("--servers 1 --hosts 1");
     let mount = cluster.resume(&cluster.session("head -c 32M /dev/urandom >file"), "");
     let path = mount.path.join("file");
-    let children = format!("grep -ls '^PPid:.{}$' /proc/*/status", pid_of_host(&cluster));
+    let waiting = format!("grep -ls folio_wait /proc/{}/task/*/wchan", pid_of_host(&cluster));
     cluster.within(&mount, "printf w 1<>file; sync file");
     cluster.ok("cluster freeze store");
     let start = |script: &str| cluster.command(&format!("exec {script}")).spawn().unwrap();
@@ -327,7 +327,7 @@ fn a_host_that_is_killed_while_it_drops_pages_dies_and_frees_its_programs() {
     killed.wait().unwrap();
     cluster.ok("cluster thaw host-0");
     cluster.within(&mount, "stat -f .");
-    eventually("it drops pages", || (!cluster.try_sh(&children).stdout.is_empty()).then_some(()));
+    eventually("it drops pages", || (!cluster.try_sh(&waiting).stdout.is_empty()).then_some(()));
 
     cluster.ok("cluster kill host-0");
     assert!(!eventually("the reader ends", || reader.try_wait().unwrap()).success());

@@ -10,10 +10,9 @@ use forklog_core::{Error, LeaseId, Result};
 use rustix::io::Errno;
 
 use crate::attach::{LeaseDir, clear_mounts};
-use crate::fuse::abi::ROOT;
 use crate::mount::{Mount, failed};
 use crate::mounter::MountArgs;
-use crate::pages::{queue_limit, write_back};
+use crate::pages::{queue_limit, takes_handles};
 use crate::priority::start_minder;
 use crate::self_calls::SelfCalls;
 
@@ -132,7 +131,7 @@ impl MountContext {
             None => outcome.map_err(failed)? == Err(Errno::IO),
         };
         // Flushes then have to open files by their handles, which a container may forbid even to root.
-        Ok(is_heard && mount.root.call(|root| write_back(root, ROOT)).is_ok())
+        Ok(is_heard && mount.root.call(|root| Ok(takes_handles(root))).unwrap_or(false))
     }
 }
 

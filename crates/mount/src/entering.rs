@@ -1,4 +1,5 @@
-//! Lets a host into the top directory of a mount that it has adopted, whatever its mode.
+//! Lets a host into the top directory of a mount, whatever its mode, if it has adopted that from a
+//! release that hands over no way in.
 //!
 //! The kernel checks modes itself, and an ordinary user's host is no exception. But it asks for the
 //! attributes again before it refuses anyone. The host is then told that the directory is its own,
@@ -10,8 +11,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use forklog_workspace::Attr;
 
 use crate::connection::Connection;
-use crate::fuse::abi::{AttrOut, InHeader, ROOT};
-use crate::fuse::{Answer, answer_with, attributes, entry_out};
+use crate::fuse::abi::{InHeader, ROOT};
+use crate::fuse::{Answer, attributes};
 
 const TRIES: usize = 1000;
 
@@ -21,10 +22,10 @@ impl Connection {
         // Opening the directory of aliases is the last step that needs the top one's leave.
         let is_entering = caller.node == ROOT && caller.uid != 0 && !self.has_aliases.load(SeqCst);
         if !is_entering || !self.is_self_call(caller) {
-            return attributes(attr);
+            return attributes(attr, self.lifetime_of(caller.node));
         }
         let own = Attr { uid: caller.uid, mode: attr.mode | 0o500, ..attr };
-        answer_with(AttrOut { attr: entry_out(own).attr, ..Default::default() })
+        attributes(own, 0)
     }
 }
 

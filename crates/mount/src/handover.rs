@@ -9,6 +9,7 @@
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 use forklog_core::{Error, LeaseId, Result};
@@ -38,11 +39,22 @@ struct Frozen {
     requests: Vec<Request>,
     cookies: Cookies,
     stale: FrozenStalePages,
+    /// An earlier program takes a mount that has these here for one with a doorbell.
     open_files: Option<OpenFiles>,
     doorbell: Option<FrozenDoorbell>,
     /// It follows the rest, where a program that does not know it passes over it or leaves it out.
     #[serde(skip)]
     git_hook: Option<FrozenGitHook>,
+    /// It follows that in the same way.
+    #[serde(skip)]
+    way_in: Option<WayIn>,
+}
+
+/// Spares a successor the top directory, whose mode or lock could keep it out.
+#[derive(Serialize, Deserialize)]
+struct WayIn {
+    aliases: RawFd,
+    open_files: Option<OpenFiles>,
 }
 
 impl Frozen {
@@ -50,6 +62,9 @@ impl Frozen {
         let mut bytes = postcard::to_extend(self, vec![FROZEN_FORMAT]).expect("a Vec has room");
         if let Some(git_hook) = &self.git_hook {
             bytes = postcard::to_extend(git_hook, bytes).expect("a Vec has room");
+            if let Some(way_in) = &self.way_in {
+                bytes = postcard::to_extend(way_in, bytes).expect("a Vec has room");
+            }
         }
         bytes.into()
     }
@@ -61,7 +76,9 @@ impl Frozen {
         let (frozen, rest): (Self, _) = postcard::take_from_bytes(rest)
             .map_err(|error| Error::corrupt(format!("a frozen mount: {error}")))?;
         // Without it the gits that are running look at every file, which is no reason to lose a mount.
-        Ok(Self { git_hook: postcard::from_bytes(rest).ok(), ..frozen })
+        let (git_hook, rest) = postcard::take_from_bytes(rest).ok().unzip();
+        let way_in = rest.and_then(|rest| postcard::from_bytes(rest).ok());
+        Ok(Self { git_hook, way_in, ..frozen })
     }
 }
 
@@ -71,6 +88,9 @@ impl Mount {
         let this = self.clone();
         blocking(move || this.check_is_mounted(path)).await?;
         self.connection.quiesce().await;
+        // Some kernels wait for our answer as they close a file, which the `exec` would do.
+        self.connection.times.unwatch_all();
+        self.context.self_calls.reaper.finish().await;
         Ok(())
     }
 
@@ -82,13 +102,20 @@ impl Mount {
             connection.freeze().await.ok_or_else(|| Error::fenced("the mount is gone"))?;
         let device = connection.device.as_fd();
         fcntl_setfd(device, FdFlags::empty()).map_err(|errno| failed(errno.into()))?;
+        let open_files = connection.open_files.lock().clone();
+        let aliases = self.aliases.get().and_then(|it| it.for_successor().ok());
+        let way_in = aliases
+            .as_ref()
+            .map(|it| WayIn { aliases: it.as_raw_fd(), open_files: open_files.clone() });
+        *self.handed_aliases.lock() = aliases;
         let frozen = Frozen {
             device: device.as_raw_fd(),
             lookups: connection.lookups.lock().clone(),
             requests,
             cookies: connection.cookies.lock().clone(),
             stale: connection.stale.freeze(),
-            open_files: connection.open_files.lock().clone(),
+            open_files: open_files.filter(|_| connection.has_doorbell()),
+            way_in,
             doorbell: doorbell.transpose()?,
             git_hook: Some(connection.git_hook.freeze()),
         };
@@ -97,6 +124,7 @@ impl Mount {
 
     pub fn thaw(&self) {
         let _ = fcntl_setfd(&self.connection.device, FdFlags::CLOEXEC);
+        self.handed_aliases.lock().take();
         self.connection.thaw();
         self.reader.resume();
         if let Some(doorbell) = self.doorbell.get() {
@@ -121,10 +149,23 @@ impl Mount {
         workspace: Workspace,
         frozen: &[u8],
     ) -> Result<Arc<Self>> {
-        let Frozen { device, lookups, requests, cookies, stale, open_files, doorbell, git_hook } =
-            Frozen::decode(frozen)?;
-        let connection = Connection::new(Device(inherit(device)?), context.self_calls.clone());
-        *connection.open_files.lock() = open_files;
+        let Frozen {
+            device,
+            lookups,
+            requests,
+            cookies,
+            stale,
+            open_files,
+            doorbell,
+            git_hook,
+            way_in,
+        } = Frozen::decode(frozen)?;
+        let way_in = way_in.and_then(|it| Some((inherit_path(it.aliases)?, it.open_files)));
+        let (aliases, counted) = way_in.unzip();
+        let (device, self_calls) = (Device(inherit(device)?), context.self_calls.clone());
+        let connection = Connection::new(device, self_calls, doorbell.is_some());
+        *connection.open_files.lock() = open_files.or(counted.flatten());
+        connection.has_aliases.store(aliases.is_some(), SeqCst);
         *connection.lookups.lock() = lookups;
         *connection.cookies.lock() = cookies;
         connection.stale.inherit(stale);
@@ -134,7 +175,9 @@ impl Mount {
         // These go first, since the kernel would repeat an interrupt for one until it was served.
         connection.inherit(workspace, &requests);
         let path = dir.path();
-        let mount = Self::serve(context, dir, Ok(connection))?;
+        let link =
+            aliases.as_ref().map(|it| PathBuf::from(format!("/proc/self/fd/{}", it.as_raw_fd())));
+        let mount = Self::serve(context, dir, Ok(connection), link.as_deref())?;
         if let Some(it) = doorbell {
             let adopted =
                 Doorbell::adopt(inherit(it.device)?, it, &mount.connection, &context.self_calls)?;
@@ -147,8 +190,9 @@ impl Mount {
 
     /// Root's unmount aborts the mount, and anyone's closing of its device does. Blocks.
     pub fn disown(context: &MountContext, lease: LeaseId, frozen: &[u8]) {
-        if let Ok(Frozen { device, doorbell, .. }) = Frozen::decode(frozen) {
+        if let Ok(Frozen { device, doorbell, way_in, .. }) = Frozen::decode(frozen) {
             drop((inherit(device), doorbell.map(|it| inherit(it.device))));
+            drop(way_in.map(|it| inherit_path(it.aliases)));
         }
         if let Err(error) =
             LeaseDir::published(&context.dir, context.next_number(), lease).unmount()
@@ -156,6 +200,17 @@ impl Mount {
             tracing::warn!(%error, "a mount was left behind");
         }
     }
+}
+
+/// Takes what [`PrivateFd::for_successor`](crate::self_calls::PrivateFd::for_successor) made.
+fn inherit_path(fd: RawFd) -> Option<OwnedFd> {
+    // SAFETY: neither call takes a pointer, and nothing else in the process holds a descriptor that
+    // outlasts `exec`. Marking it keeps it from being inherited twice.
+    let fd = unsafe {
+        (libc::fcntl(fd, libc::F_GETFD) == 0 && libc::fcntl(fd, libc::F_GETFL) & libc::O_PATH != 0)
+            .then(|| OwnedFd::from_raw_fd(fd))?
+    };
+    fcntl_setfd(&fd, FdFlags::CLOEXEC).ok().map(|()| fd)
 }
 
 fn inherit(fd: RawFd) -> Result<OwnedFd> {

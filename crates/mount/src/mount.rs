@@ -1,8 +1,8 @@
 //! One mount, from its making to its removal.
 
 use std::io;
-use std::os::fd::AsRawFd;
-use std::path::PathBuf;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -32,9 +32,12 @@ pub struct Mount {
     pub connection: Arc<Connection>,
     pub reader: Reader,
     pub context: Arc<MountContext>,
+    /// The top directory, or in an adopted mount any that the host could get into.
     pub root: PrivateFd,
-    /// The directory through which self-calls reach stale files.
+    /// The directory through which self-calls reach files.
     pub aliases: OnceLock<PrivateFd>,
+    /// A descriptor of it that outlasts an `exec`, while the mount is frozen.
+    pub handed_aliases: Mutex<Option<OwnedFd>>,
     pub doorbell: OnceLock<Doorbell>,
     tasks: OnceLock<[AbortOnDropHandle<()>; 2]>,
     /// `None` once unmounted.
@@ -54,28 +57,31 @@ impl Mount {
             (kind == Kind::Doorbell).then(|| Doorbell::new(&context.self_calls)).transpose()?;
         let disk = empty.as_ref().map(|it| &it.path[..]).or(doorbell.as_ref().map(Doorbell::disk));
         let (dir, fd) = LeaseDir::mount(&context.dir, context.next_number(), disk)?;
-        let connect = |device| Connection::new(device, context.self_calls.clone());
-        let mount = Self::serve(context, dir, Device::greet(fd, context.queue_limit).map(connect))?;
+        let connect =
+            |device| Connection::new(device, context.self_calls.clone(), doorbell.is_some());
+        let connection = Device::greet(fd, context.queue_limit).map(connect);
+        let mount = Self::serve(context, dir, connection, None)?;
         if let Some(doorbell) = doorbell {
-            *mount.connection.open_files.lock() = Some(Default::default());
             mount.doorbell.get_or_init(|| doorbell).connect(&mount.connection)?;
         }
         mount.open_aliases()?;
         Ok(mount)
     }
 
-    /// Unmounts `dir` if it cannot be served. Blocks.
+    /// Unmounts `dir` if it cannot be served. `aliases` leads to a predecessor's directory of them. Blocks.
     pub fn serve(
         context: &Arc<MountContext>,
         dir: LeaseDir,
         connection: Result<Arc<Connection>>,
+        aliases: Option<&Path>,
     ) -> Result<Arc<Self>> {
         let served = connection.and_then(|connection| {
             let reader = Reader::start(connection.clone()).map_err(failed)?;
-            let root = until_let_in(|| context.self_calls.open(dir.path()));
-            Ok((root.map_err(failed)?, reader, connection))
+            let open = |path: &Path| until_let_in(|| context.self_calls.open(path.to_owned()));
+            let root = open(aliases.unwrap_or(&dir.path())).map_err(failed)?;
+            Ok((root, aliases.map(open).transpose().map_err(failed)?, reader, connection))
         });
-        let (root, reader, connection) = match served {
+        let (root, aliases, reader, connection) = match served {
             Ok(served) => served,
             Err(error) => return dir.unmount().and(Err(error)),
         };
@@ -84,7 +90,8 @@ impl Mount {
             reader,
             context: context.clone(),
             root,
-            aliases: OnceLock::new(),
+            aliases: aliases.map(OnceLock::from).unwrap_or_default(),
+            handed_aliases: Mutex::default(),
             doorbell: OnceLock::new(),
             tasks: OnceLock::new(),
             dir: Mutex::new(Some(dir)),

@@ -53,6 +53,27 @@ pub fn is_in_group(thread: u32, group: u32) -> Option<bool> {
     Some(groups.split_whitespace().any(|it| it.parse() == Ok(group)))
 }
 
+/// It changes whenever a thread has had a processor.
+#[derive(PartialEq, Eq)]
+pub enum Progress {
+    Asleep,
+    Runnable { switches: Vec<u8>, run_time: Option<Vec<u8>> },
+}
+
+/// It is `None` if we cannot see the thread.
+pub fn progress_of(thread: u32) -> Option<Progress> {
+    let status = read_of_thread(thread, "status")?;
+    let lines = || status.split(|byte| *byte == b'\n');
+    if !lines().any(|line| line.starts_with(b"State:\tR")) {
+        return Some(Progress::Asleep);
+    }
+    let switches = lines().find(|line| line.starts_with(b"nonvoluntary_ctxt_switches:"))?.to_vec();
+    // The later fields also change while it waits.
+    let run_time = read_of_thread(thread, "schedstat")
+        .map(|line| line.into_iter().take_while(u8::is_ascii_digit).collect());
+    Some(Progress::Runnable { switches, run_time })
+}
+
 fn read_of_thread(thread: u32, file: &str) -> Option<Vec<u8>> {
     fs::read(path_of_thread(thread, file)?).ok()
 }

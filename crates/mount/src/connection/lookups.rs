@@ -1,7 +1,7 @@
 //! Counts the kernel's references to each inode.
 //!
-//! A mount hears of no `open` or `close`. A file that has lost its last name is therefore kept
-//! until the kernel has given back every reference that it was handed.
+//! A file that has lost its last name is kept until the kernel has given back every reference that
+//! it was handed.
 
 use std::collections::BTreeMap;
 

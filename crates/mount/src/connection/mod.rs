@@ -36,7 +36,9 @@ use crate::fuse::abi::{self, Args, InHeader, WriteKind, opcode};
 use crate::fuse::{Answer, Device, answer_with, ino_of};
 use crate::git_hook::GitHook;
 use crate::mount::Mount;
-use crate::pages::{BackgroundRequests, OpenFiles, StalePages, WriteOrder};
+use crate::pages::{
+    AliasNames, BackgroundRequests, Evictors, OpenFiles, StalePages, Times, Truncations, WriteOrder,
+};
 use crate::self_calls::SelfCalls;
 
 pub use self::cookies::Cookies;
@@ -59,12 +61,19 @@ pub struct Connection {
     pub lookups: Mutex<Lookups>,
     pub cookies: Mutex<Cookies>,
     name_requests: AtomicU64,
-    /// Counted only in a mount that has a doorbell.
+    /// `None` in a mount of an earlier release, where the kernel tells of no `open`.
     pub open_files: Mutex<Option<OpenFiles>>,
+    has_doorbell: bool,
+    pub alias_names: AliasNames,
+    pub evictors: Evictors,
+    pub times: Times,
     notices: Notices,
     set_ids: SetIds,
     pub git_hook: GitHook,
     pub write_order: WriteOrder,
+    pub truncations: Truncations,
+    /// Held while the kernel is asked for a size, which takes one of the host's threads.
+    pub sizing: Arc<tokio::sync::Mutex<()>>,
     pub stale: Arc<StalePages>,
     /// Shared by the evictions and by the work of git's hook, which need the mount to be served.
     pub evictions: Arc<tokio::sync::RwLock<()>>,
@@ -84,7 +93,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(device: Device, self_calls: SelfCalls) -> Arc<Self> {
+    pub fn new(device: Device, self_calls: SelfCalls, has_doorbell: bool) -> Arc<Self> {
         Arc::new(Self {
             device,
             mount: SetOnce::new(),
@@ -95,8 +104,14 @@ impl Connection {
             lookups: Mutex::default(),
             cookies: Mutex::default(),
             name_requests: AtomicU64::default(),
-            open_files: Mutex::default(),
+            open_files: Mutex::new(Some(OpenFiles::default())),
+            has_doorbell,
+            alias_names: AliasNames::default(),
+            evictors: Evictors::default(),
+            times: Times::default(),
             write_order: WriteOrder::default(),
+            truncations: Truncations::default(),
+            sizing: Arc::default(),
             stale: Arc::default(),
             evictions: Arc::default(),
             evicting: Arc::default(),
@@ -109,6 +124,10 @@ impl Connection {
             waiting: Waiting::default(),
             background: BackgroundRequests::default(),
         })
+    }
+
+    pub fn has_doorbell(&self) -> bool {
+        self.has_doorbell
     }
 
     /// Whether the kernel has passed on a flush's `syncfs`.
@@ -164,7 +183,7 @@ impl Connection {
             opcode::RELEASE => return self.answer(header, args, self.release(header, args)),
             // The kernel never sends these again, and keeps its caches from one open to the next.
             opcode::OPENDIR | opcode::FLUSH => Err(Errno::NOSYS),
-            opcode::SYNCFS if self.open_files.lock().is_some() => Err(Errno::NOSYS),
+            opcode::SYNCFS if self.has_doorbell => Err(Errno::NOSYS),
             // A save is flushing mapped pages, and must not wait for another save.
             opcode::SYNCFS if self.is_self_call(header) => {
                 self.hears_syncfs.store(true, Ordering::Relaxed);
@@ -223,6 +242,7 @@ impl Connection {
             if let (true, Some(files)) = (lookups.remove(ino, count), &workspace) {
                 files.forget(ino);
                 self.stale.forget(ino);
+                self.truncations.forget(node);
             }
         }
     }

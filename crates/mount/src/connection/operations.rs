@@ -44,6 +44,7 @@ impl Operation<'_> {
         if let Some(answer) = connection.answer_for_git(header, args, files).await {
             return answer;
         }
+        connection.truncations.admit(header, args).await;
         let answer = self.carry_out().await?;
         notices.tell_of_change(device, header, args);
         Ok(answer)
@@ -54,13 +55,13 @@ impl Operation<'_> {
         match self.header.opcode {
             opcode::LOOKUP => self.look_up().await,
             opcode::GETATTR => {
-                self.connection.attributes_for(self.header, files.getattr(ino).await?)
+                self.connection.attributes_for(self.header, self.current_attributes().await?)
             }
-            opcode::STATX => extended_attributes(files.getattr(ino).await?),
+            opcode::STATX => extended_attributes(self.current_attributes().await?, self.lifetime()),
             opcode::SETATTR => {
                 let change =
                     self.connection.set_ids.complete(self.header, change(self.args.take()?), files);
-                attributes(files.setattr(ino, change.await?).await?)
+                attributes(files.setattr(ino, change.await?).await?, self.lifetime())
             }
             opcode::READLINK => Ok(vec![files.readlink(ino).await?]),
             opcode::READDIRPLUS => self.list().await,
@@ -104,8 +105,7 @@ impl Operation<'_> {
                     opcode::SYNCFS => files.syncfs().await?,
                     _ => files.fsync().await?,
                 }
-                Box::pin(self.connection.evict_for(self.header)).await;
-                DONE
+                Box::pin(self.connection.evict_for(self.header)).await.and(DONE)
             }
             opcode::STATFS => statistics(files),
 
@@ -142,6 +142,14 @@ impl Operation<'_> {
         ino_of(self.header.node)
     }
 
+    async fn current_attributes(&self) -> Result<Attr, Errno> {
+        self.connection.current_attributes(self.header, self.args, self.files).await
+    }
+
+    fn lifetime(&self) -> u64 {
+        self.connection.lifetime_of(self.header.node)
+    }
+
     fn caller(&self) -> Owner {
         Owner { uid: self.header.uid, gid: self.header.gid }
     }
@@ -155,7 +163,8 @@ impl Operation<'_> {
         self.connection.lookups.lock().add(attr.ino);
         // Others wait for this answer, unless they come by another name.
         let has_other_names = attr.nlink > 1 && !FileType::from_raw_mode(attr.mode).is_dir();
-        answer_with(if has_other_names { slow_entry_out(attr) } else { entry_out(attr) })
+        let entry = if has_other_names { slow_entry_out(attr) } else { entry_out(attr) };
+        answer_with(self.connection.mind_stores(entry))
     }
 
     async fn look_up(mut self) -> Answer {
@@ -175,7 +184,8 @@ impl Operation<'_> {
             opcode::TMPFILE => self.files.make_unnamed(dir, new).await?,
             _ => self.files.make(dir, self.args.name()?, new).await?,
         };
-        Ok([self.entry(attr)?, self.connection.opened(node_of(attr.ino), flags)?].concat())
+        let opened = self.connection.opened(node_of(attr.ino), flags)?;
+        Ok([self.entry(attr)?, opened].concat())
     }
 
     async fn rename(mut self) -> Answer {
@@ -223,7 +233,8 @@ impl Operation<'_> {
             }
             let (name_len, kind) = (name.len() as u32, attr.mode >> 12);
             let is_bare = wants_only_names && !FileType::from_raw_mode(attr.mode).is_dir();
-            let mut entry = if is_bare { abi::EntryOut::default() } else { slow_entry_out(attr) };
+            let entry = if is_bare { abi::EntryOut::default() } else { slow_entry_out(attr) };
+            let mut entry = self.connection.mind_stores(entry);
             entry.entry_valid *= u64::from(!needs_lookup(name));
             let cookie = cookie.unwrap_or_else(|| self.connection.cookies.lock().issue(name));
             let dirent = abi::DirentPlus { entry, ino: attr.number, cookie, name_len, kind };

@@ -1,7 +1,11 @@
 //! Counts the requests that the kernel queues with no program waiting in a call for them.
 
+use std::collections::HashMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 
 use crate::attach::may_mount;
 use crate::fuse::abi::{Args, InHeader, opcode, writes_mapped_pages};
@@ -34,6 +38,7 @@ pub struct BackgroundRequests {
     begun: AtomicU64,
     answered: AtomicU64,
     page_writes: AtomicU64,
+    awaited: Mutex<HashMap<u64, CancellationToken>>,
 }
 
 impl BackgroundRequests {
@@ -47,6 +52,14 @@ impl BackgroundRequests {
     /// Call it after the answer is sent.
     pub fn end(&self, header: InHeader, args: Args<'_>) {
         self.answered.fetch_add(is_background(header, args).into(), SeqCst);
+        if writes_mapped_pages(header, args) {
+            self.awaited.lock().remove(&header.node).inspect(|it| it.cancel());
+        }
+    }
+
+    /// It is cancelled once a write-back of `node` is answered.
+    pub fn next_page_write(&self, node: u64) -> CancellationToken {
+        self.awaited.lock().entry(node).or_default().clone()
     }
 
     pub fn begun(&self) -> u64 {

@@ -8,6 +8,7 @@
 use std::io;
 use std::sync::Arc;
 
+use super::OpenFiles;
 use super::eviction::has_dropped_pages;
 use super::invalidator::invalidate_pages;
 use crate::connection::Connection;
@@ -27,6 +28,11 @@ impl Connection {
     /// The mount must still be served. Blocks.
     pub fn try_to_withdraw_pages(&self) -> io::Result<()> {
         self.takes_no_pages.cancel();
+        // Only these can have dirty pages, whose write-back could keep a notice waiting for long.
+        let mapped = self.open_files.lock().as_ref().map(OpenFiles::nodes);
+        if let Some(nodes) = mapped.filter(|it| !it.is_empty() && !self.is_closed()) {
+            self.drop_by_opening(nodes);
+        }
         let inodes = Vec::from_iter(self.lookups.lock().inodes());
         if inodes.is_empty() { Ok(()) } else { invalidate_pages(&self.device, &inodes) }
     }

@@ -3,9 +3,12 @@
 //! Both stop their file's write-back for a while, and kernels before 6.16 call a page written as soon
 //! as it is in that queue. They do so with the file's lock held, so its pages are on their way once we
 //! have had that lock, or once a call that has it is waiting for our answer.
+//!
+//! A lock that does not come may be held by a thread that is starved, or by a `rename` that waits for
+//! this very flush. Only the first holds pages back, so we then look at those instead.
 
 use std::io;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
@@ -13,12 +16,13 @@ use std::time::Duration;
 
 use forklog_core::Result;
 use forklog_workspace::Workspace;
-use rustix::fs::{SeekFrom, seek};
+use rustix::fs::{OFlags, SeekFrom, seek};
 use rustix::io::Errno;
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
+use super::aliases::Reach;
 use super::flush::flush_failed;
-use super::open_files::open_node;
 use crate::connection::Request;
 use crate::fuse::abi::{Rename2In, opcode};
 use crate::fuse::ino_of;
@@ -27,6 +31,8 @@ use crate::mount::{Mount, blocking};
 const LOOK_INTERVAL: Duration = Duration::from_millis(2);
 /// A `rename` can hold one lock while it waits, unseen, for that of an `fsync`.
 const FSYNC_STALL: Duration = Duration::from_secs(5);
+/// Less than the most that one call may read.
+const PROBE_BYTES: usize = 1 << 30;
 
 impl Mount {
     pub(super) async fn await_held_pages(self: &Arc<Self>, mut nodes: Vec<u64>) -> Result<()> {
@@ -39,12 +45,12 @@ impl Mount {
             let progress = Arc::downgrade(&next);
             let lock_each = blocking(move || {
                 let _running = running;
-                this.root.call(move |root| {
+                this.reach(move |reach| {
                     for (index, node) in all.into_iter().enumerate() {
                         let Some(()) = progress.upgrade().map(|it| it.store(index, SeqCst)) else {
                             break;
                         };
-                        lock_once(root, node)?;
+                        lock_once(reach, node)?;
                     }
                     Ok(())
                 })
@@ -58,20 +64,37 @@ impl Mount {
     }
 
     /// Returns the index in `next` once the lock of that node may be waiting for this very flush.
-    async fn lock_out_of_reach(&self, nodes: &[u64], next: &AtomicUsize) -> usize {
+    async fn lock_out_of_reach(self: &Arc<Self>, nodes: &[u64], next: &AtomicUsize) -> usize {
         let waiting = &self.connection.waiting;
-        let (mut index, mut since) = (0, Instant::now());
+        let (mut index, mut since, mut probe) = (0, Instant::now(), None);
         loop {
             tokio::time::sleep(LOOK_INTERVAL).await;
             if next.load(SeqCst) != index {
-                (index, since) = (next.load(SeqCst), Instant::now());
-            } else if self.is_locked_by_request(nodes[index])
-                || self.is_locked_by_naming(nodes[index]).await
-                || since.elapsed() > FSYNC_STALL && waiting.any(|it| !it.writes_pages)
+                (index, since, probe) = (next.load(SeqCst), Instant::now(), None);
+                continue;
+            }
+            let node = nodes[index];
+            let is_stalled = since.elapsed() > FSYNC_STALL && waiting.any(|it| !it.writes_pages);
+            let start = || AbortOnDropHandle::new(tokio::spawn(self.clone().holds_no_page(node)));
+            if self.is_locked_by_request(node)
+                || self.is_locked_by_naming(node).await
+                || is_stalled && probe.get_or_insert_with(start).is_finished()
             {
                 return index;
             }
         }
+    }
+
+    /// Returns once the kernel has no page of `node` on its way, or has sent one. It sends all of a
+    /// file's held pages together.
+    async fn holds_no_page(self: Arc<Self>, node: u64) {
+        let written = self.connection.background.next_page_write(node);
+        let Ok(running) = self.connection.evictions.clone().try_read_owned() else { return };
+        let probe = blocking(move || {
+            let _running = running;
+            self.reach(move |it| Ok(it.open(node, OFlags::DIRECT)?.as_ref().map(await_writes)))
+        });
+        written.run_until_cancelled(probe).await;
     }
 
     /// A call that changes names locks files which are not its request's node.
@@ -115,10 +138,23 @@ async fn names(request: &Request, node: u64, files: &Workspace) -> Result<bool, 
     Ok(false)
 }
 
-fn lock_once(root: BorrowedFd<'_>, node: u64) -> io::Result<()> {
-    if let Some(file) = open_node(root, node)? {
+fn lock_once(reach: Reach<'_>, node: u64) -> io::Result<()> {
+    match reach.open(node, OFlags::empty()) {
+        Err(Errno::ACCESS) => _ = reach.lock(node),
         // The kernel takes the lock to ask this, and a self-call's question is refused at once.
-        let _ = seek(file, SeekFrom::Data(0));
+        opened => opened?.iter().for_each(|file| _ = seek(file, SeekFrom::Data(0))),
     }
     Ok(())
+}
+
+/// A direct read waits for the file's lock only if a page of its range is on its way. These then fail
+/// for want of a buffer, up to the end of the file.
+fn await_writes(file: &OwnedFd) {
+    let is_before_end = |offset: &i64| {
+        // SAFETY: the kernel checks the address, and nothing is mapped there.
+        let read =
+            unsafe { libc::pread(file.as_raw_fd(), std::ptr::null_mut(), PROBE_BYTES, *offset) };
+        read < 0 && io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT)
+    };
+    (0..).step_by(PROBE_BYTES).take_while(is_before_end).for_each(drop);
 }

@@ -1,22 +1,22 @@
-//! The files that programs may have mapped for writing, where a flush cannot be a `syncfs`.
+//! The files that programs may have mapped for writing.
 //!
 //! Only a file that is open for both reading and writing can have dirty pages. The kernel starts
 //! their write-back when a mapping ends, and releases the file only after that. Counting costs a
-//! round trip for every `open`, so only a mount with a doorbell does it.
+//! round trip for every `open`, and a mount that an earlier release made may not be asked.
 
 use std::collections::BTreeMap;
-use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd};
 
+use rustix::fs::OFlags;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::connection::Connection;
 use crate::fuse::abi::{self, Args, InHeader};
-use crate::fuse::{Answer, answer_with};
+use crate::fuse::{Answer, answer_with, ino_of};
 
-/// The type of the file handles that FUSE makes.
-const FILEID_INO64_GEN: i32 = 0x81;
+/// A self-call that opens a file with this flag, which means nothing to a reader, drops its pages.
+pub const DROPS_PAGES: OFlags = OFlags::APPEND;
 
 /// How often each node is open.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -25,10 +25,6 @@ pub struct OpenFiles(BTreeMap<u64, u64>);
 impl OpenFiles {
     pub fn nodes(&self) -> Vec<u64> {
         self.0.keys().copied().collect()
-    }
-
-    pub fn contains(&self, node: u64) -> bool {
-        self.0.contains_key(&node)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -42,7 +38,20 @@ impl Connection {
             // The kernel then never asks again.
             return Err(Errno::NOSYS);
         }
-        self.opened(header.node, args.take::<abi::OpenIn>()?.flags)
+        let flags = args.take::<abi::OpenIn>()?.flags;
+        if flags & DROPS_PAGES.bits() != 0 && self.is_self_call(header) {
+            return answer_with(abi::OpenOut { flags: abi::FOPEN_NOFLUSH, ..Default::default() });
+        }
+        let answer = self.opened(header.node, flags);
+        if may_be_mapped(flags) && self.lifetime_of(header.node) == 0 {
+            let _ = self.device.invalidate_attributes(ino_of(header.node));
+        }
+        answer
+    }
+
+    /// Whether `node` is known to be open in a way that lets it be mapped for stores.
+    pub fn may_have_stores(&self, node: u64) -> bool {
+        self.open_files.lock().as_ref().is_some_and(|it| it.0.contains_key(&node))
     }
 
     /// The answer for a file that is opened with `flags`. It keeps its cached pages.
@@ -63,6 +72,9 @@ impl Connection {
         {
             counts.insert(header.node, count - 1);
         }
+        if !self.may_have_stores(header.node) {
+            self.times.unwatch(header.node);
+        }
         Ok(Vec::new())
     }
 }
@@ -70,38 +82,6 @@ impl Connection {
 /// Whether a file that was opened with `flags` can be mapped for stores.
 pub fn may_be_mapped(flags: u32) -> bool {
     flags as i32 & libc::O_ACCMODE == libc::O_RDWR
-}
-
-/// The kernel's `file_handle`, with what FUSE keeps in one.
-#[repr(C)]
-struct Handle {
-    bytes: u32,
-    kind: i32,
-    node_high: u32,
-    node_low: u32,
-    generation: u32,
-}
-
-/// Opens one node of the mount that `root` is in. It is `None` if the kernel has forgotten the file,
-/// and so has none of its pages.
-pub fn open_node(root: BorrowedFd<'_>, node: u64) -> io::Result<Option<OwnedFd>> {
-    let (node_high, node_low) = ((node >> 32) as u32, node as u32);
-    let handle = Handle { bytes: 12, kind: FILEID_INO64_GEN, node_high, node_low, generation: 0 };
-    let (root, flags) = (root.as_raw_fd(), libc::O_RDONLY | libc::O_CLOEXEC);
-    // SAFETY: the call only reads the handle, which is as long as it says.
-    let fd = unsafe { libc::syscall(libc::SYS_open_by_handle_at, root, &raw const handle, flags) };
-    if fd < 0 {
-        let error = io::Error::last_os_error();
-        return if error.raw_os_error() == Some(libc::ESTALE) { Ok(None) } else { Err(error) };
-    }
-    // SAFETY: the descriptor is new, and nothing else has it.
-    Ok(Some(unsafe { OwnedFd::from_raw_fd(fd as i32) }))
-}
-
-/// Has the kernel write back the dirty pages of one node of the mount that `root` is in.
-pub fn write_back(root: BorrowedFd<'_>, node: u64) -> io::Result<()> {
-    open_node(root, node)?.inspect(|file| write_back_range(file, 0, 0));
-    Ok(())
 }
 
 /// A `len` of 0 reaches the end of the file.

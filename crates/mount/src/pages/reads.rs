@@ -13,9 +13,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use forklog_workspace::Workspace;
+use rustix::fs::OFlags;
 use rustix::io::Errno;
 
-use super::open_files::{may_be_mapped, open_node, write_back_range};
+use super::open_files::{may_be_mapped, write_back_range};
 use crate::connection::Connection;
 use crate::fuse::abi::{Args, InHeader, TransferIn};
 use crate::fuse::{Answer, ino_of};
@@ -32,12 +33,17 @@ impl Connection {
         let read = async {
             let may_store = may_be_mapped(request.open_flags);
             files.check_room_for_stores(ino, request.range(), may_store).await?;
-            let is_open =
-                self.open_files.lock().as_ref().is_some_and(|it| it.contains(header.node));
-            if is_open && self.stale.contains(ino) {
+            // No kernel that passes `syncfs` on takes a dirty page for unread.
+            if !self.hears_syncfs() && self.may_have_stores(header.node) && self.stale.contains(ino)
+            {
                 Box::pin(self.check_is_clean(header.node, request)).await?;
             }
-            files.read(ino, request.offset, request.size).await
+            let look = || async {
+                let pieces = files.read(ino, request.offset, request.size).await?;
+                let len = pieces.iter().map(|it| it.len() as u64).sum::<u64>();
+                Ok((pieces, (len < request.size.into()).then_some(request.offset + len)))
+            };
+            self.in_step_with_kernel(header, look).await
         };
         self.takes_no_pages.run_until_cancelled(read).await.ok_or(Errno::IO)?
     }
@@ -51,8 +57,11 @@ impl Connection {
         let shown = is_writing.clone();
         let write_back = blocking(move || {
             let _running = running;
-            mount.root.call(move |root| {
-                if let Some(file) = open_node(root, node)? {
+            mount.reach(move |reach| {
+                let opened = reach.open(node, OFlags::empty());
+                if let Some(file) =
+                    if matches!(opened, Err(Errno::ACCESS)) { None } else { opened? }
+                {
                     shown.store(true, SeqCst);
                     write_back_range(&file, read.offset as i64, read.size.into());
                     shown.store(false, SeqCst);

@@ -13,7 +13,7 @@
 //! The `eviction` module has the kernel drop a stale file's pages.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::pin::pin;
 
 use parking_lot::Mutex;
@@ -134,11 +134,19 @@ impl StalePages {
     pub async fn next(&self) -> (u64, CancellationToken) {
         loop {
             let queued = pin!(self.queued.notified());
-            if let Some(next) = self.state.lock().queue.pop_front() {
+            if let Some(next) = self.try_next() {
                 return next;
             }
             queued.await;
         }
+    }
+
+    pub fn try_next(&self) -> Option<(u64, CancellationToken)> {
+        self.state.lock().queue.pop_front()
+    }
+
+    pub fn files(&self) -> HashSet<u64> {
+        self.state.lock().stale.keys().copied().collect()
     }
 
     /// Waits for the files that are stale at the time of the call, and for no later ones.

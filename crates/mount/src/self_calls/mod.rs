@@ -13,7 +13,7 @@ mod reaper;
 use std::collections::HashSet;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 
@@ -31,8 +31,12 @@ const STANDING_THREADS: usize = 4;
 #[derive(Clone)]
 pub struct SelfCalls {
     calls: Sender<Call>,
+    /// Its threads stand ready for the calls that never wait for a mount.
+    glances: Sender<Call>,
     threads: Arc<Mutex<HashSet<u32>>>,
     pub reaper: Reaper,
+    /// Where `/proc` shows their table, if it does.
+    table: Option<Arc<Path>>,
 }
 
 impl SelfCalls {
@@ -41,10 +45,13 @@ impl SelfCalls {
         let (report, started) = mpsc::channel();
         std::thread::Builder::new().name("fuse-self-calls".into()).spawn(move || {
             block_signals();
-            let helpers = leave_descriptors_behind(None)
-                .and_then(|()| Ok((Reaper::start()?, start_standing_threads()?)));
-            let standing = helpers.as_ref().ok().map(|(_, standing)| standing.clone());
-            let _ = report.send(helpers.map(|(reaper, _)| reaper));
+            let helpers = leave_descriptors_behind(None).and_then(|()| {
+                Ok((Reaper::start()?, start_standing_threads()?, start_standing_threads()?))
+            });
+            let standing = helpers.as_ref().ok().map(|(_, standing, _)| standing.clone());
+            let thread = std::fs::read_link("/proc/thread-self");
+            let table = thread.ok().map(|it| Path::new("/proc").join(it).join("fd").into());
+            let _ = report.send(helpers.map(|(reaper, _, glances)| (reaper, glances, table)));
             let Some(standing) = standing else { return };
             for call in queue {
                 // A new thread shares this one's table. It gets its call only once it is there.
@@ -56,8 +63,8 @@ impl SelfCalls {
                 };
             }
         })?;
-        let reaper = started.recv().map_err(io::Error::other)??;
-        Ok(Self { calls, threads: Arc::default(), reaper })
+        let (reaper, glances, table) = started.recv().map_err(io::Error::other)??;
+        Ok(Self { calls, glances, threads: Arc::default(), reaper, table })
     }
 
     pub fn include(&self, thread: u32) -> bool {
@@ -153,7 +160,7 @@ fn leave_descriptors_behind(kept: Option<BorrowedFd<'_>>) -> io::Result<()> {
     if highest > 3 { close(3, highest - 1) } else { Ok(()) }
 }
 
-/// A directory of a mount, or its loop device, held open in the table of the self-calls.
+/// A directory or a file of a mount, or its loop device, held open in the table of the self-calls.
 ///
 /// It is the mount's last reference, so the work of emptying the kernel's caches falls to the
 /// reaper, and not to whoever unmounts.
@@ -173,6 +180,22 @@ impl PrivateFd {
         self.self_calls.run(move || call(fd.as_fd()))
     }
 
+    /// As [`Self::call`], for one that never waits for a mount, and so may hold up a mount's reader.
+    pub fn glance<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(BorrowedFd<'_>) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (fd, (report, outcome)) =
+            (self.fd.clone().expect("open until dropped"), mpsc::channel());
+        let _ = self.self_calls.glances.send(Box::new(move || {
+            let found = call(fd.as_fd());
+            // Once the caller goes on, this could be the reference that closes the file.
+            drop(fd);
+            let _ = report.send(found);
+        }));
+        outcome.recv().map_err(io::Error::other)?
+    }
+
     /// Keeps the descriptor that `open` makes from this one. Blocks.
     pub fn hold(
         &self,
@@ -180,6 +203,14 @@ impl PrivateFd {
     ) -> io::Result<Self> {
         let fd = self.fd.clone().expect("open until dropped");
         Ok(self.self_calls.hold(move || Ok(((), open(fd.as_fd())?)))?.1)
+    }
+
+    /// A descriptor of the same directory in the daemon's table, which outlasts an `exec`. Neither
+    /// opening nor closing one of this kind calls into a mount.
+    pub fn for_successor(&self) -> io::Result<OwnedFd> {
+        let table = self.self_calls.table.as_ref().ok_or(io::ErrorKind::NotFound)?;
+        let number = self.fd.as_ref().expect("open until dropped").as_raw_fd();
+        Ok(rustix::fs::open(table.join(number.to_string()), OFlags::PATH, Mode::empty())?)
     }
 
     pub fn start_call(&self, call: impl FnOnce(BorrowedFd<'_>) + Send + 'static) {

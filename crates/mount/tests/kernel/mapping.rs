@@ -123,6 +123,15 @@ impl Mapping {
         Ok(bytes)
     }
 
+    /// Whether a load from the first page would need no request.
+    pub fn has_first_page(&self) -> bool {
+        let table = File::open(format!("/proc/{}/pagemap", self.program.process.as_raw_pid()));
+        let mut entry = [0; 8];
+        let at = self.program.report() / rustix::param::page_size() as u64 * 8;
+        table.unwrap().read_exact_at(&mut entry, at).unwrap();
+        u64::from_ne_bytes(entry) >> 63 == 1
+    }
+
     pub fn store(&self, at: usize, bytes: &[u8]) {
         self.try_store(at, bytes).unwrap();
     }

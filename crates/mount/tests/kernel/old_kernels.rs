@@ -1,7 +1,7 @@
 //! Races that recent kernels settle by themselves. `scenarios/test_old_kernels.py` runs them on an older one.
 
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -14,7 +14,7 @@ use crate::mapping::{Mapping, PAGE, Program, shared};
 use crate::rig::{Rig, Session, me, open, wait_until};
 use crate::stale_pages::kill_a_write_and;
 
-/// A mount of the kind that such kernels have.
+/// A mount of the kind that such kernels have, or for an ordinary user a plain one.
 fn mount_with_doorbell(rig: &Rig) -> Session<'_> {
     let args = MountArgs { hear_syncfs_by_doorbell: true, ..MountArgs::default() };
     rig.mount(&rig.host("doorbell", args), Snapshot::of_root(rig.base), me())
@@ -22,6 +22,17 @@ fn mount_with_doorbell(rig: &Rig) -> Session<'_> {
 
 #[test]
 fn a_refused_write_undoes_no_store_to_its_page() {
+    refuse_a_write_beside_a_store(0o644);
+}
+
+#[test]
+#[ignore = "a known issue, which scenarios/test_old_kernels.py runs as an ordinary user"]
+fn a_refused_write_undoes_no_store_to_an_unreadable_file() {
+    refuse_a_write_beside_a_store(0o200);
+}
+
+/// The file gets `mode` once it is open.
+fn refuse_a_write_beside_a_store(mode: u32) {
     let mut rig = Rig::new(&[]);
     rig.limits.quota_bytes = PAGE as u64;
     let session = mount_with_doorbell(&rig);
@@ -30,17 +41,21 @@ fn a_refused_write_undoes_no_store_to_its_page() {
         std::fs::write(session.path.join("full"), [1; PAGE]).unwrap();
         open(&path, libc::O_CREAT).set_len(PAGE as u64).unwrap();
     });
-    let mapping = Mapping::new(&path);
-    mapping.store(0, b"stored");
-    // This keeps evictions waiting, so the read is sure to come first.
-    rig.runtime.block_on(session.mounted.quiesce()).unwrap();
+    let (mapping, go): (_, &AtomicU64) = (Mapping::new(&path), shared());
+    // It opens the file before the store, which an `open` would have written back.
     let program = Program::start(|report| {
         let (file, mut bytes) = (open(&path, 0), [0; 6]);
-        let _ = file.write_at(b"refused", 100);
         report.store(1, SeqCst);
+        wait_until("the page has a store", || go.load(SeqCst) == 1);
+        let _ = file.write_at(b"refused", 100);
         file.read_exact_at(&mut bytes, 0).unwrap();
         report.store(2 + u64::from(&bytes != b"stored"), SeqCst);
     });
+    std::fs::set_permissions(&path, PermissionsExt::from_mode(mode)).unwrap();
+    mapping.store(0, b"stored");
+    // This keeps evictions waiting, so the read is sure to come first.
+    rig.runtime.block_on(session.mounted.quiesce()).unwrap();
+    go.store(1, SeqCst);
     wait_until("it reads", || program.report() > 1 || program.is_blocked_in(libc::SYS_pread64));
     rig.runtime.block_on(async { session.mounted.thaw() });
     wait_until("it has read", || program.report() > 1);
@@ -100,8 +115,13 @@ fn a_save_has_the_stores_that_a_truncation_holds_back() {
 
 #[test]
 fn a_rename_of_another_file_does_not_hurry_a_save_past_a_truncation() {
-    // Beside a call that waits, a save gives up any lock after five seconds.
     save_beside_a_starved_truncation(2, rename_and_back);
+}
+
+#[test]
+fn a_save_outwaits_a_truncation_however_long_it_is_starved() {
+    // Beside a call that waits, a save doubts after five seconds that a lock will ever come.
+    save_beside_a_starved_truncation(20, rename_and_back);
 }
 
 fn rename_and_back(dir: &Path) {
@@ -139,8 +159,6 @@ fn save_beside_a_starved_truncation(seconds: u64, step: fn(&Path)) {
     let session = mount_with_doorbell(&rig);
     let path = session.path.join("file");
     let mapping = Mapping::new(&path);
-    mapping.store(0, b"first");
-    mapping.store(PAGE, b"second");
     let is_frozen: &AtomicU64 = shared();
     let truncation = Program::start(|report| {
         let file = open(&path, 0);
@@ -156,6 +174,9 @@ fn save_beside_a_starved_truncation(seconds: u64, step: fn(&Path)) {
         // This stops the file's write-back, and then waits for that of the first page.
         file.set_len(3 * PAGE as u64).unwrap();
     });
+    // An `open` would have written these back.
+    mapping.store(0, b"first");
+    mapping.store(PAGE, b"second");
     let _other = Program::start(|report| {
         report.store(1, SeqCst);
         loop {
@@ -165,14 +186,16 @@ fn save_beside_a_starved_truncation(seconds: u64, step: fn(&Path)) {
     session.stop_reading();
     is_frozen.store(1, SeqCst);
     wait_until("the truncation waits", || truncation.is_blocked_in(libc::SYS_ftruncate));
-    let _rival = Program::start(|report| {
+    let rival = |report: &AtomicU64| {
         run_under(libc::SCHED_OTHER);
         // SAFETY: the call takes no pointer.
         unsafe { libc::nice(-20) };
         report.store(1, SeqCst);
         let started = std::time::Instant::now();
         while started.elapsed().as_secs() < seconds {}
-    });
+    };
+    // The scheduler gives the truncation a turn whenever no rival is owed one.
+    let _rivals = [rival; 3].map(Program::start);
     rig.runtime.block_on(async { session.mounted.thaw() });
     session.save();
     let saved = session.saved_file("file").unwrap();

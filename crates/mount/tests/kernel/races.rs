@@ -195,3 +195,24 @@ fn a_write_does_not_undo_a_later_store_to_the_same_bytes() {
     let saved = session.saved_file("slots").unwrap();
     assert_eq!(saved.chunks(PAGE).filter(|page| page[..8] != [0xff; 8]).count(), 0);
 }
+
+#[test]
+fn a_read_beside_a_truncation_shows_only_bytes_that_were_written() {
+    const TEXT: &[u8] = b"running\n";
+    let rig = Rig::new(&[("status", TEXT)]);
+    let session = rig.mount_base();
+    let path = session.path.join("status");
+    let writer = Program::start(|rounds| {
+        loop {
+            fs::write(&path, TEXT).unwrap();
+            rounds.fetch_add(1, SeqCst);
+        }
+    });
+    Program::run(|| {
+        let started = std::time::Instant::now();
+        while writer.report() < 5000 && started.elapsed().as_secs() < 30 {
+            let read = fs::read(&path).unwrap();
+            assert!(read.is_empty() || read == TEXT, "{read:?}");
+        }
+    });
+}

@@ -31,21 +31,40 @@ pub fn kill_a_write_and(
     meanwhile: impl FnOnce(),
     once_killed: impl FnOnce(),
 ) {
-    let go: &AtomicU64 = shared();
-    let writer = Program::start(|ready| {
-        let file = open(path, 0);
-        file.write_all_at(b"w", 3000).unwrap();
-        ready.store(1, SeqCst);
-        wait_until("the host stops reading", || go.load(SeqCst) == 1);
-        file.write_all_at(b"doomed", 0).unwrap();
+    let (mut meanwhile, mut killed) = (Some(meanwhile), None);
+    wait_until("the page has the bytes", || {
+        let go: &AtomicU64 = shared();
+        let writer = Program::start(|ready| {
+            let file = open(path, 0);
+            file.write_all_at(b"w", 3000).unwrap();
+            ready.store(1, SeqCst);
+            wait_until("the host stops reading", || go.load(SeqCst) == 1);
+            ready.store(2, SeqCst);
+            file.write_all_at(b"doomed", 0).unwrap();
+        });
+        mapping.load(0..6);
+        meanwhile.take().into_iter().for_each(|meanwhile| meanwhile());
+        session.stop_reading();
+        // The kill of an earlier try has the page dropped, and a load would now wait for ever.
+        if !mapping.has_first_page() {
+            rig.runtime.block_on(async { session.mounted.thaw() });
+            return false;
+        }
+        go.store(1, SeqCst);
+        wait_until("it writes", || {
+            writer.report() == 2 && writer.is_blocked_in(libc::SYS_pwrite64)
+        });
+        // If a flush has opened the file since the first write, the kernel asks for its capabilities
+        // before it copies anything.
+        let has_bytes = mapping.load(0..6) == b"doomed";
+        writer.kill();
+        wait_until("it takes its request back", || writer.is_exiting());
+        match has_bytes {
+            true => killed = Some(writer),
+            false => rig.runtime.block_on(async { session.mounted.thaw() }),
+        }
+        has_bytes
     });
-    mapping.load(0..6);
-    meanwhile();
-    session.stop_reading();
-    go.store(1, SeqCst);
-    wait_until("the page has the bytes", || mapping.load(0..6) == b"doomed");
-    writer.kill();
-    wait_until("it takes its request back", || writer.is_exiting());
     once_killed();
     rig.runtime.block_on(async { session.mounted.thaw() });
 }
@@ -171,6 +190,59 @@ fn a_killed_write_does_not_show_after_an_fsync_that_its_files_rename_waits_for()
         let calls = [fsync, rename.unwrap()];
         wait_until("both calls return", || calls.iter().all(|call| call.report() == 2));
         assert_eq!(shown.load(SeqCst), u64::from(b'-'));
+        session.save();
+    }
+}
+
+#[test]
+fn a_killed_write_does_not_show_after_an_fsync_that_many_renames_wait_for() {
+    const DIRS: usize = 12;
+    let names = Vec::from_iter((0..DIRS).map(|dir| format!("{dir}/file")));
+    let rig = Rig::new(&Vec::from_iter(names.iter().map(|it| (&it[..], &[b'-'; PAGE][..]))));
+    let session = rig.mount_base();
+    let at = |dir: usize, name: &str| session.path.join(format!("{dir}/{name}"));
+    // A rename locks its two files in the order of their addresses. Whichever way those run, one of
+    // these turns is likely to find most files locked.
+    for synced in [0, DIRS / 2, DIRS - 1] {
+        let mut others = Vec::from_iter((0..DIRS).filter(|dir| *dir != synced));
+        let last = at(others.pop().unwrap(), "file");
+        Program::run(|| {
+            for &dir in &others {
+                fs::hard_link(at(synced, "file"), at(dir, "link")).unwrap();
+                open(&at(dir, "file"), 0).write_all_at(b"-", 100).unwrap();
+            }
+        });
+        let (mapping, shown): (_, &AtomicU64) = (Mapping::new(&last), shared());
+        mapping.load(0..1);
+        rig.packs.down.store(true, SeqCst);
+        Program::run(|| fs::write(session.path.join("new"), [synced as u8; 1 << 20]).unwrap());
+        let mut calls = vec![block_in(libc::SYS_fsync, || {
+            let (page, synced) = (map(&open(&last, 0), PAGE), open(&at(synced, "file"), 0));
+            // SAFETY: the page is mapped.
+            let load = || shown.store(unsafe { page.read_volatile() }.into(), SeqCst);
+            load();
+            synced.sync_all().unwrap();
+            load();
+        })];
+        let exchange = |dir| {
+            renameat_with(CWD, at(dir, "file"), CWD, at(dir, "link"), RenameFlags::EXCHANGE)
+                .unwrap()
+        };
+        // This leaves the kernel nothing to ask before it takes the locks.
+        let look_in = |&dir: &usize| _ = ["file", "link"].map(|it| fs::metadata(at(dir, it)));
+        let look = || Program::run(|| others.iter().for_each(look_in));
+        let start_renames = || {
+            let start = |&dir: &usize| block_in(libc::SYS_renameat2, || exchange(dir));
+            calls.extend(others.iter().map(start));
+        };
+        kill_a_write_and(&rig, &session, &last, &mapping, look, start_renames);
+        rig.packs.down.store(false, SeqCst);
+        wait_until("all calls return", || calls.iter().all(|call| call.report() == 2));
+        assert_eq!(shown.load(SeqCst), u64::from(b'-'));
+        Program::run(|| {
+            others.iter().for_each(|&dir| exchange(dir));
+            others.iter().for_each(|&dir| fs::remove_file(at(dir, "link")).unwrap());
+        });
         session.save();
     }
 }

@@ -1,0 +1,204 @@
+//! Lets self-calls reach any file by its node.
+//!
+//! A file has an *alias* in a directory that only self-calls can find, and that they hold open. A real
+//! directory would not do, since its lock may be held by a call that waits for the self-call, and its
+//! mode may keep the host out. Root can also open a node by its handle, which is cheaper.
+
+use std::collections::HashSet;
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use forklog_core::Result;
+use forklog_workspace::Workspace;
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, openat, statat, statx};
+use rustix::io::Errno;
+use rustix::thread::gettid;
+
+use crate::connection::{Connection, blank_directory};
+use crate::entering::until_let_in;
+use crate::fuse::abi::{self, Args, InHeader, opcode};
+use crate::fuse::{Answer, answer_with, entry_out, ino_of};
+use crate::mount::{Mount, blocking, check_descriptors, failed};
+use crate::self_calls::PrivateFd;
+
+/// The name of the directory of aliases, in the root. It is too long for a real file.
+const ALIASES_NAME: &[u8] = &[b'-'; 256];
+/// No real inode's number leads to this id.
+pub const ALIASES_NODE: u64 = u64::MAX;
+/// The type of the file handles that FUSE makes.
+const FILEID_INO64_GEN: i32 = 0x81;
+const READING: OFlags = OFlags::RDONLY.union(OFlags::CLOEXEC);
+
+/// The names that the directory has just now. Each is a file's number and a thread's.
+pub type AliasNames = Arc<Mutex<HashSet<String>>>;
+
+/// What a self-call reaches the files of one mount by.
+#[derive(Clone, Copy)]
+pub struct Reach<'a> {
+    /// The directory of aliases. Until an adopted mount has that, it is the root and `names` is `None`.
+    pub dir: BorrowedFd<'a>,
+    names: Option<&'a AliasNames>,
+}
+
+/// The kernel's `file_handle`, with what FUSE keeps in one.
+#[repr(C)]
+struct Handle {
+    bytes: u32,
+    kind: i32,
+    node_high: u32,
+    node_low: u32,
+    generation: u32,
+}
+
+/// Whether the host may open files of the mount that `dir` is in by their handles.
+pub fn takes_handles(dir: BorrowedFd<'_>) -> bool {
+    open_by_handle(dir, abi::ROOT, READING).is_ok()
+}
+
+fn open_by_handle(dir: BorrowedFd<'_>, node: u64, flags: OFlags) -> Result<OwnedFd, Errno> {
+    let (node_high, node_low) = ((node >> 32) as u32, node as u32);
+    let handle = Handle { bytes: 12, kind: FILEID_INO64_GEN, node_high, node_low, generation: 0 };
+    let (dir, flags) = (dir.as_raw_fd(), flags.bits());
+    // SAFETY: the call only reads the handle, which is as long as it says.
+    let fd = unsafe { libc::syscall(libc::SYS_open_by_handle_at, dir, &raw const handle, flags) };
+    if fd < 0 {
+        return Err(Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO));
+    }
+    // SAFETY: the descriptor is new, and nothing else has it.
+    Ok(unsafe { OwnedFd::from_raw_fd(fd as i32) })
+}
+
+impl Reach<'_> {
+    /// Opens a regular file for reading. It is `None` if the kernel has forgotten the file, and so has
+    /// none of its pages, and `ACCESS` if its mode keeps the host out.
+    pub fn open(self, node: u64, flags: OFlags) -> Result<Option<OwnedFd>, Errno> {
+        unless_forgotten(match open_by_handle(self.dir, node, READING | flags) {
+            Err(Errno::PERM | Errno::NOSYS) => self.open_alias(node, flags),
+            opened => opened,
+        })
+    }
+
+    /// As [`Self::open`], but a program that watches the file's directory is not told.
+    pub fn open_unseen(self, node: u64) -> Result<Option<OwnedFd>, Errno> {
+        unless_forgotten(self.open_alias(node, OFlags::empty()))
+    }
+
+    fn open_alias(self, node: u64, flags: OFlags) -> Result<OwnedFd, Errno> {
+        self.by_alias(node, |alias| openat(self.dir, alias, READING | flags, Mode::empty()))
+    }
+
+    /// Makes a `chown` that changes nothing. It takes the file's lock, whatever the file's mode.
+    pub fn lock(self, node: u64) -> Result<(), Errno> {
+        self.by_alias(node, |alias| chownat(self.dir, alias, None, None, AtFlags::SYMLINK_NOFOLLOW))
+    }
+
+    /// The size that the kernel takes a file to have. A lookup leaves that alone during a truncation.
+    pub fn cached_size(self, node: u64) -> Result<u64, Errno> {
+        let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_DONT_SYNC;
+        Ok(self.by_alias(node, |alias| statx(self.dir, alias, flags, StatxFlags::SIZE))?.stx_size)
+    }
+
+    fn by_alias<T>(
+        self,
+        node: u64,
+        call: impl FnOnce(&str) -> Result<T, Errno>,
+    ) -> Result<T, Errno> {
+        let names = self.names.ok_or(Errno::ACCESS)?;
+        let alias = format!("{}.{}", ino_of(node), gettid().as_raw_pid());
+        names.lock().insert(alias.clone());
+        let outcome = call(&alias);
+        names.lock().remove(&alias);
+        // This finds nothing, so the kernel drops the alias, which would keep the file alive.
+        let _ = statat(self.dir, &alias, AtFlags::SYMLINK_NOFOLLOW);
+        outcome
+    }
+}
+
+fn unless_forgotten(opened: Result<OwnedFd, Errno>) -> Result<Option<OwnedFd>, Errno> {
+    match opened {
+        Err(Errno::STALE) => Ok(None),
+        opened => opened.map(Some),
+    }
+}
+
+impl Mount {
+    /// Makes a self-call. Blocks.
+    pub fn reach<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(Reach<'_>) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let aliases = self.aliases.get();
+        let names = aliases.map(|_| self.connection.alias_names.clone());
+        aliases.unwrap_or(&self.root).call(move |dir| call(Reach { dir, names: names.as_ref() }))
+    }
+
+    /// Keeps a regular file open, unless descriptors are short. Blocks.
+    pub fn hold_open(&self, node: u64) -> io::Result<PrivateFd> {
+        let names = self.connection.alias_names.clone();
+        self.aliases.get().ok_or(Errno::ACCESS)?.hold(move |dir| {
+            check_descriptors().map_err(io::Error::other)?;
+            Ok(Reach { dir, names: Some(&names) }.open_alias(node, OFlags::empty())?)
+        })
+    }
+
+    /// Opens the directory of aliases in a new mount. Blocks.
+    pub fn open_aliases(&self) -> Result<()> {
+        self.aliases().and_then(|it| it.call(|_| Ok(check_descriptors()))).map_err(failed)?
+    }
+
+    /// Opens it in a mount whose predecessor did not hand it over. A program may hold the lock of the
+    /// root for a long time.
+    pub async fn reopen_aliases(self: Arc<Self>) {
+        let running = self.connection.evictions.clone().read_owned().await;
+        if let Err(error) = blocking(move || (self.aliases().map(drop), running).0).await {
+            tracing::warn!(%error, "could not open the directory of aliases");
+        }
+    }
+
+    /// Blocks.
+    pub(super) fn aliases(&self) -> io::Result<&PrivateFd> {
+        if let Some(aliases) = self.aliases.get() {
+            return Ok(aliases);
+        }
+        let open =
+            move |root: BorrowedFd<'_>| Ok(openat(root, ALIASES_NAME, READING, Mode::empty())?);
+        let opened = until_let_in(|| self.root.hold(open))?;
+        self.connection.has_aliases.store(true, SeqCst);
+        Ok(self.aliases.get_or_init(|| opened))
+    }
+}
+
+impl Connection {
+    /// Answers for the directory of aliases, which is there whatever the mount shows.
+    pub fn answer_aliases(&self, header: InHeader, mut args: Args<'_>) -> Option<Answer> {
+        let attr = blank_directory();
+        match (header.opcode, header.node) {
+            (opcode::LOOKUP, abi::ROOT)
+                if args.name().ok()? == ALIASES_NAME && self.is_self_call(header) =>
+            {
+                let attr_valid = u32::MAX.into();
+                Some(answer_with(abi::EntryOut {
+                    node: ALIASES_NODE,
+                    attr_valid,
+                    attr,
+                    ..Default::default()
+                }))
+            }
+            (opcode::GETATTR, ALIASES_NODE) => {
+                Some(answer_with(abi::AttrOut { attr, ..Default::default() }))
+            }
+            _ => None,
+        }
+    }
+
+    pub(super) async fn look_up_alias(&self, name: &[u8], files: &Workspace) -> Answer {
+        let name = str::from_utf8(name).ok().filter(|it| self.alias_names.lock().contains(*it));
+        let ino = name.and_then(|it| it.split_once('.')?.0.parse().ok()).ok_or(Errno::NOENT)?;
+        let attr = files.getattr(ino).await?;
+        self.lookups.lock().add(ino);
+        answer_with(abi::EntryOut { entry_valid: 0, ..self.mind_stores(entry_out(attr)) })
+    }
+}

@@ -1,0 +1,15 @@
+# A mount hung after its host was killed with its helpers
+
+**Found by** our own review of [file data](../one-path-for-file-data.md).
+
+**How it showed.** A host and all its children were killed while a read kept a page of a stale file locked. Calls in that mount hung until another host started there.
+
+**Cause.** The notice that drops a file's pages is a `write` to the device, and waits for those pages deaf to signals. Its sender thus kept the device open, so the kernel did not abort the mount, and the watchdog that fails requests in that case was dead too.
+
+**Fix.** The kernel also drops a file's pages in an `open` whose answer lacks `FOPEN_KEEP_CACHE`. The host now makes that `open` from a thread that has no descriptor of the device, so its death closes the last one.
+
+**What is left.** The notice remains for a mount that was made before an upgrade, for a file that an ordinary user's host may not read, and for the end of a lease, when opening every known file would take seconds. There the files that can be dirty go first by `open`, and reads fail at once, so a notice has nothing to wait long for. A kill in that instant could not be forced.
+
+**Test.** `test_a_mount_fails_once_its_host_and_helpers_are_killed` in `scenarios/test_killed_writes.py`. The test in `cli/saving` that kills only the host now waits for that thread, where it waited for a child process. So no test kills a host during a notice any more.
+
+**Cost.** None was measured. An eviction no longer starts two processes.
