@@ -16,6 +16,6 @@ A host that is not root cannot open a file by its handle, and at first was left 
 
 **What is left.** That fails for a file that it may not read, and in a mount that it made before an upgrade. The error cannot be spared: the kernel has no answer that makes it repeat a read.
 
-**Test.** `test_a_failed_write_undoes_no_store` in `scenarios/test_old_kernels.py`, for both endings. Both failed on 6.1 and 6.12, and now pass on both. The refusal also runs as an ordinary user.
+**Test.** `test_a_failed_write_undoes_no_store` in `scenarios/test_old_kernels.py`, for both endings. Both failed on 6.1 and 6.12, and now pass on both. The refusal also runs as an ordinary user. `test_a_failed_write_undoes_no_store_to_an_unreadable_file` is the expected failure for the rest.
 
 **Cost.** Before Linux 6.18, each read of a file that is stale and open for writing makes a call into the mount, or waits for an upgrade that is under way. It was not timed.

@@ -12,7 +12,7 @@
 
 **What is left.** Linux 6.1 has no `cachestat`, and only the first version would work there. A slowdown of 250 times would make honest programs miss their time limits, so those hosts are as they were. So is a mount that was made before an upgrade, since its kernel has stopped sending `OPEN`, and a file that an ordinary user's host may not read.
 
-**Test.** `test_a_mapped_store_moves_mtime` in `scenarios/test_lone_mapped_stores.py`. Beside it, `test_a_mapped_store_moves_mtime_without_cachestat` is the expected failure. Two tests in `mount/kernel/old_kernels` now open their files before they store, since an `open` would write the stores back and leave them nothing to lose. The helper that kills a write now tries again if a flush has made the kernel ask for capabilities first, which hung it on Linux 6.12.
+**Test.** `test_a_mapped_store_moves_mtime` in `scenarios/test_lone_mapped_stores.py`. Beside it, `test_a_mapped_store_moves_mtime_without_cachestat` and `test_a_mapped_store_moves_mtime_in_an_earlier_releases_mount` are the expected failures. Two tests in `mount/kernel/old_kernels` now open their files before they store, since an `open` would write the stores back and leave them nothing to lose. The helper that kills a write now tries again if a flush has made the kernel ask for capabilities first, which hung it on Linux 6.12. That second try could itself hang, on any kernel: the first one's kill had the page dropped, and the test then loaded it from a mount that was not read. It now looks first whether the page is there.
 
 **Cost.** Microseconds for one call from Python, as the median of five rounds, in two runs of each build. They were development builds on Linux 7.3, with 32 cores at a load of about 150, so only the orders of size mean much.
 
@@ -22,5 +22,7 @@
 | `fstat` of a file that is open for reading and writing | 1, 1 | 34, 194 |
 | SQLite, a `SELECT` of one row | 11, 11 | 178, 103 |
 | SQLite, an `INSERT` with `synchronous=off` | 522, 345 | 1,712, 1,125 |
+
+One more run at a load of 160 gave 7 and 28 µs for the `open`, 5 and 199 for the `fstat`, and 28 and 198 for the `SELECT`. In WAL mode SQLite was no slower. A warm `grep -r` of 7,955 files went from 0.20 to 0.40 s, and `cp -r` of them was no slower.
 
 An `open` also waits now while its host is frozen. Root's hosts before Linux 6.18 paid for `OPEN` already.

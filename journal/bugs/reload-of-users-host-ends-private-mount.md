@@ -12,7 +12,7 @@
 
 **A bug of that fix.** A program whose own check raced those two opens was judged by the host's answer. An independent review showed it in most reloads: programs that polled `access` on a top directory of mode 000, 300 or 600 were told 4 to 8 times in 8 reloads that they might read or enter it. So a host now hands over an `O_PATH` descriptor of its directory of aliases, which anyone may open and which serves for all of its own calls. The successor never asks for the top directory.
 
-**What is left.** 9e01e68 hands over no such descriptor, and the kernel has no way into a mount but through its top. So that one upgrade still uses the false answer, which is milder than a lost lease.
+**What is left.** 9e01e68 hands over no such descriptor, and the kernel has no way into a mount but through its top. So that one upgrade still uses the false answer, which is milder than a lost lease. `test_an_upgrade_from_an_earlier_release_lets_nobody_in` is its expected failure.
 
 **Test.** `test_a_reload_of_a_users_host_keeps_a_private_mount` and `test_a_reload_of_a_users_host_lets_nobody_into_a_private_mount` in `scenarios/test_reloads.py`. A host of 9e01e68 with two such mounts was also upgraded, once by script: both leases ended without this fix, and with it both saved and showed their real modes.
 
