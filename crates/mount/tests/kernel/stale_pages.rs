@@ -31,42 +31,42 @@ pub fn kill_a_write_and(
     meanwhile: impl FnOnce(),
     once_killed: impl FnOnce(),
 ) {
-    let (mut meanwhile, mut killed) = (Some(meanwhile), None);
-    wait_until("the page has the bytes", || {
-        let go: &AtomicU64 = shared();
-        let writer = Program::start(|ready| {
-            let file = open(path, 0);
-            file.write_all_at(b"w", 3000).unwrap();
-            ready.store(1, SeqCst);
-            wait_until("the host stops reading", || go.load(SeqCst) == 1);
-            ready.store(2, SeqCst);
+    let go: &AtomicU64 = shared();
+    let writer = Program::start(|step| {
+        let (file, mut old) = (open(path, 0), [0; 6]);
+        file.read_exact_at(&mut old, 0).unwrap();
+        file.write_all_at(b"w", 3000).unwrap();
+        for round in 1.. {
+            step.store(2 * round - 1, SeqCst);
+            wait_until("the host stops reading", || go.load(SeqCst) == round);
+            step.store(2 * round, SeqCst);
             file.write_all_at(b"doomed", 0).unwrap();
-        });
-        mapping.load(0..6);
-        meanwhile.take().into_iter().for_each(|meanwhile| meanwhile());
-        session.stop_reading();
-        // The kill of an earlier try has the page dropped, and a load would now wait for ever.
-        if !mapping.has_first_page() {
-            rig.runtime.block_on(async { session.mounted.thaw() });
-            return false;
+            file.write_all_at(&old, 0).unwrap();
         }
-        go.store(1, SeqCst);
+    });
+    let thaw = || rig.runtime.block_on(async { session.mounted.thaw() });
+    mapping.load(0..6);
+    meanwhile();
+    wait_until("the page has the bytes", || {
+        mapping.load(0..6);
+        session.stop_reading();
+        let round = go.fetch_add(1, SeqCst) + 1;
         wait_until("it writes", || {
-            writer.report() == 2 && writer.is_blocked_in(libc::SYS_pwrite64)
+            writer.report() == 2 * round && writer.is_blocked_in(libc::SYS_pwrite64)
         });
-        // If a flush has opened the file since the first write, the kernel asks for its capabilities
-        // before it copies anything.
-        let has_bytes = mapping.load(0..6) == b"doomed";
-        writer.kill();
-        wait_until("it takes its request back", || writer.is_exiting());
-        match has_bytes {
-            true => killed = Some(writer),
-            false => rig.runtime.block_on(async { session.mounted.thaw() }),
+        // If the host has opened the file since the last write, the kernel asks for its capabilities
+        // before it copies anything. The writer then undoes its write, and tries again.
+        let has_bytes = mapping.has_first_page() && mapping.load(0..6) == b"doomed";
+        if !has_bytes {
+            thaw();
+            wait_until("it has undone its write", || writer.report() > 2 * round);
         }
         has_bytes
     });
+    writer.kill();
+    wait_until("it takes its request back", || writer.is_exiting());
     once_killed();
-    rig.runtime.block_on(async { session.mounted.thaw() });
+    thaw();
 }
 
 #[test]
