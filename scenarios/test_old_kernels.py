@@ -51,7 +51,9 @@ def test_a_failed_write_undoes_no_store(ending: str, user: int) -> None:
     "page's stores, and a save can miss those behind a truncation.",
 )
 def test_a_failed_write_undoes_no_store_to_an_unreadable_file() -> None:
-    promise(not loses_a_store("a_refused_write_undoes_no_store_to_an_unreadable_file", 65534))
+    test = "a_refused_write_undoes_no_store_to_an_unreadable_file"
+    # On a slow machine a background save can take the store first.
+    promise(not any(loses_a_store(test, 65534) for _ in range(8 if TRIGGER else 1)))
 
 
 @known_issue(

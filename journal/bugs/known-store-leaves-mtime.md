@@ -12,7 +12,7 @@
 
 **What is left.** Linux 6.1 has no `cachestat`, and only the first version would work there. A slowdown of 250 times would make honest programs miss their time limits, so those hosts are as they were. So is a mount that was made before an upgrade, since its kernel has stopped sending `OPEN`, and a file that an ordinary user's host may not read.
 
-**Test.** `test_a_mapped_store_moves_mtime` in `scenarios/test_lone_mapped_stores.py`. Beside it, `test_a_mapped_store_moves_mtime_without_cachestat` and `test_a_mapped_store_moves_mtime_in_an_earlier_releases_mount` are the expected failures. Two tests in `mount/kernel/old_kernels` now open their files before they store, since an `open` would write the stores back and leave them nothing to lose. The helper that kills a write now tries again if a flush has made the kernel ask for capabilities first, which hung it on Linux 6.12. That second try could itself hang, on any kernel: the first one's kill had the page dropped, and the test then loaded it from a mount that was not read. It now looks first whether the page is there.
+**Test.** `test_a_mapped_store_moves_mtime` in `scenarios/test_lone_mapped_stores.py`. Beside it, `test_a_mapped_store_moves_mtime_without_cachestat` and `test_a_mapped_store_moves_mtime_in_an_earlier_releases_mount` are the expected failures. Two tests in `mount/kernel/old_kernels` now open their files before they store, since an `open` would write the stores back and leave them nothing to lose. The helper that kills a write [was mended too](test-of-killed-writes-hangs.md).
 
 **Cost.** Microseconds for one call from Python, as the median of five rounds, in two runs of each build. They were development builds on Linux 7.3, with 32 cores at a load of about 150, so only the orders of size mean much.
 
