@@ -1,4 +1,4 @@
-# An import is not charged for its decompression
+# An import was not charged for its decompression
 
 **Found by** reading, while writing the expected failure for [the uncharged memory of imports](storms-exceed-memory.md).
 
@@ -8,6 +8,8 @@
 
 **What else was tried.** With 256 MiB of work memory, plain archives of 110,000 empty files and of 60,000 small ones were refused, and three at once took 44 and 109 MiB. Three archives of 512 MiB took 243 MiB, with their packs in transit.
 
-**What is left.** It is open, and no fix was tried. Charging for the first frame's window is not enough, since a later frame can ask for more, and refusing that would refuse images that import today.
+**Fix.** Charging for the first frame's window is not enough, since a later frame can ask for more. So the import drives the decoder itself, and after each step of 128 KiB is charged for what the decoder has allocated since. A new window is mostly untouched at that point.
 
-**Test.** `test_an_import_is_charged_for_its_decompression` in `scenarios/test_uncharged_memory.py` is the expected failure.
+**Tests.** `test_an_import_is_charged_for_its_decompression` in `scenarios/test_uncharged_memory.py`, and those in `crates/disk/src/image/zstd_frames.rs`.
+
+**Cost.** With the least work memory, 256 MiB, a server refuses an image whose windows come to 32 MiB. With the default it has room for the largest. Each byte is copied once more, which was not timed.

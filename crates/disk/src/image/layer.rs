@@ -4,7 +4,7 @@ use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 
-use async_compression::tokio::bufread::{GzipDecoder, ZstdDecoder};
+use async_compression::tokio::bufread::GzipDecoder;
 use forklog_core::{Reservation, Result};
 use forklog_tree::bulk::Item;
 use forklog_tree::{PackWriter, Tree};
@@ -13,6 +13,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, BufReader};
 use tokio_util::io::InspectReader;
 
 use super::stored::{self, Contents};
+use super::zstd_frames;
 use crate::ImportOptions;
 use crate::archive::{Listed, Lister, Reader, unreadable};
 use crate::sharing::{Digest, Shared, unless_damaged};
@@ -78,7 +79,8 @@ impl<'a> Layers<'a> {
     /// Stores the data of a tar archive, which may be compressed with gzip or zstd.
     pub async fn read(&mut self, file: impl AsyncRead + Unpin + Send) -> Result<Layer> {
         let (mut digest, mut diff_id) = (Sha256::new(), Sha256::new());
-        let archive = decompressed(InspectReader::new(file, |bytes| digest.update(bytes))).await?;
+        let archive =
+            decompressed(InspectReader::new(file, |bytes| digest.update(bytes)), self.job).await?;
         let archive = InspectReader::new(archive, |bytes| diff_id.update(bytes));
         let reader = Reader::of_layer(BufReader::with_capacity(BUFFER_BYTES, archive), self.job);
         let (members, samples) =
@@ -117,6 +119,7 @@ impl<'a> Layers<'a> {
 /// The bytes tell how they are compressed. A media type may be absent, or wrong.
 pub async fn decompressed<'a>(
     mut input: impl AsyncRead + Unpin + Send + 'a,
+    job: &'a Reservation,
 ) -> Result<Pin<Box<dyn AsyncRead + Send + 'a>>> {
     let mut magic = Vec::new();
     (&mut input).take(4).read_to_end(&mut magic).await.map_err(unreadable)?;
@@ -129,9 +132,7 @@ pub async fn decompressed<'a>(
             Box::pin(decoder)
         }
         [0x28, 0xb5, 0x2f, 0xfd] | [0x50..=0x5f, 0x2a, 0x4d, 0x18] => {
-            let mut decoder = ZstdDecoder::new(input);
-            decoder.multiple_members(true);
-            Box::pin(decoder)
+            Box::pin(zstd_frames::decode(input, job))
         }
         _ => Box::pin(input),
     })

@@ -12,6 +12,7 @@ mod platform;
 mod remote;
 mod stored;
 mod stream;
+mod zstd_frames;
 
 use std::path::Path;
 

@@ -35,7 +35,7 @@ impl Received {
         layers: &mut Layers<'_>,
     ) -> Result<Self> {
         let (mut received, mut reader) =
-            (Self::default(), Reader::new(decompressed(input).await?, layers.job));
+            (Self::default(), Reader::new(decompressed(input, layers.job).await?, layers.job));
         for _ in 0..FILES_MAX {
             let Some(member) = reader.next().await? else { return Ok(received) };
             let mut data = reader.data(member.data.iter().map(|run| run.end - run.start).sum());
