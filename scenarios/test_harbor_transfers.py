@@ -205,6 +205,17 @@ def test_a_spoilt_container_does_not_void_an_agents_zero(cluster: Cluster, harm:
     assert (trial["reward_valid"], reward_of(trial)) == (True, 0), trial["exception_info"]
 
 
+@pytest.mark.parametrize("artifact", ["/work/out", "/work/out/file"])
+def test_an_artifact_in_shared_memory_does_not_void_an_agents_zero(
+    cluster: Cluster, artifact: str
+) -> None:
+    add_images(cluster, "false")
+    place = "/dev/shm/out" if TRIGGER else "/tmp/out"
+    solution = f"mkdir {place}; ln -s {place} /work/out; touch /work/out/file"
+    trial = harbor_trial(cluster, f'artifacts = ["{artifact}"]\n{AGENT}', solution)
+    assert (trial["reward_valid"], reward_of(trial)) == (True, 0), trial["exception_info"]
+
+
 def test_an_image_that_cannot_take_an_upload_is_not_scored(cluster: Cluster) -> None:
     # The shell of busybox has a `touch` of its own.
     add_images(cluster, "false", "ln -sf bash bin/sh; rm bin/touch")

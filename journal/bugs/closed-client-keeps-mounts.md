@@ -6,6 +6,8 @@
 
 **Cause.** `close` only stops the renewals, and such a lease needs none.
 
-**What is left.** It is open, and no fix was tried. The last release says of `close` that workspaces stay mounted, so a program may mount a session, close its client and hand the lease on. Pausing there would end that program's mounts.
+**What is left.** It is open. The last release says of `close` that workspaces stay mounted, so a program may mount a session, close its client and hand the lease on.
+
+**What failed.** A `close` that pauses the client's mounts with no `ttl` passed the test below. It broke such a program: `enter` of the lease then exited 3, where it had worked. The two make the same calls up to `close`, so no change to it can serve both.
 
 **Test.** `scenarios/test_closed_clients.py` has the expected failure.

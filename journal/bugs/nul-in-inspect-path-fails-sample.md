@@ -11,3 +11,5 @@
 **Test.** `test_a_nul_in_a_path_is_a_tools_error` in `scenarios/test_inspect_scores.py`.
 
 **Cost.** None.
+
+**A lead beside it** was that `write_file` from a thread that outlives its sample raises `RuntimeError`. `test_a_write_that_outlives_its_sample_takes_no_score_away` has a thread write through the sample's end, and ignores what it raises. The sample kept its score with no change to the provider, so that is no bug.

@@ -350,16 +350,18 @@ async def _fetch_own(session: DisposableSession, path: str, target: Path) -> Non
 async def _saved(session: DisposableSession, directory: str) -> tuple[Point, str]:
     """Saves the workspace, and finds where in it a directory of the container is."""
     real = await _real_directory(session, directory)
+    if real is None and (await session.exec("/bin/sh", "-c", ":", user=0, cwd="/")).returncode != 0:
+        # The agent has broken the shell, which a download under Docker does not need.
+        real = directory.strip("/")
     if real is not None:
         with session.disturbance.watching():
-            return await session.workspace.sync(), real
-    if (await session.exec("/bin/sh", "-c", ":", user=0, cwd="/")).returncode != 0:
-        # The agent has broken the shell, which a download under Docker does not need.
-        with session.disturbance.watching():
-            at, real = await session.workspace.sync(), directory.strip("/")
+            at = await session.workspace.sync()
+            # It may just have been removed, or lie in `/dev`, from where Docker copies nothing.
             with contextlib.suppress(Invalid, NotFound):
                 await anext(session.client.ls(at, real, page_size=1), None)
                 return at, real
+            # This fails too if what has gone is the session.
+            await anext(session.client.ls(at, page_size=1), None)
     raise FileNotFoundError(errno.ENOENT, "No such directory", directory)
 
 
