@@ -352,9 +352,8 @@ class AsyncClient:
             "preset": preset,
         }
         body = {"from": str(source), "into": into, "policy": policy, "dry_run": dry_run}
-        reply = await self._call_saving(
-            "merge", {**body, "key": key_or_fresh(key)}, source, into=into
-        )
+        body["key"] = key_or_fresh(key)
+        reply = await self._call_saving("merge", body, source, into=into)
         return models.Merged(**reply)
 
     async def delete(self, session: str, *, force: bool = False) -> None:
