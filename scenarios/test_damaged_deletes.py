@@ -1,7 +1,8 @@
 """Deletes that are damaged on their way to the store."""
 
-import itertools
 import os
+import threading
+import time
 
 from buckets import Bucket
 from harness import TRIGGER, Reply, Request, Scene, eventually, promise
@@ -46,7 +47,7 @@ def test_a_store_that_limits_requests_lets_a_large_collection_end(scene: Scene) 
     bucket = Bucket(scene)
     proxy = scene.proxy(bucket.store.url)
     cluster = scene.up(f"--store={proxy.url}/forklog/c", env=bucket.store.keys)
-    mount, deletes = cluster.resume(), itertools.count()
+    mount = cluster.resume()
     before = set(bucket.keys("c/packs/"))
     (mount.path / "file").write_bytes(os.urandom(2 << 20))
     cluster.call("pause", mount.lease)
@@ -56,12 +57,19 @@ def test_a_store_that_limits_requests_lets_a_large_collection_end(scene: Scene) 
     for key in strays:
         bucket.put(key, b"unused")
 
-    def refuse_every_other(request: Request) -> Reply | None:
-        if TRIGGER and request.method == "DELETE" and next(deletes) % 2:
-            return Reply(503, b"<Error><Code>SlowDown</Code></Error>")
+    taken, refused, lock = [], [], threading.Lock()
+
+    def take_thirty_a_second(request: Request) -> Reply | None:
+        if TRIGGER and request.method == "DELETE":
+            with lock:
+                is_over = len(taken) >= 3 and time.monotonic() - taken[-3] < 0.1
+                (refused if is_over else taken).append(time.monotonic())
+            return Reply(503, b"<Error><Code>SlowDown</Code></Error>") if is_over else None
         return None
 
-    proxy.rule = refuse_every_other
+    proxy.rule = take_thirty_a_second
     cluster.call("delete", mount.session)
     done = cluster.run("gc")
     promise(done.code == 0 and not strays & set(bucket.keys("c/packs/")), done)
+    # Each refusal stands for a chance that a commit was refused too.
+    promise(len(refused) < len(strays) / 2, len(refused))

@@ -1,6 +1,6 @@
 //! Repeating work that is safe to repeat.
 
-use std::mem::take;
+use std::mem::{replace, take};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -8,10 +8,13 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::flow::{Backoff, Budget, Progress};
-use crate::{Error, Result};
+use crate::{Error, Result, Store};
 
 /// Keeps hedging from multiplying the load on something that is merely overloaded.
 const IN_FLIGHT_MAX: usize = 3;
+
+/// About a thousand a second at S3's latency, which leaves most of a prefix's allowance to writes.
+pub const DELETES_AT_ONCE: usize = 32;
 
 /// Longer than any process lives.
 pub const FOREVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
@@ -22,6 +25,22 @@ pub async fn retry<T, F: Future<Output = Result<T>>>(
     attempt: impl FnMut() -> F,
 ) -> Result<T> {
     hedge(patience, FOREVER, attempt).await
+}
+
+/// Deletes a few keys at a time, and only one after a failure. A store that limits requests would
+/// never pass a large batch whole, and should keep its allowance for commits.
+pub async fn delete_each(patience: Duration, store: &dyn Store, keys: &[String]) -> Result<()> {
+    let (mut rest, mut width) = (keys, DELETES_AT_ONCE);
+    while !rest.is_empty() {
+        let mut taken = 0;
+        let attempt = || {
+            taken = replace(&mut width, 1).min(rest.len());
+            store.delete(&rest[..taken])
+        };
+        retry(patience, attempt).await?;
+        (rest, width) = (&rest[taken..], DELETES_AT_ONCE.min(taken + 1));
+    }
+    Ok(())
 }
 
 /// As [`retry`], but an attempt that has begun within `patience` runs to its own end.

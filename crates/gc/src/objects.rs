@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use forklog_core::flow::{Interest, Priority, Transfer};
-use forklog_core::retry::{retry, retry_slow};
+use forklog_core::retry::{delete_each, retry, retry_slow};
 use forklog_core::{ErrorKind, FamilyId, Listed, Namespace, PackId, Reservation, Result};
 use forklog_core::{UploadId, thin_key};
 use forklog_ledger::Reader;
@@ -232,7 +232,7 @@ impl Collector {
     }
 
     async fn delete_keys(&self, keys: &[String], bytes: u64) -> Result<()> {
-        retry(STORE_TIMEOUT, || self.store.delete(keys)).await?;
+        delete_each(STORE_TIMEOUT, &*self.store, keys).await?;
         self.bytes_freed.fetch_add(bytes, Ordering::Relaxed);
         Ok(())
     }

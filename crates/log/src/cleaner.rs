@@ -14,7 +14,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_core::retry::{retry, retry_slow};
+use forklog_core::retry::{delete_each, retry_slow};
 use forklog_core::{ErrorKind, Listed, PackId, Result, ShardId};
 use forklog_tree::Map;
 use forklog_tree::pack::INDEX_ROW_BYTES;
@@ -124,9 +124,7 @@ impl Cleaner {
             unused.extend(packs.iter().map(|pack| pack.key()));
             self.backend.chunks.forget(packs);
         }
-        if !unused.is_empty() {
-            retry(STORE_TIMEOUT, || self.backend.store.delete(&unused)).await?;
-        }
+        delete_each(STORE_TIMEOUT, &*self.backend.store, &unused).await?;
         self.cleaned = head.floor;
         Ok(())
     }

@@ -66,8 +66,8 @@ async fn a_failed_change_is_applied_or_not_as_its_fault_says() {
         assert_unavailable(rig.store.delete(&["old".into(), "new".into()]).await);
         let stats = rig.control.stats().await.unwrap();
         assert_eq!(stats.objects, if is_applied { 0 } else { 1 }, "{fault:?}");
-        assert_eq!(stats.requests, 3, "the client never retries");
-        assert_eq!(stats.faults.into_values().collect::<Vec<_>>(), [2]);
+        assert_eq!(stats.requests, 4, "each key takes one request, and the client never retries");
+        assert_eq!(stats.faults.into_values().collect::<Vec<_>>(), [3]);
     }
 }
 

@@ -1,4 +1,4 @@
-//! [`Store`] over the S3 API: one attempt per read or write, and no failure mistaken for an answer.
+//! [`Store`] over the S3 API: one attempt per call, and no failure mistaken for an answer.
 
 use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use forklog_core::flow::Progress;
-use forklog_core::retry::retry_slow;
+use forklog_core::flow::{Progress, Turnstile};
+use forklog_core::retry::DELETES_AT_ONCE;
 use forklog_core::{
     Condition, Error, Listed, Object, PutOutcome, Result, Store, TRIAL_PREFIX, Version,
 };
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use md5::{Digest, Md5};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
@@ -40,10 +40,6 @@ const BUFFERED_BYTES_MAX: usize = 4 << 20;
 const SLOWEST_BYTES_PER_SECOND: f64 = 50e3;
 /// The most packs that flow control has in flight at once.
 const UPLOADS_SHARING_MAX: usize = 64;
-/// About a thousand a second at S3's latency, which leaves most of a prefix's allowance to writes.
-const DELETES_AT_ONCE: usize = 32;
-/// How long the delete of one key is repeated before its whole batch fails.
-const DELETE_PATIENCE: Duration = Duration::from_secs(10);
 const DENIAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct S3Store {
@@ -54,6 +50,8 @@ pub struct S3Store {
     denial_logged: Mutex<Option<Instant>>,
     /// What the uploads in flight may have in buffers.
     buffered_bytes: AtomicUsize,
+    /// Deletes can wait, so they leave a limited store's allowance to commits.
+    deletes: Turnstile,
 }
 
 impl S3Store {
@@ -84,6 +82,7 @@ impl S3Store {
             location,
             denial_logged: Mutex::default(),
             buffered_bytes: 0.into(),
+            deletes: Turnstile::default(),
         })
     }
 
@@ -135,10 +134,13 @@ impl S3Store {
         Ok(Some(Object { bytes, version }))
     }
 
-    async fn delete_one(&self, key: &str) -> Result<()> {
+    async fn delete_one(&self, key: &str, started: tokio::time::Instant) -> Result<()> {
         if let Err(error) = bounded(TIMEOUT, self.client.delete(&self.path(key)?)).await?
             && Refusal::behind(&error).is_none_or(|no| no.code != "NoSuchKey")
         {
+            if Refusal::behind(&error).is_some_and(|no| matches!(no.status, 429 | 503)) {
+                self.deletes.note_refusal(started);
+            }
             return Err(self.explain("delete", key, &error));
         }
         Progress::report();
@@ -305,10 +307,15 @@ impl Store for S3Store {
     }
 
     async fn delete(&self, keys: &[String]) -> Result<()> {
-        // A caller repeats the whole batch, which a store that limits requests would never pass.
-        let delete = |key| retry_slow(DELETE_PATIENCE, move || self.delete_one(key));
-        let deletes = stream::iter(keys).map(String::as_str).map(Ok);
-        deletes.try_for_each_concurrent(DELETES_AT_ONCE, delete).boxed().await
+        for batch in keys.chunks(DELETES_AT_ONCE) {
+            // One key of each batch waits at a time, so that all batches advance.
+            let passed =
+                stream::iter(batch).then(|key| self.deletes.pass().map(move |at| (key, at)));
+            let deletes = passed.map(|(key, at)| self.delete_one(key, at));
+            let outcomes: Vec<_> = deletes.buffer_unordered(batch.len()).collect().boxed().await;
+            outcomes.into_iter().collect::<Result<()>>()?;
+        }
+        Ok(())
     }
 }
 

@@ -3,7 +3,9 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::time::Duration;
 
+use forklog_core::retry::delete_each;
 use forklog_core::{Condition, ErrorKind, Listed, PutOutcome, Store, Version};
 use forklog_store::{Keys, StoreArgs};
 use tempfile::TempDir;
@@ -54,11 +56,15 @@ async fn a_delete_that_fails_for_one_key_fails() {
 }
 
 #[tokio::test]
-async fn a_delete_repeats_only_the_keys_that_failed() {
+async fn deletes_go_one_at_a_time_after_a_failure() {
     let error = |status, code| (status, format!("<Error><Code>{code}</Code></Error>"));
-    let done = (204, String::new());
-    let replies = vec![done.clone(), error(503, "SlowDown"), error(404, "NoSuchKey"), done];
-    scripted(replies).delete(&["a".into(), "b".into(), "c".into()]).await.unwrap();
+    let (done, slow) = ((204, String::new()), error(503, "SlowDown"));
+    let replies =
+        vec![done.clone(), slow.clone(), slow.clone(), error(404, "NoSuchKey"), done.clone()];
+    let keys = ["a".into(), "b".into()];
+    delete_each(Duration::from_secs(30), &*scripted(replies), &keys).await.unwrap();
+    let error = scripted(vec![done, slow]).delete(&keys).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Unavailable);
 }
 
 #[tokio::test]

@@ -28,4 +28,5 @@ pub use limiter::{Limiter, Permit, Transfer};
 pub use pace::Pace;
 pub use priority::{Demand, Interest, Priority};
 pub use progress::Progress;
+pub use spacing::Turnstile;
 pub use stats::{FlowStats, Link};

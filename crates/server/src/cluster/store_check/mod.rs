@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_core::retry::{hedge, retry};
+use forklog_core::retry::{delete_each, hedge, retry};
 use forklog_core::{
     Condition, DAMAGE_TRIAL_SUFFIX, Env, Error, PutOutcome, Result, Store, TRIAL_PREFIX, Version,
 };
@@ -52,7 +52,7 @@ pub async fn require_sound_store(store: &dyn Store, env: &Env) -> Result<()> {
     .await;
     // At worst a few hundred bytes are left behind.
     let keys = check.keys.into_inner();
-    let _ = timeout(CLEANUP_TIMEOUT, retry(CLEANUP_TIMEOUT, || store.delete(&keys))).await;
+    let _ = timeout(CLEANUP_TIMEOUT, delete_each(CLEANUP_TIMEOUT, store, &keys)).await;
     outcome.map(drop)
 }
 
