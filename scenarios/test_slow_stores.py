@@ -43,6 +43,20 @@ def test_readers_wait_for_a_save_that_advances(scene: Scene) -> None:
     promise(not any(failures), failures)
 
 
+def test_readers_give_up_a_save_that_is_stuck(scene: Scene) -> None:
+    cluster, proxy = scene.up_behind_proxy()
+    mount = cluster.resume()
+    proxy.rule = lambda it: Reply(503) if it.method == "PUT" and "/packs/" in it.path else None
+    (mount.path / "file").write_bytes(os.urandom(3 << 20))
+    commands = [["ls"], ["export", "exported"], ["cat", "file"], ["diff"]]
+    started = [cluster.start("--timeout=3", it[0], mount.session, *it[1:]) for it in commands]
+    deadline = time.monotonic() + 40
+    while (codes := [it.poll() for it in started]).count(None) and time.monotonic() < deadline:
+        time.sleep(0.1)
+    proxy.rule = lambda _: None
+    promise(codes == [5] * len(commands), codes)
+
+
 @known_issue(
     harm="other",
     text="A save's progress shows only when a whole pack is stored. So `sync`, `pause` and `fork`"

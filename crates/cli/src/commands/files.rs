@@ -69,9 +69,10 @@ impl Command {
             }
             Self::Diff { first, second, patch, paths } => {
                 let (from, to) = match second {
-                    Some(second) => (Some(first), second),
+                    Some(second) => (Some(client.settle(first).await?), second),
                     None => (None, first),
                 };
+                let to = client.settle(to).await?;
                 let paths = paths.iter().map(file).collect();
                 let call = DiffFiles { from, to, paths, patch, after: None, limit: None };
                 diff(client, call, cx.json).await
@@ -81,9 +82,10 @@ impl Command {
 }
 
 async fn ls(client: &Client, mut call: ListFiles, long: bool) -> Result<Report> {
+    call.at = client.settle(call.at).await?;
     let mut files = Vec::new();
     loop {
-        let page = client.call_long(&call).await?;
+        let page = client.call(&call).await?;
         files.extend(page.files);
         (call.at, call.after) = (page.at, page.next);
         if call.after.is_none() {
@@ -110,6 +112,7 @@ async fn ls(client: &Client, mut call: ListFiles, long: bool) -> Result<Report> 
 async fn cat(client: &Client, mut call: ReadFile, as_json: bool) -> Result<Report> {
     // One JSON object cannot be streamed, and a sparse file may be of any size.
     const JSON_BYTES_MAX: u64 = 256 << 20;
+    call.at = client.settle(call.at).await?;
     let (start, mut gathered) = (call.offset, Vec::new());
     let wanted_end = start.saturating_add(call.length.unwrap_or(u64::MAX));
     loop {
