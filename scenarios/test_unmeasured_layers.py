@@ -36,3 +36,25 @@ def test_a_layer_with_no_length_is_taken_up_where_it_broke(
     pulled = cluster.run("pull", image)
     promise(pulled.code == 0, pulled)
     promise(not breaks and cluster.cli("cat", image, "file") == data.decode())
+
+
+def test_a_chunked_layer_is_asked_for_once(scene: Scene) -> None:
+    Path("file").write_text("whole")
+    sh("tar cf layer file", Path())
+    registry = scene.cleanup.enter_context(PacedRegistry(Path("registry").absolute()))
+    image, asked = registry.add("task", Path("layer").absolute()), []
+
+    class Chunked(registry.RequestHandlerClass):
+        def do_GET(self) -> None:
+            if "/blobs/" not in self.path:
+                return super().do_GET()
+            asked.append(digest := self.path.rpartition("/")[2].replace(":", "/"))
+            blob = (registry.directory / "task/blobs" / digest).read_bytes()
+            head = b"HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\nconnection: close\r\n\r\n"
+            self.wfile.write(head + b"%x\r\n%s\r\n0\r\n\r\n" % (len(blob), blob))
+            return None
+
+    registry.RequestHandlerClass = Chunked
+    cluster = scene.up(f"--allow-registry=http://{registry.address}")
+    cluster.call("pull", image)
+    promise(asked.count(asked[-1]) == 1 and cluster.cli("cat", image, "file") == "whole", asked)

@@ -7,8 +7,8 @@ use forklog_disk::{DOCUMENT_BYTES_MAX, INDEX_TYPES, MANIFEST_TYPES, Repository};
 use forklog_protocol::api::Login;
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
-use reqwest::header::{ACCEPT, RANGE};
-use reqwest::{Client, RequestBuilder, Response, StatusCode};
+use reqwest::header::{ACCEPT, RANGE, TRANSFER_ENCODING};
+use reqwest::{Client, RequestBuilder, Response, StatusCode, Version};
 use sha2::{Digest, Sha256, Sha384, Sha512};
 use tokio::sync::Mutex;
 
@@ -86,8 +86,11 @@ impl Connection {
                 None => self.request(digest, download).await?,
             };
             let Some(part) = body.chunk().await.map_err(unreachable)? else {
-                // With no length, a break looks like the end. So that counts only if it comes twice.
-                match download.ended_at.replace(download.given) == Some(download.given) {
+                // With no length and no frames, a break looks like the end, which must then come twice.
+                let is_framed = body.version() >= Version::HTTP_2
+                    || body.headers().contains_key(TRANSFER_ENCODING);
+                match download.ended_at.replace(download.given) == Some(download.given) || is_framed
+                {
                     false => continue,
                     true if download.position == download.given => break,
                     true => {
