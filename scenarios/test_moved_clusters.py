@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from buckets import Bucket
-from harness import TRIGGER, Scene, promise, sh
+from harness import TRIGGER, Scene, known_issue, promise, sh
 
 
 @pytest.mark.parametrize("successor", ["new", "backup"])
@@ -52,3 +52,29 @@ def test_a_copy_does_not_join_its_original_on_the_users_bucket(scene: Scene) -> 
     cluster.call("cluster", "down", "--purge")
     copy.call("cluster", "up")
     promise(copy.run("show", session).code == 0)
+
+
+def test_a_cluster_starts_through_a_link_at_its_old_place(scene: Scene) -> None:
+    cluster = Bucket(scene).up("live")
+    session, url = cluster.create(), cluster.url
+    cluster.call("cluster", "down")
+    sh("mv live elsewhere; ln -s elsewhere live", Path())
+    started = cluster.run("cluster", "up")
+    promise(started.code == 0 and cluster.url == url, started)
+    promise((cluster.resume(session).path / "file").read_text() == "first\n")
+
+
+@known_issue(
+    harm="loss",
+    text="A copy of a local cluster's directory that has a `--store` joins its original, and can"
+    " delete its sessions, if the original's directory has been moved too.",
+)
+def test_a_copy_does_not_join_an_original_that_runs_elsewhere(scene: Scene) -> None:
+    cluster, copy = Bucket(scene).up("live"), scene.cluster("copy")
+    original = scene.cluster("moved") if TRIGGER else cluster
+    cluster.call("cluster", "down")
+    sh("cp -a live copy", Path())
+    cluster.directory.rename(original.directory)
+    original.call("cluster", "up")
+    started = copy.run("cluster", "up")
+    promise(started.code == 2 and "also keeps its data" in started.err, started)

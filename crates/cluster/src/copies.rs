@@ -48,7 +48,8 @@ impl LocalCluster {
         // Another cluster, or a backup of this one, may have taken its old place. So a directory that
         // was moved keeps nothing outside itself, but for what its own nodes still use.
         let is_running = self.layout.nodes().into_iter().any(|node| self.process(node).is_some());
-        self.is_copy = !(home.has_inode_of(&here) && is_running);
+        let is_linked = home.path.canonicalize().is_ok_and(|it| it == here.path);
+        self.is_copy = !(is_linked || home.has_inode_of(&here) && is_running);
         if self.layout.mounts.ends_with(files::MOUNTS) {
             self.layout.mounts = self.dir().join(files::MOUNTS);
         }
