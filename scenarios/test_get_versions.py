@@ -1,10 +1,12 @@
 """A file that is written anew, and longer, between the pieces of a `get`."""
 
 import os
+import sys
 
 import pytest
 
-from harness import TRIGGER, Cluster, known_issue, promise
+import forklog
+from harness import TRIGGER, Cluster, Scene, eventually, known_issue, promise
 
 PIECE = 512 << 10
 MIDDLE = known_issue(
@@ -25,3 +27,27 @@ def test_a_longer_rewrite_is_no_append(cluster: Cluster, same_end: int) -> None:
     offsets = range(PIECE, first["size"], PIECE)
     is_given = all(cluster.post("get", json=body | {"offset": it}).is_success for it in offsets)
     promise(is_given != TRIGGER)
+
+
+APPENDER = """
+import os, sys, time
+log = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+while True:
+    os.write(log, b"x" * 10)
+    time.sleep(0.001)
+"""
+
+
+def test_a_log_can_be_read_in_the_middle_of_an_append(scene: Scene, cluster: Cluster) -> None:
+    mount, refused = cluster.resume(), 0
+    # A writer that gives way to everything is often stopped inside its call.
+    appender = scene.spawn("nice", "-n19", sys.executable, "-c", APPENDER, mount.path / "log")
+    eventually((mount.path / "log").exists)
+    with cluster.client() as client:
+        for _ in range(2000):
+            try:
+                assert set(client.read_file(mount.lease, "log")) <= set(b"x")
+            except forklog.Invalid:
+                refused += 1
+    appender.kill()
+    promise(refused == 0, refused)

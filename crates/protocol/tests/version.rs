@@ -117,6 +117,17 @@ fn a_call_to_a_shim_keeps_the_path_and_the_bytes_of_version_4() {
 }
 
 #[test]
+fn an_older_shim_gets_the_key_that_an_older_client_gave_it() {
+    use forklog_protocol::api::{GOES_ON, LAST_CALL, Put};
+    use forklog_protocol::node::older_shims::{Adapted, adapt};
+    for mark in [GOES_ON, LAST_CALL] {
+        let body = format!(r#"{{"lease":"l-1-2-3-4","key":"k/0{mark}","files":[]}}"#);
+        let Ok(Adapted::Call(call)) = adapt(Some(2), Put::NAME, body.as_bytes()) else { panic!() };
+        assert_eq!(Put::WIRE.decode::<Put>(&call).unwrap().key, "k/0");
+    }
+}
+
+#[test]
 fn a_server_drops_what_an_older_host_does_not_know() {
     use forklog_protocol::api::Exec;
     use forklog_protocol::node::older_shims::{Adapted, adapt_after};

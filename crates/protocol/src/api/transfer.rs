@@ -32,6 +32,11 @@ pub const GOES_ON: &str = "+file-goes-on+";
 /// the other.
 pub const LAST_CALL: &str = "+last-call+";
 
+/// A key of `put` without either of those marks.
+pub fn unmarked(key: &str) -> &str {
+    [GOES_ON, LAST_CALL].iter().find_map(|mark| key.strip_suffix(mark)).unwrap_or(key)
+}
+
 /// The part of a key for the call that makes a `put`'s top directory, which comes before `K/0`.
 pub const TOP_PART: &str = "top";
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use forklog_core::{Error, ErrorKind, Result};
 
 use super::{Refusal, RefuseExec, RefusePut};
-use crate::api::{ControlCommand, Exec, Put};
+use crate::api::{ControlCommand, Exec, Put, unmarked};
 use crate::{Attempted, Call, Wire};
 
 /// The first version that remembers refusals.
@@ -50,7 +50,9 @@ pub fn adapt(version: Option<u32>, name: &str, body: &[u8]) -> Result<Adapted> {
             }
         },
         Put::NAME => {
-            Ok(Adapted::Call(Wire::Json.encode(&Wire::Json.decode::<Attempted<Put>>(body)?.call)))
+            // A mark would make a new key of one that an older client has used.
+            let call = Wire::Json.decode::<Attempted<Put>>(body)?.call;
+            Ok(Adapted::Call(Wire::Json.encode(&Put { key: unmarked(&call.key).into(), ..call })))
         }
         RefuseExec::NAME | RefusePut::NAME => match Wire::Json.decode::<Refusal>(body)? {
             Refusal { attempt, .. } if attempt.number == 0 => {

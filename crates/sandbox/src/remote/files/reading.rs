@@ -253,6 +253,8 @@ fn read_end(file: &File, least: u64) -> io::Result<(u64, HashMap<u64, Hash>)> {
     if size < least {
         // A read is also short if a later page cannot be read, which this one reports.
         file.read_at(&mut data, size)?;
+        // A mount's `fstat` can count an append that cannot be read yet. This waits for it to end.
+        rustix::fs::seek(file, rustix::fs::SeekFrom::End(0))?;
         return Err(change());
     }
     Ok((size, hashes))

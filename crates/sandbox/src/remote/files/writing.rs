@@ -15,7 +15,7 @@ use std::sync::Arc;
 use blake3::Hash;
 use forklog_core::{Error, ErrorKind, Result};
 use forklog_protocol::api::{
-    Done, FilePath, GOES_ON, LAST_CALL, Owner, PIECE_BYTES_MAX, Put, PutFile, PutKind, TOP_PART,
+    Done, FilePath, GOES_ON, Owner, PIECE_BYTES_MAX, Put, PutFile, PutKind, TOP_PART, unmarked,
 };
 use forklog_protocol::node::Refusal;
 use forklog_protocol::{Attempt, Attempted, Call};
@@ -165,8 +165,7 @@ impl DonePuts {
 
 /// A mark belongs to the request, so the same key with another mark is a key that is reused.
 fn id_of(key: &str) -> ShortHash {
-    let bare = [GOES_ON, LAST_CALL].iter().find_map(|mark| key.strip_suffix(mark));
-    shorten(blake3::hash(bare.unwrap_or(key).as_bytes()))
+    shorten(blake3::hash(unmarked(key).as_bytes()))
 }
 
 fn series_of(key: &str) -> Option<ShortHash> {
