@@ -245,12 +245,14 @@ def heads(history: History) -> Verdicts:
                 yield Verdict("no stale resume", head.position >= max(earlier), evidence)
 
 
-def _defies_fence(history: History, save: Saved) -> bool:
+def _defies_fence(history: History, save: Saved, refusal: Called) -> bool:
     """Whether a save was wrong to succeed after a command had said `fenced`."""
     if save.how in ("pause", "sync"):
         # A paused lease is `fenced` too, and pausing it again rightly succeeds.
         return save.how == "sync"
-    # A host that has just woken may not know yet, and is right if it had nothing left to save.
+    if save.how != "syncfs" and refusal.ended_before(save.clock, save.began):
+        return True
+    # A `syncfs` asks no server if it has nothing to save, and any other call was already under way.
     tenure = history.leases[save.lease]
     knew = any(f.lease == save.lease and f.at < save.at for f in history.all(MountFailed))
     if knew or tenure.successor is None:
@@ -266,7 +268,9 @@ def zombies(history: History) -> Verdicts:
             fenced.setdefault(call.args[1], call)
     for lease, tenure in history.leases.items():
         if refusal := fenced.get(lease):
-            after = [s for s in tenure.saves if s.at > refusal.at and _defies_fence(history, s)]
+            after = [
+                s for s in tenure.saves if s.at > refusal.at and _defies_fence(history, s, refusal)
+            ]
             yield Verdict("zombies are fenced", not after, f"{lease} was fenced, and then {after}")
         if tenure.successor is None or not tenure.states:
             continue

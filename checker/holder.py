@@ -1,6 +1,7 @@
 """One lease, as the program in its mount lives it."""
 
 import errno
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
@@ -135,7 +136,7 @@ class Holder:
         written = sorted(path for path, node in self._tree.items() if node.runs)
         if not written:
             return
-        path = random.choice(written)
+        path, began = random.choice(written), time.monotonic()
         if how in ("O_SYNC", "O_DSYNC"):
             self._take([steps.write(random, self._tree, path)], how)
         elif how in ("msync", "fsync-while-mapped"):
@@ -144,7 +145,7 @@ class Holder:
             call, _, on_directory = how.partition("-")
             with self._files(how) as files:
                 files.save(call, random.choice(steps.FIXED) if on_directory else path)
-        self._record(Saved(self.lease, how, self._finished))
+        self._record(Saved(self.lease, how, self._finished, began=began))
 
     def vouch(self, how: str, position: int) -> None:
         """Notes that a call on the bare session got every step, if the lease is still this one."""
@@ -173,10 +174,11 @@ class Holder:
     def give_up(self) -> None:
         """After a failure, asks in each way for a save, which must not be granted falsely."""
         if self._directory is not None:
+            began = time.monotonic()
             with suppress(Refused):
                 with self._files("fsync-directory") as files:
                     files.save("fsync", ".")
-                self._record(Saved(self.lease, "fsync-directory", self._finished))
+                self._record(Saved(self.lease, "fsync-directory", self._finished, began=began))
         with suppress(Refused):
             self._save_by_command("sync")
         if self._failed and self._directory is not None:

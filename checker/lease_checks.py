@@ -113,8 +113,11 @@ class _Causes:
         # A key that gave this lease or an earlier one does nothing more.
         spent = {c.key for c in calls if "epoch" in c.answer and c.answer["epoch"] <= leased.epoch}
         causes = [fault.began for fault in self._struck(leased, _ENDS_MOUNTS)]
+        # A takeover ends a lease by acquiring the next epoch, which only one key is given.
+        heirs = {c.key for c in calls if c.answer.get("epoch") == leased.epoch + 1}
         for call in (call for call in calls if call.key not in spent):
-            causes += _may_end_from(call, leased, freezes)
+            if not heirs or call.key in heirs or "--takeover" not in call.args:
+                causes += _may_end_from(call, leased, freezes)
         for freeze in freezes:
             causes += [c.began for c in self.flushes[leased.lease] if _may_end_lapsed(c, freeze)]
             # Like a sync, a call that the servers pass on to the host ends a lease that has lapsed.

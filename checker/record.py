@@ -107,6 +107,7 @@ class Saved(Event):
     how: str
     steps: int
     position: int | None = None
+    began: float = 0.0
 
 
 @dataclass

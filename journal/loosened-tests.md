@@ -35,7 +35,7 @@ Fourteen tests or promises had been made weaker after they failed, and two scena
 These hide bugs that the README lists, or listed. Each is right to remove once its bug is fixed.
 
 - The promise that a fork equals its mount has an exception for killed writes, and that about builds has one for listed cases.
-- The checker allows an empty `fsync` after `fenced` (`_defies_fence`), and takes a failed takeover for a cause (`_may_end_from`).
+- The checker allowed an empty `fsync` after `fenced`, and took any failed takeover for a cause. It now allows only a `syncfs` or a call that was under way, and only a takeover whose key got the next lease, if one is known to have.
 - Its run with outages gives every host one `--owner` (49b2a8a), since files that differ only through that conflict.
 
 What the checker has never held, such as owners and quotas, was not loosened. [history-checker.md](../docs/history-checker.md#what-it-does-not-check) lists it. "A takeover fails no upgrade" has still not been seen to fail.

@@ -132,6 +132,9 @@ def test_a_host_that_wakes_fenced_may_confirm_only_what_was_saved() -> None:
     def fenced(tree: Tree) -> list[Event]:
         return [*written(), *resumed(2, 1, tree), refused("fenced", "sync", "l1")]
 
+    assert broken(*fenced(AFTER[3]), Saved("l1", "fsync", 3, began=99)) == {"zombies are fenced"}
+    assert broken(*fenced(AFTER[3]), Saved("l1", "syncfs", 3, began=99)) == set()
+    # This one was under way.
     fsync, failed = Saved("l1", "fsync", 3), MountFailed("l1", "write", "EIO")
     assert broken(*fenced(AFTER[3]), fsync) == set()
     assert broken(*fenced(AFTER[3]), failed, fsync) == {"zombies are fenced"}
@@ -255,6 +258,16 @@ def test_a_key_that_gave_an_earlier_lease_ends_no_mount(kind: str, code: int) ->
     repeat = refused(kind, "resume", "s", "--takeover", key="k", code=code)
     assert ended(repeat) == set()
     assert ended(granted(1, "--takeover"), repeat) == {LASTS}
+
+
+@pytest.mark.parametrize(("key", "expected"), [("k", set()), ("other", {LASTS})])
+def test_a_failed_takeover_ends_no_mount_whose_successor_another_key_got(
+    key: str, expected: set[str]
+) -> None:
+    upgrade = Fault("host: upgrade", ["host-0"], 1, True)
+    takeover = refused("unavailable", "resume", "s", "--takeover", key=key, code=5)
+    leased, failed = Leased("s", "l2", 2, 0, "host-0"), MountFailed("l2", "write", "ENOTCONN")
+    assert broken(leased, upgrade, takeover, failed, granted(3, "--takeover")) == expected
 
 
 def test_a_repeated_key_gives_the_first_answer() -> None:
