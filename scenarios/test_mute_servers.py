@@ -6,7 +6,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from harness import TRIGGER, Scene, eventually, known_issue, promise
+from harness import TRIGGER, Scene, eventually, promise
 from test_partial_splits import GROUPS, in_own_network, roster
 
 # Each client chooses its first server at random, so of this many one chooses each.
@@ -30,10 +30,6 @@ print(asyncio.run(slowest()))
 
 
 @pytest.mark.heavy
-@known_issue(
-    harm="other",
-    text="A server that cannot call out delays a Python client's call by over 3 s.",
-)
 def test_a_server_that_cannot_call_out_delays_no_call_for_long(scene: Scene) -> None:
     cluster = in_own_network(scene)
     session = cluster.create()

@@ -8,6 +8,10 @@
 
 **What did not show it.** The command line, with the cut on the leader or on another server, towards every node or only the hosts, and with that server first or left out. The first sync after the cut took at most 2.1 s in those eight runs.
 
-**What is left.** It is open, and no fix was tried. The command line's rare longer delays are still unexplained. By reading, a peer drops an unfit server only after 1.5 s with no slow read of the store, which a busy machine can put off.
+**Fix.** A server that misses all of several peers fails a call once it has greeted the leader in vain. Doing so only after it had been dropped gave 2.6 to 3.04 s, which was too near the promise.
 
-**Test.** `scenarios/test_mute_servers.py` has the expected failure.
+**Cost.** When two of three servers fail together, the third answers `unavailable` where it held the call, and clients repeat it.
+
+**What is left.** The command line's rare longer delays are still unexplained. By reading, a peer drops an unfit server only after 1.5 s with no slow read of the store, which a busy machine can put off.
+
+**Test.** `scenarios/test_mute_servers.py`.

@@ -222,8 +222,9 @@ async fn reach_leader<C: Call>(
         }
         cluster.check_is_not_left_behind()?;
         let roster = cluster.roster();
-        let leader = roster
-            .leader_of(shard)
+        let (leader_name, leader) = roster
+            .leader_name(shard)
+            .zip(roster.leader_of(shard))
             .ok_or_else(|| Error::unavailable(format!("shard {shard} has no leader")))?;
         let (namespace, name, body) = (namespace().ok(), C::NAME.to_owned(), body());
         let forward = Forward { shard, revision: roster.revision, namespace, name, body };
@@ -241,6 +242,7 @@ async fn reach_leader<C: Call>(
             }
             // A failed leader never answers, so the call follows the shard.
             () = cluster.until(|now| now.leader_of(shard) != Some(leader)) => {}
+            error = node.parting_from(leader_name, leader) => return Err(error),
         }
     }
 }

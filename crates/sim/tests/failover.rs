@@ -218,6 +218,22 @@ fn a_server_that_can_only_read_the_store() {
     });
 }
 
+#[test]
+fn a_server_whose_large_writes_are_lost() {
+    for seed in 0..10 {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 3).await;
+            let victim = rig.fleet.servers().into_iter().find(|it| it.address().0.contains(VICTIM));
+            let mut txn = victim.unwrap().led()[0].shard.begin(0).await.unwrap();
+            world.store_weather.lock().loses_large_writes.insert(Address(VICTIM.into()));
+            txn.put("~load", Vec::from_iter((0..3000).map(|_| world.below(256) as u8)));
+            tokio::spawn(txn.commit());
+            sleep(3 * SECOND).await;
+            assert_eq!(rig.shards_of(VICTIM), 0, "seed {seed}");
+        });
+    }
+}
+
 /// Only one server has anything to write, so the others must find out that they could not either.
 #[test]
 fn no_shard_moves_while_the_store_takes_nobodys_writes() {
@@ -230,6 +246,22 @@ fn no_shard_moves_while_the_store_takes_nobodys_writes() {
             sleep(30 * SECOND + world.while_up_to(5 * SECOND)).await;
             world.store_weather.lock().swallows_writes = false;
             sleep(10 * SECOND).await;
+            assert_eq!(rig.terms(), terms, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn no_shard_moves_while_the_store_throttles_everybodys_writes() {
+    for (seed, share) in (0..10).zip([0.5, 0.7].into_iter().cycle()) {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 3).await;
+            let terms = rig.terms();
+            world.store_weather.lock().throttled_writes = share;
+            for led in rig.fleet.servers().iter().flat_map(|it| it.led()) {
+                tokio::spawn(write_until_deposed(led.shard.clone()));
+            }
+            sleep(60 * SECOND).await;
             assert_eq!(rig.terms(), terms, "seed {seed}");
         });
     }

@@ -334,3 +334,54 @@ fn a_dead_hosts_leases_lapse_while_an_outsider_speaks_for_a_live_one() {
         });
     }
 }
+
+#[test]
+fn a_host_that_falls_back_on_an_outsider_late_in_a_split_keeps_its_leases() {
+    for seed in 0..8 {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 5).await;
+            let mut members = addresses(rig.fleet.server_names());
+            members.sort_by_key(|it| *it != rig.leader);
+            let outsider = members.pop().unwrap();
+            for near in [outsider, Address(rig.mount.host.as_str().into())] {
+                let both_ways =
+                    |it: &Address| [(near.clone(), it.clone()), (it.clone(), near.clone())];
+                rig.cut(members.iter().flat_map(both_ways));
+                assert_held_for(&rig, 60 * SECOND).await;
+            }
+        });
+    }
+}
+
+/// The two race to drop each other, and the third server reaches everybody.
+#[test]
+fn a_server_that_loses_the_hosts_and_one_peer() {
+    let time = |seed| {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 3).await;
+            let mut servers = addresses(rig.fleet.server_names());
+            servers.rotate_left(seed as usize % 3);
+            let lost = addresses(rig.fleet.host_names()).into_iter().chain([servers[1].clone()]);
+            let victim = &servers[0];
+            rig.cut(lost.flat_map(|it| [(victim.clone(), it.clone()), (it, victim.clone())]));
+            let (workspace, _) = rig.fleet.mount_of(rig.mount.lease).unwrap();
+            let (end, mut longest) = (Instant::now() + 30 * SECOND, Duration::ZERO);
+            while let started = Instant::now()
+                && started < end
+            {
+                rig.write(rig.mount.lease, &format!("{:?}", end - started)).await;
+                workspace.save().await.unwrap();
+                longest = longest.max(started.elapsed());
+            }
+            let leaders = rig.fleet.servers().into_iter().filter(|it| !it.led().is_empty());
+            assert!(leaders.into_iter().all(|it| it.address() != victim), "seed {seed}");
+            // The one that was dropped cannot pass every call on, and must say so at once.
+            let (net, started) = (Process::new(&world, "patient").net(), Instant::now());
+            let _ = net.call(victim, &Save { lease: rig.mount.lease }).await;
+            (longest.max(started.elapsed()), seed)
+        })
+    };
+    let (worst, seed) = (0..30).map(time).max().unwrap();
+    println!("without the hosts and a peer: {worst:.2?} at worst");
+    assert!(worst < 3 * SECOND, "seed {seed}");
+}

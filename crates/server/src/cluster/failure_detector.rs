@@ -99,6 +99,8 @@ pub struct FailureDetector {
     store: PeerState,
     /// Ticks since a probe showed that the log's bucket takes this server's reads and writes.
     unprobed_for: u32,
+    /// Ticks since this server's own requests for the log were last seen failing.
+    log_sound_for: u32,
     /// The hosts that were last asked.
     hosts: BTreeMap<Address, PeerState>,
     /// Ticks since another server last answered.
@@ -128,6 +130,7 @@ impl FailureDetector {
             whole_for,
             first_doubt: 0,
             unprobed_for: u32::MAX,
+            log_sound_for: u32::MAX,
             doubted,
             was_member,
             is_leaving,
@@ -154,6 +157,7 @@ impl FailureDetector {
 
     /// It takes up to two ticks to notice that, and the roster may have been read meanwhile.
     pub fn note_failing_log(&mut self) {
+        self.log_sound_for = 0;
         if self.unprobed_for > FAILED {
             self.store.silent = self.store.silent.max(2);
         }
@@ -227,7 +231,7 @@ impl FailureDetector {
     /// Whether it matters now if hosts can be reached.
     pub fn needs_witnesses(&self, roster: &Roster) -> bool {
         let is_quiet = |peer: &Peer| peer.link.silent >= WORRYING;
-        roster.doubt.is_some() || (!self.peers.is_empty() && self.peers.values().all(is_quiet))
+        roster.doubt.is_some() || self.peers.values().any(is_quiet)
     }
 
     pub fn tick(&mut self, roster: &Roster) {
@@ -240,6 +244,7 @@ impl FailureDetector {
         }
         self.store.tick();
         self.unprobed_for = self.unprobed_for.saturating_add(1);
+        self.log_sound_for = self.log_sound_for.saturating_add(1);
         self.hosts.values_mut().for_each(PeerState::tick);
         if self.store.sound > 0 {
             self.alone_for = self.alone_for.saturating_add(1);
@@ -269,7 +274,7 @@ impl FailureDetector {
 
     fn judge_as_member(&self, roster: &Roster) -> Option<Verdict> {
         let is_trusted = self.is_trusted();
-        let misses_host = self.peers.len() == 1 && self.hosts.values().any(|it| it.sound == 0);
+        let misses_host = self.hosts.values().any(|it| it.sound == 0);
         let handicap = if misses_host { HANDICAP } else { 0 };
         // After an outage everyone has lost the store, and the first to get it back must wait.
         let is_failed = |peer: &Peer| {
@@ -280,7 +285,8 @@ impl FailureDetector {
                 // A server that is only starved of CPU never refuses.
                 (true, true) => WORRYING + handicap,
             };
-            let can_do_better = !peer.doubts_log() || self.unprobed_for <= WORRYING;
+            let can_do_better = !peer.doubts_log()
+                || (self.unprobed_for <= WORRYING && self.log_sound_for > FAILED);
             peer.link.silent > limit || (is_unfit && self.store.sound > FAILED && can_do_better)
         };
         let failed = self.peers.iter().filter(|(_, peer)| is_failed(peer));

@@ -9,14 +9,18 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use forklog_core::retry::retry;
 use forklog_core::{Condition, Listed, Object, Outages, PutOutcome, Result, Service, Store};
 use futures::future::try_join;
 
+use super::STORE_TIMEOUT;
 use super::failure_detector::TICK;
 use super::log_bucket::LOG_PREFIX;
 
 /// Some stores take only one write a second to a key.
 const PROBE_KEYS: u64 = 64;
+/// More than a packet holds, since a path may lose only the large ones.
+const PROBE_BYTES: usize = 10 << 10;
 const SILENCE_MAX: Duration = TICK;
 
 pub struct WatchedStore {
@@ -37,7 +41,11 @@ impl WatchedStore {
     /// Succeeds if the log's bucket takes a read and a write.
     pub async fn probe_log(&self, random: u64) -> Result<()> {
         let key = format!("{LOG_PREFIX}probes/{:x}", random % PROBE_KEYS);
-        try_join(self.put(&key, Bytes::new(), Condition::Always), self.get(&key)).await.map(drop)
+        let write = || self.put(&key, Bytes::from_static(&[0; PROBE_BYTES]), Condition::Always);
+        // A store that throttles fails some of everybody's requests.
+        try_join(retry(STORE_TIMEOUT, write), retry(STORE_TIMEOUT, || self.get(&key)))
+            .await
+            .map(drop)
     }
 
     async fn watch<T>(

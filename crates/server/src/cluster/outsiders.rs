@@ -53,7 +53,7 @@ pub async fn tell_members(node: Arc<Node>) {
             listening_since = now;
         }
         if is_cut_off {
-            let span = HEARING_LASTS + HEARTBEAT_INTERVAL * roster.members.len() as u32;
+            let span = cluster.hearing_span();
             let hosts = (now - listening_since > span).then(|| node.hosts.heard_within(span));
             let write = retry(STORE_TIMEOUT, || cluster.write_word(hosts.clone()));
             let _ = timeout(STORE_TIMEOUT, write).await;
@@ -62,8 +62,12 @@ pub async fn tell_members(node: Arc<Node>) {
 }
 
 impl Cluster {
+    fn hearing_span(&self) -> Duration {
+        HEARING_LASTS + HEARTBEAT_INTERVAL * self.roster().members.len() as u32
+    }
+
     /// Whether a host that is silent here may be heard by a server that this one cannot reach.
-    pub async fn may_be_heard_elsewhere(&self, host: &str) -> bool {
+    pub async fn may_be_heard_elsewhere(&self, host: &str, silence: Duration) -> bool {
         let doubts_since = {
             let detector = self.detector.lock();
             if detector.has_just_lost_its_peers() {
@@ -72,6 +76,10 @@ impl Cluster {
             detector.doubts_since()
         };
         let Some(doubts_since) = doubts_since else { return false };
+        // It tries every member before an outsider, whose word then takes time too.
+        if silence <= self.hearing_span() {
+            return true;
+        }
         let mut last_read = self.outsiders.lock().await;
         if last_read.as_ref().is_none_or(|(at, _)| at.elapsed() > INTERVAL) {
             let words = self.read_words().await.unwrap_or_default().0;

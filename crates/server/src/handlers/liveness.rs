@@ -36,7 +36,9 @@ impl ShardLeader {
         }
         // The host may be in good touch with the servers that this one cannot reach.
         let is_sure = async || {
-            node.is_replaced(host) || !node.cluster.may_be_heard_elsewhere(&host.name).await
+            let silence = node.hosts.silence_of(&host.name);
+            node.is_replaced(host)
+                || !node.cluster.may_be_heard_elsewhere(&host.name, silence).await
         };
         if is_gone() {
             return is_sure().await && is_gone();

@@ -17,6 +17,7 @@ use super::{Link, Process, World, digest};
 const READ_LATENCY: (f64, f64) = (26.0, 73.0);
 const WRITE_LATENCY: (f64, f64) = (30.0, 88.0);
 const BYTES_PER_SECOND: f64 = (90 << 20) as f64;
+const PACKET_BYTES: usize = 1400;
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
 const LATENESS_MAX: Duration = Duration::from_secs(120);
 
@@ -29,10 +30,14 @@ pub struct StoreWeather {
     pub is_down: bool,
     /// Reads work, and no write is answered.
     pub swallows_writes: bool,
+    /// The share of writes that are refused at once.
+    pub throttled_writes: f64,
     /// Processes whose requests go nowhere.
     pub cut_off: BTreeSet<Address>,
     /// Processes whose reads work, and whose writes go nowhere.
     pub cannot_write: BTreeSet<Address>,
+    /// Processes whose writes go nowhere if they need more than one packet.
+    pub loses_large_writes: BTreeSet<Address>,
     /// All requests share it. Without one the store's bandwidth has no limit.
     pub link: Option<Arc<Link>>,
 }
@@ -73,6 +78,9 @@ impl Process {
             && (weather.swallows_writes || weather.cannot_write.contains(&self.address))
         {
             (Fault::Swallowed, "store: no answer")
+        } else if is_write && weather.throttled_writes > 0.0 && world.odds(weather.throttled_writes)
+        {
+            (Fault::Refused, "store: 500 or 503")
         } else if weather.is_down {
             (if world.odds(0.5) { Fault::Refused } else { Fault::Swallowed }, "store: outage")
         } else if world.odds(weather.fault_rate) {
@@ -138,7 +146,12 @@ impl Process {
         self.running().await;
         self.world.store_counts.lock().writes += 1;
         let sending = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
-        (self.world.latency(WRITE_LATENCY) + sending, self.draw_fault(true, is_conditional))
+        let is_narrow = self.world.store_weather.lock().loses_large_writes.contains(&self.address);
+        let lost = (is_narrow && bytes > PACKET_BYTES).then_some(Fault::Swallowed);
+        (
+            self.world.latency(WRITE_LATENCY) + sending,
+            lost.or_else(|| self.draw_fault(true, is_conditional)),
+        )
     }
 
     fn maybe_damage(&self, bytes: Bytes) -> Bytes {

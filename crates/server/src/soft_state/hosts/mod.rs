@@ -139,6 +139,12 @@ impl Hosts {
         state.by_name.values().filter(is_recent).map(|host| host.beat.clone()).collect()
     }
 
+    /// Counts from this server's start if it has not heard the host.
+    pub fn silence_of(&self, name: &str) -> Duration {
+        let state = self.state.lock();
+        state.by_name.get(name).map_or(state.started, |host| host.heard).elapsed()
+    }
+
     pub fn heard_within(&self, span: Duration) -> BTreeSet<String> {
         let state = self.state.lock();
         let heard = state.by_name.values().filter(|host| host.heard.elapsed() < span);
