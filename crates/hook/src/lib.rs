@@ -197,9 +197,8 @@ impl Hook {
         let Some(command) = command.filter(|_| summary.tracked.is_some()) else {
             return Ok((Settings::Plain, None));
         };
-        let has_cache = summary.cache.as_ref().is_some_and(|cache| {
-            cache.location == git.working_directory && !cache.directories.is_empty()
-        });
+        let cache = summary.cache.as_ref().filter(|it| !it.directories.is_empty());
+        let has_cache = cache.is_some_and(|it| it.location == git.working_directory);
         let position = workspace.position();
         let is_untouched = *self.first_position.get_or_init(|| position) == position
             && workspace.unsaved_bytes() == 0;
@@ -210,6 +209,10 @@ impl Hook {
             Command::Searches => return Ok((Settings::Plain, None)),
             Command::Status if has_cache && is_untouched => {
                 (Settings::HookWithoutThreads, Saving::OnlyToRefresh)
+            }
+            // Git starts over if the cache was made at another path, which is no reason to save.
+            Command::Status if cache.is_some() && is_untouched => {
+                (Settings::HookSavingCache, Saving::OnlyToRefresh)
             }
             Command::Status if !has_cache || has_newer_rules => {
                 (Settings::HookSavingCache, Saving::Maybe)
