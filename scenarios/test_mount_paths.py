@@ -24,3 +24,20 @@ def test_the_path_of_a_long_ended_lease_cannot_be_made_again(scene: Scene) -> No
     with contextlib.suppress(OSError):
         (mount.path / "out").mkdir(parents=True)
     promise(not mount.path.exists())
+
+
+def test_a_path_that_ended_before_an_upgrade_cannot_be_made_again(scene: Scene) -> None:
+    cluster = scene.up()
+    paused, lost = cluster.resume(), cluster.resume()
+    cluster.call("pause", paused.lease)
+    cluster.resume(lost.session, "--takeover")
+    for mount in (paused, lost):
+        eventually(mount.path.parent.is_symlink)
+        if TRIGGER:
+            # 9e01e68 leaves nothing there.
+            mount.path.parent.unlink()
+    cluster.call("cluster", "restart", "host-0", "--keep-mounts")
+    for mount in (paused, lost):
+        with contextlib.suppress(OSError):
+            (mount.path / "out").mkdir(parents=True)
+        promise(not mount.path.exists())

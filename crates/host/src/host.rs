@@ -135,6 +135,7 @@ impl Host {
             // The last program does not say which failures the servers know of.
             let told = if ending.is_ok() { Told::Yes } else { Told::No { was_mounted: true } };
             shared.table.end(id, ending, told);
+            shared.mounter.guard_path_of(id);
         }
         let damage = damage.0.unwrap_or_default();
         for (grant, mut frozen) in held {

@@ -49,6 +49,11 @@ impl LeaseDir {
         Self::at(mounts.join(lease.to_string()), number)
     }
 
+    /// Does nothing if something is under the lease's name.
+    pub fn lay_tombstone(mounts: &Path, lease: LeaseId) {
+        let _ = tombstones::lay(&mounts.join(lease.to_string()));
+    }
+
     /// One that no host serves, and that therefore has no number.
     pub fn abandoned(dir: &Path) -> Self {
         let name = dir.file_name().unwrap_or_default().to_string_lossy();
