@@ -7,7 +7,7 @@ Fourteen tests or promises had been made weaker after they failed, and two scena
 | what had changed | now | result |
 |---|---|---|
 | The hook's flood went from 20,000 questions to 3,000, and its allowed growth from 10,000 KiB to 12 MiB (74ce9f5) | Both are back | It passed 11 times. In the six runs that printed it, the host grew by 76 to 1,160 KiB. It takes 50 to 150 s on a busy machine |
-| The hook's test of upgrades gained a first `git status`, and lost its check that looking saves nothing (74ce9f5) | It has neither change, and runs git at the fixed path | **The old form fails, with or without an upgrade.** At a lease's own path the first status writes the index. That bug has `test_a_status_at_the_leases_own_path_saves_nothing` |
+| The hook's test of upgrades gained a first `git status`, and lost its check that looking saves nothing (74ce9f5) | It has neither change, and runs git at the fixed path | **The old form fails, with or without an upgrade.** At a lease's own path the first status writes the index. That bug [is now fixed](bugs/status-at-own-path-saves.md) |
 | The checker counted a mapped store only if the mount took a change after it (af0618f) | Every store that returned counts. One that is cut short is an error | Six runs of 60 s passed, two of them with `--outages`. A pause has since been made to take the pages away |
 | Under gVisor, the test of confinement tried no device and no user namespace (96ba5af) | Under each runtime, a new user namespace must not show the cluster's directory, and a node for the machine's loop control must not open | Three runs on runc and three on gVisor passed. The old attempts stay off there, since gVisor answers them from its own kernel |
 | The twin of `exec` hid the standard error of commands that signal every process (e5a0579) | It compares that. The child is disowned, so that bash prints no process id | They agree |

@@ -12,8 +12,8 @@ Only four files are evicted at a time, and if other calls held all four, the fil
 
 An `fsync` also did not wait just after an upgrade, until the host could reach files again. The directory of aliases is now [handed over](reload-of-users-host-ends-private-mount.md), so it always can.
 
-**What is left.** 9e01e68 hands none over. In the upgrade from it, a call waits 5 s for the directory, and then returns as before. That takes a call that holds the top directory's lock throughout.
+**What is left.** 9e01e68 hands none over. In the upgrade from it, a call waits 5 s for the directory, and then returns as before. That takes a call that holds the top directory's lock throughout, and a kernel that has just forgotten the directory's name. `test_a_write_that_is_killed_in_an_upgrade_does_not_show_after_an_fsync` is the expected failure.
 
-**Test.** `a_killed_write_does_not_show_after_an_fsync_that_its_files_rename_waits_for` in `mount/kernel/stale_pages`. Its first version hung in 2 of about 16 runs on Linux 6.12. The doomed write had to ask for the file's capabilities again, from a mount that the test had frozen in the middle of a flush. The `fsync` now begins before the writer does. `a_killed_write_does_not_show_after_an_fsync_that_many_renames_wait_for` has ten renames. No test has a killed write in an upgrade, or reaches the `EIO`.
+**Test.** `a_killed_write_does_not_show_after_an_fsync_that_its_files_rename_waits_for` in `mount/kernel/stale_pages`. Its first version hung in 2 of about 16 runs on Linux 6.12. The doomed write had to ask for the file's capabilities again, from a mount that the test had frozen in the middle of a flush. The `fsync` now begins before the writer does. `a_killed_write_does_not_show_after_an_fsync_that_many_renames_wait_for` has ten renames. No test reaches the `EIO`.
 
 **Cost.** None outside that wait.

@@ -274,7 +274,8 @@ fn programs_that_take_turns_in_an_overlay_and_under_it_all_find_their_settings()
             git -C m $command; git -C $w $command; git -C $w --git-dir=$0/m/.git $command
             cat m/.git/.forklog-git-hook
         done; done >/dev/null
-        git -C m commit -qam edit; git -C m status -s' "$(mktemp -dp ~)"; looks"#;
+        git -C m commit -qam edit; git -C m status -s' "$(mktemp -dp ~)"
+        echo >.git/changed; git status >/dev/null; looks"#;
     let repository = Repository::new();
     let mount = repository.cluster.resume(&repository.fork(), "");
     let seen = repository.output(&format!("cd {};", mount.path.display()), script);

@@ -82,7 +82,9 @@ fn the_hook_answers_in_a_container_and_in_place_unless_it_is_turned_off() {
     );
     assert_eq!(repository.output(&container, "looks"), NOTHING);
     let in_place = format!("{} --in-place", repository.fork());
-    assert_eq!(repository.run(&in_place, "git status >/dev/null; looks"), NOTHING);
+    // Git keeps its cache for another path only once the mount has changed.
+    let script = "git status >/dev/null; echo >.git/changed; git status >/dev/null; looks";
+    assert_eq!(repository.run(&in_place, script), NOTHING);
     let off = format!("{} --no-git-hook", repository.fork());
     assert_eq!(repository.run(&off, "looks"), "7 files, all directories");
 }
@@ -94,7 +96,7 @@ fn a_git_keeps_the_hook_through_upgrades_of_its_host() {
     let mut repository = Repository::new();
     repository.import(&format!("git init -q; {FILES}"), "--at ~/repo");
     let mount = repository.cluster.resume(&repository.fork(), "");
-    // Git works at the fixed path, since anywhere else it lists the directories and writes the index.
+    // Git works at the fixed path, since anywhere else it lists the directories.
     let script = r##"upgrade="(cd /; $(command -v forklog) cluster restart host-0 --keep-mounts >/dev/null)"
         echo "#!/bin/sh
             $upgrade && exec 3<\"\$1\" && $upgrade && echo >~/upgraded && exec dd <&3" >~/cat
