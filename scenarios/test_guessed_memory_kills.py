@@ -15,4 +15,7 @@ def test_gvisor_marks_no_command_for_a_daemons_memory(scene: Scene) -> None:
     daemon = f"(until [ -e go ]; do sleep 0.1; done; {hog} || touch done) > /dev/null 2>&1 &"
     cluster.exec(mount, daemon).ok()
     done = cluster.exec(mount, "touch go; until [ -e done ]; do sleep 0.1; done", "--json")
-    promise(not done.json.get("out_of_memory"), done)
+    is_marked = bool(done.json.get("out_of_memory"))
+    # An error, or any other end, shows neither the bug nor its fix.
+    assert (done.kind, done.json.get("exit")) == ("ok", 137 if is_marked else 0), done
+    promise(not is_marked, done)
