@@ -68,29 +68,29 @@ def test_input_that_never_comes_extends_no_time_limit(cluster: Cluster) -> None:
     promise(is_timed_out(done) and within(10, lambda: not command.pids()), done)
 
 
-@pytest.mark.parametrize(
-    "given",
-    [
-        b"input",
-        pytest.param(
-            b"",
-            marks=known_issue(
-                harm="wrong answer",
-                text="If a command's input ends during an outage, the command keeps the time that"
-                " was excused for it, although it never reads.",
-            ),
-        ),
-    ],
-    ids=["data", "end"],
-)
-def test_input_that_is_never_read_extends_no_time_limit(cluster: Cluster, given: bytes) -> None:
+def test_input_that_is_never_read_extends_no_time_limit(cluster: Cluster) -> None:
+    done = past_an_outage(cluster, "sleep 16", b"input")
+    promise(is_timed_out(done), done)
+
+
+@pytest.mark.parametrize("script", ["sleep 16", "cat"])
+def test_an_outage_before_the_inputs_end_gives_no_wrong_outcome(
+    cluster: Cluster, script: str
+) -> None:
+    """Only the second has earned its time, and a pipe does not tell them apart."""
+    done = past_an_outage(cluster, script, b"")
+    is_unscored = done.kind == "interrupted" and "end of its input" in done.out
+    promise(is_unscored or done.code == (0 if script == "cat" else 124), done)
+
+
+def past_an_outage(cluster: Cluster, script: str, given: bytes) -> Result:
+    """Its input comes, and ends, after an outage that is longer than its limit."""
     mount, stdin = cluster.container(), subprocess.PIPE if TRIGGER else subprocess.DEVNULL
-    cluster.exec(mount, "sleep 0").ok()
-    caller = start(cluster, mount, 8, "--", "sh", "-c", "echo; sleep 16", stdin=stdin)
+    cluster.exec(mount, "cat; sleep 0").ok()
+    caller = start(cluster, mount, 8, "--", "sh", "-c", f"echo; {script}", stdin=stdin)
     with cluster.frozen("server-0"):
         time.sleep(11)
-    done = Result.of(caller, given if TRIGGER else None)
-    promise(is_timed_out(done), done)
+    return Result.of(caller, given if TRIGGER else None)
 
 
 def test_a_command_that_ends_past_its_limit_leaves_no_daemon_under_gvisor(scene: Scene) -> None:
@@ -198,23 +198,17 @@ def test_a_slow_store_stops_the_clock(cluster: Cluster) -> None:
     promise(not is_timed_out(done), done.out)
 
 
-@pytest.mark.parametrize(
-    ("mebibytes", "rate"),
-    [
-        (2, 4),
-        pytest.param(
-            8,
-            1,
-            marks=known_issue(
-                harm="wrong answer",
-                text="On a link to the store that takes over 2 s to drain a socket's buffers, a"
-                " command's own large saves count as an outage, and can turn its timeout into"
-                " `interrupted`.",
-            ),
-        ),
-    ],
-    ids=["narrow", "very narrow"],
-)
+@pytest.mark.parametrize("script", ["head -c 12000000 /dev/zero", "cat > /dev/null"])
+def test_a_slow_store_that_holds_up_a_stream_stops_the_clock(cluster: Cluster, script: str) -> None:
+    mount, data = cluster.container(), Path("data")
+    data.write_bytes(bytes(12_000_000 * script.startswith("cat")))
+    cluster.exec(mount, "head -c 1 /dev/zero | cat").ok()
+    with cluster.faults(f"--latency-ms={400 * TRIGGER}"), data.open() as given:
+        done = cluster.exec(mount, script, "--json", "--time-limit=5", stdin=given)
+    promise(not is_timed_out(done), done.out)
+
+
+@pytest.mark.parametrize(("mebibytes", "rate"), [(2, 4), (8, 1)], ids=["narrow", "very narrow"])
 def test_a_command_that_fills_the_link_to_the_store_stops_no_clock(
     cluster: Cluster, mebibytes: int, rate: int
 ) -> None:
@@ -223,6 +217,52 @@ def test_a_command_that_fills_the_link_to_the_store_stops_no_clock(
     with cluster.faults(*[f"--mb-per-second={rate}"] * TRIGGER):
         done = cluster.exec(mount, script, "--json", "--time-limit=30", "--timeout=10")
     promise(is_timed_out(done), done.out)
+
+
+def read_through_a_queue(scene: Scene, queue: str, *flags: str) -> Result:
+    """Runs a command whose cold reads fill the link of a new cluster."""
+    words = ["unshare", "--net", "sh", "-ec", "ip link set lo up mtu 1500; echo; exec sleep 999"]
+    keeper = scene.spawn(*words, is_service=True, stdout=subprocess.PIPE)
+    assert keeper.stdout and keeper.stdout.readline()
+    inside = ["nsenter", "--net", f"--target={keeper.pid}"]
+    cluster = scene.cluster(f"cluster-{keeper.pid}", inside)
+    cluster.call("cluster", "up", "--hosts=1", "--runtime=runc")
+    files = "mkdir data; for it in $(seq 16); do head -c 8M /dev/urandom > data/$it; done"
+    mount = cluster.container(files)
+    if TRIGGER:
+        shape = f"tc qdisc add dev lo root tbf burst 128k {queue}"
+        subprocess.run([*inside, *shape.split()], check=True)
+    script = "for it in /data/*; do dd if=$it of=/dev/null bs=128k & done; sleep 999"
+    return cluster.exec(mount, script, "--json", *flags)
+
+
+def test_a_commands_own_reads_do_not_pass_for_a_slow_store(scene: Scene) -> None:
+    settings = "rate 8mbit latency 800ms", "--time-limit=25", "--timeout=8"
+    promise(any(is_timed_out(read_through_a_queue(scene, *settings)) for _ in range(TRIES)))
+
+
+@known_issue(
+    harm="wrong answer",
+    text="If a command's own reads fill a link so that some request has no answer for 2 s, that"
+    " counts as an outage, and can turn its timeout into `interrupted`.",
+)
+def test_a_commands_own_reads_do_not_pass_for_an_outage(scene: Scene) -> None:
+    for _ in range(TRIES if TRIGGER else 1):
+        done = read_through_a_queue(
+            scene, "rate 8mbit latency 2s", "--time-limit=20", "--timeout=120"
+        )
+        assert is_timed_out(done), done
+        promise(done.json["waited_seconds"] < 2, done)
+
+
+def test_a_frozen_store_stops_the_clock_of_a_large_save(cluster: Cluster) -> None:
+    mount, save = cluster.container(), "dd if=/dev/urandom of=data bs=1M count=8 conv=fsync"
+    cluster.exec(mount, f"sleep 0; {save}").ok()
+    caller = start(cluster, mount, 8, "--", "sh", "-c", f"echo; sleep 2; {save}")
+    with cluster.frozen("store"):
+        time.sleep(12 * TRIGGER)
+    done = Result.of(caller)
+    promise(done.code == 0, done)
 
 
 def test_exec_returns_when_its_container_cannot_start(scene: Scene) -> None:

@@ -8,8 +8,8 @@
 
 **Fix.** The shim asks the pipe how much is unread, and the credit is kept only if the command has read. An input with unread bytes excuses nothing. If no process shows from outside, the init starts a second supervisor with no command, which kills by the first one's mark. If that does not confirm the kill, the container is killed.
 
-**What is left.** A pipe does not show whether its end was read, and `cat` may be waiting for just that. So an end with nothing unread before it still keeps the credit. A terminal's relay reads whatever arrives.
+**What is left.** A pipe does not show whether its end was read, and `cat` may be waiting for just that. That [has a file of its own](input-that-ends-keeps-credit.md). A terminal's relay reads whatever arrives.
 
-**Tests.** `test_input_that_is_never_read_extends_no_time_limit`, whose case `end` is expected to fail, and `test_a_command_that_ends_past_its_limit_leaves_no_daemon_under_gvisor`, in `scenarios/test_command_clocks.py`.
+**Tests.** `test_input_that_is_never_read_extends_no_time_limit` and `test_a_command_that_ends_past_its_limit_leaves_no_daemon_under_gvisor`, in `scenarios/test_command_clocks.py`.
 
 **Cost.** One more descriptor for each running command.

@@ -1,11 +1,15 @@
-# On a very narrow link, a command's own saves stop its clock (open)
+# On a very narrow link, a command's own saves stopped its clock
 
 **Found by** the developers, with a guard for [the fix for a slow store](slow-store-counts-against-limit.md). It is older than that.
 
-**How it shows.** At 4 MB/s, a loop of `fsync`s of 8 MiB had up to 5 s excused in half of ten runs, before and after that fix. At 1 MB/s it ends as `interrupted`.
+**How it showed.** At 4 MB/s, a loop of `fsync`s of 8 MiB had up to 5 s excused in half of ten runs, before and after that fix. At 1 MB/s it ended as `interrupted`.
 
-**Cause,** by reading. An upload shows progress only while the socket takes its bytes. The time that the buffers then take to drain is silence, and 2 s of that is an outage.
+**Cause.** An upload shows progress only while its connection takes bytes. The time that the buffers on its way then take to drain was silence, and 2 s of that is an outage.
 
-**Fix.** None was tried.
+**Fix.** While a command's lease has over 1 MiB to save, and the store's writes have been silent for half a second, the host writes an empty object. If the store takes that, the silence starts afresh. A failed request still counts as it did.
 
-**Test.** The case `very narrow` of `test_a_command_that_fills_the_link_to_the_store_stops_no_clock` in `scenarios/test_command_clocks.py` is expected to fail.
+**What failed.** Smaller socket buffers, of 128 KiB at each end, did not cure it.
+
+**Tests.** The case `very narrow` of `test_a_command_that_fills_the_link_to_the_store_stops_no_clock` in `scenarios/test_command_clocks.py`. `test_a_frozen_store_stops_the_clock_of_a_large_save` guards the other side.
+
+**Cost.** Up to two small writes a second during such a silence, and the object `cluster/proofs/writable`. If a store takes small writes and never answers large ones, the clock runs until one of those fails.

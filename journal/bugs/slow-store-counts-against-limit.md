@@ -10,7 +10,7 @@
 
 **Options that lost.** A lower threshold for the command's own requests would let it stop its clock, since it chooses their size, and a loop of `fsync`s would collect every store's rare slow answers. With a threshold that is not relative, such a loop on a distant store would always end as `interrupted`, which is not scored. The leader's confirmation of a lease is no fixed request, since it waits for the commits before it.
 
-**What is left.** A store that has always been slow, or is less than 250 ms behind, has ordinary latency, which must count. A lease with over 1 MiB unsaved is not excused, since it may be what fills the link. A `--log-store` is not timed.
+**What is left.** A store that has always been slow, or is less than 250 ms behind, has ordinary latency, which must count. A lease with over 1 MiB unsaved is not excused, since it may be what fills the link. A `--log-store` is not timed. This fix missed [a command's own reads](own-reads-pass-for-slow-store.md) and [its streams](slow-store-times-out-streaming-command.md).
 
 **Tests.** `test_a_slow_store_stops_the_clock` and `test_a_command_that_fills_the_link_to_the_store_stops_no_clock` in `scenarios/test_command_clocks.py`, and one in `crates/sandbox/src/pace.rs`.
 

@@ -9,7 +9,8 @@
 //! A store that has fallen far behind its own [`Pace`] is failing too.
 //!
 //! Nothing shows whether a command is waiting for its input. So the time that is excused only for an
-//! input that is open and empty is on credit, and is kept only if it then reads some, or the input ends.
+//! input that is open and empty is on credit, and is kept only if it then reads some. Nor does anything
+//! show whether it has read the input's end, so an outcome that turns on that is not scored.
 //!
 //! The clock asks its host about both a few times a second, so a quick command asks nothing. A host
 //! that does not answer stands still, and so has a machine on which the clock itself wakes late.
@@ -22,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::retry::FOREVER;
-use forklog_core::{Error, LeaseId, Result, Store};
+use forklog_core::{Error, LeaseId, Result};
 use forklog_host::Host;
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -68,7 +69,7 @@ struct Answer {
     /// For how long this host program has found the store slow, in all.
     #[serde(default)]
     slow_time: Duration,
-    /// Whether the lease waits in its mount, and has too little to save to have slowed the store.
+    /// Whether the command waits, and its lease has too little to save to have slowed the store.
     #[serde(default)]
     may_be_slowed: bool,
 }
@@ -78,8 +79,10 @@ struct Answer {
 pub struct Streams {
     pub is_output_full: bool,
     pub is_input_awaited: bool,
-    /// It grows as the command reads its input, and when that ends with all of it read.
+    /// It grows as the command reads its input.
     pub arrivals: u64,
+    /// Whether the input has ended, with all of it read.
+    pub is_input_spent: bool,
 }
 
 /// The time that outages have taken from a command.
@@ -170,13 +173,21 @@ impl Clock {
         self.started.elapsed().saturating_sub(self.stood + self.granted.waited)
     }
 
-    /// Takes back the credit of a command that has ended. Returns whether it has then passed its limit.
-    pub fn settle_credit(&mut self, streams: Streams) -> bool {
+    /// Takes back the credit of a command that has ended. If it has then passed its limit, returns
+    /// what [`Self::run_out`] would.
+    pub fn settle_credit(&mut self, streams: Streams) -> Option<Result<()>> {
         self.note_input(streams);
         let had_credit = self.granted.waited > self.earned.waited;
         self.granted.waited = self.earned.waited;
         let used = self.started.elapsed().saturating_sub(self.waited());
-        had_credit && self.limits.time_limit.is_some_and(|limit| used >= limit)
+        let is_overdue = had_credit && self.limits.time_limit.is_some_and(|limit| used >= limit);
+        is_overdue.then(|| match streams.is_input_spent {
+            true => Err(Error::interrupted(
+                "the command passed its time limit, and an outage may have held up the end of its input",
+            )
+            .with_hint("do not score it, since nothing shows whether it was waiting for that")),
+            false => Ok(()),
+        })
     }
 
     fn note_input(&mut self, streams: Streams) {
@@ -314,8 +325,7 @@ async fn ask(registry: &File, question: &Question) -> Answer {
 }
 
 /// Answers the clocks of all the host's commands, for as long as the runtime lasts.
-pub fn serve(host: Host, store: Arc<dyn Store>, mount_dir: &Path) -> io::Result<()> {
-    let pace = Pace::watch(store);
+pub fn serve(host: Host, pace: Arc<Pace>, mount_dir: &Path) -> io::Result<()> {
     let listener = bind_patiently(mount_dir, SOCKET, listen_async)?;
     tokio::spawn(async move {
         let listener = listener.await;
@@ -334,9 +344,11 @@ async fn answer(host: Host, pace: Arc<Pace>, mut caller: UnixStream) -> io::Resu
     let workspace = host.live_workspace(question.lease).now_or_never().and_then(Result::ok);
     let is_light = workspace.is_some_and(|it| it.unsaved_bytes() <= BULK_BYTES);
     let answer = look_up(&host, question).await;
-    let may_be_slowed = is_light && !answer.is_mount_idle;
+    let may_be_slowed = is_light && answer.is_waiting;
     if may_be_slowed {
         pace.look();
+    } else if !is_light {
+        pace.note_saving();
     }
     send(&mut caller, &Answer { slow_time: pace.slow_time(), may_be_slowed, ..answer }).await
 }
@@ -399,7 +411,8 @@ mod tests {
             [(true, 0, true), (true, 1, false), (false, 0, false)]
         {
             let mut clock = clock_after(&outage, is_mount_idle).await;
-            assert_eq!(clock.settle_credit(Streams { arrivals, ..Streams::default() }), is_overdue);
+            let settled = clock.settle_credit(Streams { arrivals, ..Streams::default() });
+            assert_eq!(settled, is_overdue.then_some(Ok(())));
         }
     }
 

@@ -3,17 +3,26 @@
 //! A command chooses its own requests, and so how long they take. So the evidence is a request that is
 //! always the same, and is made while some lease waits. A store that has always been slow has nothing
 //! to fall behind, and its latency is ordinary.
+//!
+//! A command can also fill the link, with any kind of traffic, and so delay that request. The store's
+//! kernel takes a connection however slow the store is, so the time for one shows the link's share.
 
+use std::os::fd::AsRawFd;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::Store;
+use bytes::Bytes;
+use forklog_core::{Condition, Outages, Service, Store};
 use parking_lot::Mutex;
+use tokio::net::TcpStream;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Hosts may read there, and no object has this name.
 const KEY: &str = "cluster/proofs/pace";
+/// Hosts may write there too.
+const WRITTEN_KEY: &str = "cluster/proofs/writable";
 /// The first request also makes a connection.
 const FIRST_PROBES: usize = 3;
 const PAUSE: Duration = Duration::from_millis(250);
@@ -23,10 +32,15 @@ const EXCESS_MAX: Duration = Duration::from_millis(250);
 const SPELL_MIN: Duration = Duration::from_secs(2);
 /// Nothing is known of a longer time between two requests.
 const GAP_MAX: Duration = Duration::from_secs(1);
+/// A queue that makes a request slow still holds over half as much after this time.
+const LINK_TIMED_AFTER: Duration = Duration::from_millis(100);
+/// A request may need a new connection, and a handshake for TLS.
+const ROUND_TRIPS_MAX: u32 = 4;
 
 #[derive(Default)]
 pub struct Pace {
     wanted: Notify,
+    saving: Notify,
     record: Mutex<Record>,
 }
 
@@ -40,8 +54,9 @@ struct Record {
 }
 
 impl Pace {
-    pub fn watch(store: Arc<dyn Store>) -> Arc<Self> {
+    pub fn watch(store: Arc<dyn Store>, first_hop: String, outages: Outages) -> Arc<Self> {
         let pace = Arc::new(Self::default());
+        tokio::spawn(pace.clone().test_silent_writes(store.clone(), outages));
         let this = pace.clone();
         tokio::spawn(async move {
             for number in 0.. {
@@ -50,13 +65,33 @@ impl Pace {
                     this.wanted.notified().await;
                 }
                 let began = Instant::now();
+                let mut read = pin!(async { store.get(KEY).await.map(|_| Instant::now()) });
+                let (ended, round_trip) = match timeout(LINK_TIMED_AFTER, &mut read).await {
+                    Ok(ended) => (ended, Some(Duration::ZERO)),
+                    Err(_) => tokio::join!(read, round_trip(&first_hop)),
+                };
                 // A failure is an outage, which is counted elsewhere.
-                if store.get(KEY).await.is_ok() {
-                    this.record.lock().note(began, Instant::now());
+                if let Ok(ended) = ended {
+                    this.record.lock().note(began, ended, round_trip.unwrap_or(ended - began));
                 }
             }
         });
         pace
+    }
+
+    /// An upload shows no progress while the buffers on its way drain, however long that takes.
+    async fn test_silent_writes(self: Arc<Self>, store: Arc<dyn Store>, outages: Outages) {
+        loop {
+            self.saving.notified().await;
+            let write = async { store.put(WRITTEN_KEY, Bytes::new(), Condition::Always).await };
+            outages.test_silence(Service::StoreWrites, write).await;
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// Says that a lease has much to save.
+    pub fn note_saving(&self) {
+        self.saving.notify_one();
     }
 
     /// Has the store timed soon.
@@ -70,11 +105,24 @@ impl Pace {
     }
 }
 
+/// The time that a connection takes, unless that is over [`GAP_MAX`]. It is the kernel's figure, which a
+/// busy machine does not swell.
+async fn round_trip(address: &str) -> Option<Duration> {
+    let socket = timeout(GAP_MAX, TcpStream::connect(address)).await.ok()?.ok()?;
+    // SAFETY: zeroes are a valid record.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut len = size_of_val(&info) as libc::socklen_t;
+    let (fd, place) = (socket.as_raw_fd(), (&raw mut info).cast());
+    // SAFETY: the call writes at most `len` bytes.
+    unsafe { libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, place, &raw mut len) };
+    Some(Duration::from_micros(info.tcpi_rtt.into()))
+}
+
 impl Record {
-    fn note(&mut self, began: Instant, ended: Instant) {
+    fn note(&mut self, began: Instant, ended: Instant, round_trip: Duration) {
         let quickest = self.quickest.map_or(ended - began, |it| it.min(ended - began));
         self.quickest = Some(quickest);
-        let is_slow = ended - began > quickest + EXCESS_MAX;
+        let is_slow = ended - began > quickest + EXCESS_MAX + round_trip * ROUND_TRIPS_MAX;
         match &mut self.spell {
             Some((_, end)) if is_slow && began < *end + GAP_MAX => *end = ended,
             _ => (self.past, self.spell) = (self.total(), is_slow.then_some((began, ended))),
@@ -96,7 +144,7 @@ mod tests {
         let (mut record, start) = (Record::default(), Instant::now());
         for (second, ms) in (0..).zip(answers) {
             let began = start + Duration::from_secs(second);
-            record.note(began, began + Duration::from_millis(*ms));
+            record.note(began, began + Duration::from_millis(*ms), Duration::ZERO);
         }
         record.total().as_millis()
     }

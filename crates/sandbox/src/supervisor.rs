@@ -87,15 +87,17 @@ impl Supervisor {
         let mut verdict = tokio::select! {
             biased;
             report = &mut report => return match self.interpret(report)? {
-                Ending::Exited(ExecOutcome { cpu_seconds, .. }) if clock.settle_credit(streams()) => {
-                    let outcome = ExecOutcome { cpu_seconds, ..ExecOutcome::at_time_limit() };
+                ending @ Ending::Exited(ExecOutcome { cpu_seconds, .. }) => {
+                    let Some(limit) = clock.settle_credit(streams()) else { return Ok(ending) };
+                    let verdict =
+                        limit.map(|()| ExecOutcome { cpu_seconds, ..ExecOutcome::at_time_limit() });
                     let kill = async {
                         self.kill_from_outside().await || self.kill_from_inside(start_helper).await
                     };
-                    Ok(match timeout(KILL_TIMEOUT, kill).await {
-                        Ok(true) => Ending::Killed(outcome),
-                        _ => Ending::Unconfirmed(Ok(outcome)),
-                    })
+                    match timeout(KILL_TIMEOUT, kill).await {
+                        Ok(true) => verdict.map(Ending::Killed),
+                        _ => Ok(Ending::Unconfirmed(verdict)),
+                    }
                 }
                 ending => Ok(ending),
             },

@@ -55,6 +55,21 @@ impl StoreArgs {
         Location::parse(&self.store, |name| std::env::var(name).ok().filter(|it| !it.is_empty()))
     }
 
+    /// The host and the port that its connections go to.
+    pub fn first_hop(&self) -> Result<String> {
+        let mut url = self.location()?.bucket_url(self.region()?, false)?;
+        // Plain text stays on loopback, and passes no proxy.
+        if url.scheme() == "https" {
+            url = match &self.store_proxy {
+                Some(proxy) if proxy.contains("://") => Url::parse(proxy).unwrap_or(url),
+                Some(proxy) => Url::parse(&format!("http://{proxy}")).unwrap_or(url),
+                None => self.location()?.bucket_url(self.region()?, self.store_virtual_hosted)?,
+            };
+        }
+        let (host, port) = (url.host_str(), url.port_or_known_default());
+        Ok(format!("{}:{}", host.unwrap_or_default(), port.unwrap_or_default()))
+    }
+
     pub(crate) fn region(&self) -> Result<&str> {
         let region = self.store_region.as_deref().filter(|it| !it.is_empty());
         let region = region.unwrap_or("us-east-1");

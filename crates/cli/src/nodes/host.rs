@@ -276,7 +276,7 @@ impl HostArgs {
         let mut router = Router::default();
         host.register(&mut router);
         let containers = Relay::new(host.clone(), mount_dir, runtime, chunks, is_signalled)
-            .register(store, &mut router)?;
+            .register(store, self.store.first_hop()?, &mut router)?;
         cache.serve(&mut router);
         same_store.register(&mut router);
         let routes = same_store.guard(forklog_net::routes(router.into(), &credentials, &throttle));

@@ -32,6 +32,7 @@ use super::images::Images;
 use super::metrics::ContainerMetrics;
 use super::runtime::{Runtime, no_runtime};
 use super::{WAIT_MAX, shim};
+use crate::pace::Pace;
 use crate::registry::{address, greeted};
 use crate::{LeaseMount, clock};
 
@@ -80,8 +81,15 @@ impl Relay {
         }
     }
 
-    pub fn register(self, store: Arc<dyn Store>, router: &mut Router) -> Result<ContainerMetrics> {
-        let metrics = clock::serve(self.host.clone(), store, &self.mount_dir)
+    /// `first_hop` is the host and the port at which the store takes connections.
+    pub fn register(
+        self,
+        store: Arc<dyn Store>,
+        first_hop: String,
+        router: &mut Router,
+    ) -> Result<ContainerMetrics> {
+        let pace = Pace::watch(store, first_hop, self.host.outages());
+        let metrics = clock::serve(self.host.clone(), pace, &self.mount_dir)
             .and_then(|()| ContainerMetrics::listen(&self.mount_dir))
             .map_err(|cause| Error::unavailable(format!("cannot listen for commands: {cause}")))?;
         let relay = Arc::new(self);

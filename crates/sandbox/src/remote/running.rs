@@ -241,7 +241,8 @@ impl Command {
                 Streams {
                     is_output_full: self.state.borrow().is_backed_up(),
                     is_input_awaited: input.is_awaited() && unread == 0,
-                    arrivals: read + u64::from(input.is_closed && read == input.offset),
+                    arrivals: read,
+                    is_input_spent: input.is_closed && read == input.offset,
                 }
             };
             let waiting = supervisor.wait(&mut clock, streams, self.killed.cancelled(), |socket| {

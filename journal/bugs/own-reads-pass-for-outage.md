@@ -1,0 +1,11 @@
+# On a link with a long queue, a command's own reads pass for an outage (open)
+
+**Found by** the review that found [the same for a slow store](own-reads-pass-for-slow-store.md). It is older than that.
+
+**How it shows.** A command read 16 cold files at once, over links of 8 to 40 Mbit/s with queues of 0.4 to 1.5 s. Of its 20 s, 2.6 to 4.8 s were excused in six runs of ten.
+
+**Cause,** by reading. The queue, and the packets that it drops, keep some request from being answered for 2 s. That is an outage, whoever filled the link. Which service fell silent was not measured.
+
+**Fix.** None was built. Excusing nothing while the link has a queue would let a sibling's traffic turn a real outage into a timeout, and a host does not know which lease its traffic is for.
+
+**Test.** `test_a_commands_own_reads_do_not_pass_for_an_outage` in `scenarios/test_command_clocks.py` is expected to fail.
