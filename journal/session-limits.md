@@ -36,4 +36,4 @@ Servers learn a host's offer from bytes after the end of its heartbeat, which po
 
 ## What stays
 
-The limit on processes is still the host's. `enter` has no limits.
+The limit on processes [came later](bugs/process-limit-is-the-hosts.md). `enter` has no limits.

@@ -58,11 +58,6 @@ def test_a_damaged_file_of_an_image_is_not_the_commands_doing(cluster: Cluster) 
     cluster.exec(cluster.resume(mount.session), "grep -q sound /etc/data", flag).ok()
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A container's limit on processes is its host's and not its session's, so a command can"
-    " pass on one host and fail on another.",
-)
 def test_a_session_has_one_limit_on_processes(cluster: Cluster) -> None:
     mount = cluster.container()
     script = "for each in $(seq 100); do sleep 999 > /dev/null 2>&1 & done"
@@ -70,11 +65,23 @@ def test_a_session_has_one_limit_on_processes(cluster: Cluster) -> None:
     cluster.call("cluster", "down")
     fewer = ["--host-arg=--container-processes=64"] * TRIGGER
     cluster.call("cluster", "up", "--runtime=runc", *fewer)
-    resumed = cluster.run("--json", "resume", mount.session, "--host=host-0")
-    if resumed.kind != "invalid":
-        mount.lease = resumed.ok().json["lease"]
-        done = cluster.exec(mount, script)
-        promise(done.code == 0, done)
+    done = cluster.exec(cluster.resume(mount.session), script)
+    promise(done.code == 0, done)
+
+
+def test_a_fork_keeps_its_familys_small_limit_on_processes(scene: Scene) -> None:
+    few = "--host-arg=--container-processes=64"
+    cluster = scene.up("--runtime=runc", few, servers=3, shards=6)
+    image = cluster.image()
+    # Some of their leaders have heard of the hosts only through another server.
+    sessions = [cluster.create(image) for _ in range(6)]
+    cluster.call("cluster", "down")
+    cluster.call("cluster", "up", "--runtime=runc", *[few] * (not TRIGGER))
+    script = "cat /sys/fs/cgroup/pids.max /sys/fs/cgroup/pids/pids.max; :"
+    for session in sessions:
+        (child,) = cluster.call("fork", session)["children"]
+        done = cluster.exec(cluster.resume(child), script).ok()
+        promise(done.out == "64\n", done)
 
 
 @known_issue(harm="other", text="`enter` and `run` ignore a session's limits, such as `--memory`.")

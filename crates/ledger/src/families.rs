@@ -45,9 +45,14 @@ impl Row for Family {
     }
 
     fn encode(&self) -> Bytes {
-        let era = Trailing(self.era_ms);
+        let processes = self.defaults.as_ref().and_then(|it| it.processes);
+        // An era of 0 only keeps its place, and no token is older.
+        let era = Trailing(self.era_ms.or(processes.map(|_| 0)));
         match &self.defaults {
-            Some(defaults) => table::encode_as(VERSION_WITH_LIMITS, &(self, defaults.store(), era)),
+            Some(defaults) => table::encode_as(
+                VERSION_WITH_LIMITS,
+                &(self, defaults.store(), era, Trailing(processes)),
+            ),
             None => table::encode(&(self, era)),
         }
     }
@@ -57,8 +62,10 @@ impl Row for Family {
             let (family, Trailing(era_ms)) = table::decode(bytes)?;
             return Ok(Self { era_ms, ..family });
         }
-        let (family, defaults, Trailing(era_ms)) = table::decode_as(VERSION_WITH_LIMITS, bytes)?;
-        Ok(Self { defaults: Some(Limits::load(defaults)), era_ms, ..family })
+        let (family, defaults, Trailing(era_ms), Trailing(processes)) =
+            table::decode_as(VERSION_WITH_LIMITS, bytes)?;
+        let defaults = Some(Limits { processes, ..Limits::load(defaults) });
+        Ok(Self { defaults, era_ms: era_ms.filter(|it| *it != 0), ..family })
     }
 }
 

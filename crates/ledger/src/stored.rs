@@ -127,7 +127,7 @@ impl Stored for Limits {
     type Form = StoredLimits;
 
     fn store(&self) -> StoredLimits {
-        let Self { cpus, memory, network, runtime, architecture } = self.clone();
+        let Self { cpus, memory, network, runtime, architecture, processes: _ } = self.clone();
         let network = network.map(|network| match network {
             Network::None => StoredNetwork::None,
             Network::Out => StoredNetwork::Out,
@@ -150,7 +150,7 @@ impl Stored for Limits {
         });
         let cpus = cpu_thousandths.map(|thousandths| Cpus { thousandths });
         let memory = memory_bytes.map(|bytes| Memory { bytes });
-        Self { cpus, memory, network, runtime, architecture }
+        Self { cpus, memory, network, runtime, architecture, processes: None }
     }
 }
 

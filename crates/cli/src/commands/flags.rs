@@ -70,7 +70,7 @@ pub struct LimitFlags {
 
 impl From<LimitFlags> for Limits {
     fn from(LimitFlags { cpus, memory, network, runtime, architecture }: LimitFlags) -> Self {
-        Self { cpus, memory, network, runtime, architecture }
+        Self { cpus, memory, network, runtime, architecture, processes: None }
     }
 }
 

@@ -36,6 +36,10 @@ pub struct Limits {
     pub runtime: Option<String>,
     /// The host's architecture as images name it, such as `amd64`.
     pub architecture: Option<String>,
+    /// The most processes and threads. Nobody asks for it, and any host can give it. Older nodes do not
+    /// know it, so it goes at the end of each row and message that carries it.
+    #[serde(skip)]
+    pub processes: Option<u32>,
 }
 
 impl Limits {
@@ -45,7 +49,7 @@ impl Limits {
     }
 
     pub fn is_complete(&self) -> bool {
-        let Self { cpus, memory, network, runtime, architecture } = self;
+        let Self { cpus, memory, network, runtime, architecture, processes: _ } = self;
         cpus.and(*memory).and(network.as_ref()).and(runtime.as_ref()).is_some()
             && architecture.is_some()
     }
@@ -59,6 +63,7 @@ impl Limits {
             network: self.network.or_else(|| rest.network.clone()),
             runtime: self.runtime.or_else(|| rest.runtime.clone()),
             architecture: self.architecture.or_else(|| rest.architecture.clone()),
+            processes: self.processes.or(rest.processes),
         }
     }
 
@@ -86,6 +91,7 @@ impl Limits {
             runtime: self.runtime.clone().filter(|_| self.runtime != most.runtime),
             architecture: (self.architecture.clone())
                 .filter(|_| self.architecture != most.architecture),
+            processes: None,
         }
     }
 }

@@ -119,6 +119,7 @@ pub struct ToShim {
     /// The files of the image that it names.
     pub image: Option<Snapshot>,
     /// The session's. They travel with each call, so a host's upgrade has none to hand over.
+    #[serde(with = "super::containers::last_limits")]
     pub limits: Limits,
 }
 call!(ToShim => Bytes, "mount/shim", Binary, Host);

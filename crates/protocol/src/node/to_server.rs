@@ -73,6 +73,13 @@ pub struct Extras {
     power: Option<Power>,
 }
 
+impl Extras {
+    /// It is not among their bytes, and must be sent after them.
+    pub fn processes(&self) -> Option<u32> {
+        self.offer.as_ref()?.usual.processes
+    }
+}
+
 /// A heartbeat without its extras.
 #[derive(Serialize, Deserialize)]
 pub struct BareHeartbeat(#[serde(with = "Heartbeat")] pub Heartbeat);
@@ -85,8 +92,9 @@ impl Heartbeat {
 }
 
 impl BareHeartbeat {
-    pub fn with(self, extras: Option<Extras>) -> Heartbeat {
-        let Extras { offer, power } = extras.unwrap_or_default();
+    pub fn with(self, extras: Option<Extras>, processes: Option<u32>) -> Heartbeat {
+        let Extras { mut offer, power } = extras.unwrap_or_default();
+        offer.iter_mut().for_each(|offer| offer.usual.processes = processes);
         Heartbeat { offer, power, ..self.0 }
     }
 }
@@ -113,14 +121,16 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for Trailing<T> {
 impl Serialize for Heartbeat {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let (bare, extras) = self.clone().split();
-        (bare, Trailing(Some(extras).filter(|it| *it != Extras::default()))).serialize(to)
+        let processes = Trailing(extras.processes());
+        (bare, Trailing(Some(extras).filter(|it| *it != Extras::default())), processes)
+            .serialize(to)
     }
 }
 
 impl<'de> Deserialize<'de> for Heartbeat {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let (bare, Trailing(extras)) = Deserialize::deserialize(from)?;
-        Ok(BareHeartbeat::with(bare, extras))
+        let (bare, Trailing(extras), Trailing(processes)) = Deserialize::deserialize(from)?;
+        Ok(BareHeartbeat::with(bare, extras, processes))
     }
 }
 

@@ -26,7 +26,7 @@ pub struct OfferArgs {
 }
 
 impl OfferArgs {
-    pub fn offer(&self, runtime: &Path) -> Offer {
+    pub fn offer(&self, runtime: &Path, processes: u32) -> Offer {
         let machine = rustix::system::sysinfo();
         let mebibytes = (machine.totalram * u64::from(machine.mem_unit)) >> 20;
         let (all_cpus, all_memory) = (all_cpus(), Memory::mebibytes(mebibytes as _));
@@ -36,6 +36,7 @@ impl OfferArgs {
             network: Some(if self.container_network { Network::Out } else { Network::None }),
             runtime: runtime.file_name().map(|name| name.to_string_lossy().into_owned()),
             architecture: Some(forklog_tree::native_architecture().to_owned()),
+            processes: Some(processes),
         };
         let or = |cpus, memory| {
             given.clone().or(&Limits { cpus: Some(cpus), memory: Some(memory), ..given.clone() })

@@ -253,7 +253,7 @@ impl Relay {
             mount_dir: mount.mount_dir.clone(),
             fixed_path: tree.fixed_path().await?.to_string().into(),
             image: tree.image().await?,
-            runtime: self.runtime.clone(),
+            runtime: self.runtime.as_ref().map(|it| it.for_session(limits)),
             limits: limits.clone(),
         };
         let start = async {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use forklog_core::{Error, Result};
-use forklog_protocol::api::{Base64, Network};
+use forklog_protocol::api::{Base64, Limits, Network};
 use forklog_protocol::node::Offer;
 use rustix::mount::{MountFlags, mount};
 use serde::{Deserialize, Serialize};
@@ -37,7 +37,7 @@ pub struct RuntimeArgs {
     runtime_arg: Vec<String>,
     #[command(flatten)]
     offer: OfferArgs,
-    /// The most processes and threads that one lease's container may have
+    /// The most processes and threads in a container, for new sessions of a cluster of such hosts
     #[arg(long, value_name = "N", default_value_t = 4096, value_parser = clap::value_parser!(u32).range(16..))]
     container_processes: u32,
 }
@@ -73,7 +73,7 @@ impl RuntimeArgs {
             kind: kind_of(&found)?,
             program: found,
             arguments: self.runtime_arg.clone(),
-            offer: self.offer.offer(program),
+            offer: self.offer.offer(program, self.container_processes),
             processes: self.container_processes,
             image_dir,
         }))
@@ -81,6 +81,11 @@ impl RuntimeArgs {
 }
 
 impl Runtime {
+    /// A session with no limit on processes, as those of earlier releases are, gets the host's.
+    pub(crate) fn for_session(&self, limits: &Limits) -> Self {
+        Self { processes: limits.processes.unwrap_or(self.processes), ..self.clone() }
+    }
+
     /// Refuses a runtime that cannot start a container, or that keeps a container's writes to
     /// itself. Blocks.
     pub fn check(&self) -> Result<()> {

@@ -35,7 +35,7 @@ const HEARTBEATS_PER_CALL: usize = 1024;
 const NEWS_TIMEOUT: Duration = Duration::from_millis(700);
 
 #[derive(Serialize, Deserialize)]
-pub struct Heartbeats(Vec<BareHeartbeat>, Trailing<Vec<Extras>>);
+pub struct Heartbeats(Vec<BareHeartbeat>, Trailing<Vec<Extras>>, Trailing<Vec<Option<u32>>>);
 call!(Heartbeats => (), "server/heartbeats", Binary, Admin);
 
 /// For the named member, which their sender cannot reach. They go no further, so they cannot loop.
@@ -79,10 +79,12 @@ impl Relay {
     }
 }
 
-pub async fn receive(node: Arc<Node>, Heartbeats(beats, extras): Heartbeats) -> Result<()> {
+pub async fn receive(node: Arc<Node>, call: Heartbeats) -> Result<()> {
+    let Heartbeats(beats, extras, processes) = call;
     let (led, mut extras) = (node.led(), extras.0.into_iter().flatten());
+    let mut processes = processes.0.into_iter().flatten();
     for beat in beats {
-        heartbeats::hear(&node, &led, beat.with(extras.next()));
+        heartbeats::hear(&node, &led, beat.with(extras.next(), processes.next().flatten()));
     }
     Ok(())
 }
@@ -160,9 +162,10 @@ async fn send_by_detours(node: &Node, beats: Vec<Heartbeat>) {
 fn calls(beats: Vec<Heartbeat>) -> Vec<Heartbeats> {
     let mut beats = beats.into_iter();
     let next = || {
-        let (beats, extras) =
+        let (beats, extras): (_, Vec<_>) =
             beats.by_ref().take(HEARTBEATS_PER_CALL).map(Heartbeat::split).unzip();
-        Heartbeats(beats, Trailing(Some(extras)))
+        let processes = extras.iter().map(Extras::processes).collect();
+        Heartbeats(beats, Trailing(Some(extras)), Trailing(Some(processes)))
     };
     std::iter::repeat_with(next).take_while(|call| !call.0.is_empty()).collect()
 }

@@ -231,6 +231,9 @@ impl State {
             // An older server that relays a heartbeat drops these.
             beat.offer = beat.offer.or_else(|| old.offer.clone());
             beat.power = beat.power.or(old.power);
+            if let Some((new, old)) = beat.offer.as_mut().zip(old.offer.as_ref()) {
+                new.usual.processes = new.usual.processes.or(old.usual.processes);
+            }
         }
         if old.offer != beat.offer {
             if let Some(offer) = &old.offer {
