@@ -56,14 +56,15 @@ impl Endpoint {
 
     pub fn connect(&self) -> Result<Client> {
         let token = self.token()?;
+        let file = self.token_file.as_deref().filter(|_| variable("FORKLOG_TOKEN").is_none());
         let Some(urls) = self.urls() else {
-            return self.cluster_dir()?.connect(token.as_deref());
+            return self.cluster_dir()?.connect_following(token.as_deref(), file);
         };
         let token = token.ok_or_else(|| {
             Error::denied(format!("there is no token for {urls}"))
                 .with_hint("set FORKLOG_TOKEN; `forklog token` makes one")
         })?;
-        Client::connect(urls, &token, self.ca.as_deref())
+        Client::connect_following(urls, &token, file, self.ca.as_deref())
     }
 }
 
@@ -98,19 +99,38 @@ impl ClusterDir {
 
     /// Shows `token`, or else the directory's own.
     pub fn connect(&self, token: Option<&str>) -> Result<Client> {
+        self.connect_following(token, None)
+    }
+
+    fn connect_following(&self, token: Option<&str>, file: Option<&Path>) -> Result<Client> {
         if self.url_file().metadata().is_err_and(|cause| cause.kind() == NotFound) {
             return Err(self.missing());
         }
-        let token = token.map_or_else(|| read(&self.token_file()), |token| Ok(token.to_owned()))?;
-        Client::connect(&read(&self.url_file())?, &token, None)
+        let own = self.token_file();
+        let (token, file) = match token {
+            Some(token) => (token.to_owned(), file),
+            None => (read(&own)?, Some(&*own)),
+        };
+        Client::connect_following(&read(&self.url_file())?, &token, file, None)
     }
 }
 
 impl Client {
     /// `urls` are separated by commas. Nothing is sent before the first call.
     pub fn connect(urls: &str, token: &str, ca_file: Option<&Path>) -> Result<Self> {
-        let net =
-            forklog_net::connect(&Credentials::of_client(token, ca_file)?, &Throttle::default());
+        Self::connect_following(urls, token, None, ca_file)
+    }
+
+    /// Later tokens come from `token_file`.
+    fn connect_following(
+        urls: &str,
+        token: &str,
+        token_file: Option<&Path>,
+        ca_file: Option<&Path>,
+    ) -> Result<Self> {
+        let credentials = Credentials::of_client(token, ca_file)?;
+        token_file.inspect(|file| credentials.follow_token(file));
+        let net = forklog_net::connect(&credentials, &Throttle::default());
         Ok(Self::new(Servers::new(net, addresses(urls)?)))
     }
 }

@@ -3,14 +3,14 @@
 use std::io::ErrorKind::NotFound;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use forklog_core::{Error, Result};
 use forklog_protocol::api::ClusterStatus;
 use forklog_protocol::version::is_between_servers;
 use forklog_protocol::{Call, Caller};
 use hyper::header::HeaderValue;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -26,11 +26,15 @@ pub const CA: &str = "ca.pem";
 pub const TLS: &str = "tls.pem";
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+/// Servers ping each other several times in this.
+const ACCEPTANCE_LASTS: Duration = Duration::from_secs(2);
+/// It outlasts a stall, and ends well within a client's timeout once the denier has gone.
+const DENIAL_LASTS: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct Credentials(Arc<RwLock<Arc<Loaded>>>);
 
-#[derive(Default, PartialEq)]
+#[derive(Clone, Default, PartialEq)]
 struct Texts {
     token: Option<String>,
     host_token: Option<String>,
@@ -46,6 +50,9 @@ pub(crate) struct Loaded {
     host_token: Option<HeaderValue>,
     pub client_tls: Option<Arc<ClientConfig>>,
     pub server_tls: Option<Arc<ServerConfig>>,
+    /// When another server last took the token, and when one last denied it.
+    pub accepted: Mutex<Option<Instant>>,
+    pub denied: Mutex<Option<Instant>>,
 }
 
 impl Credentials {
@@ -60,8 +67,19 @@ impl Credentials {
     /// take effect within a second.
     pub fn of_node(dir: &Path) -> Result<Self> {
         let credentials = Self::new(Texts::read(dir)?)?;
-        tokio::spawn(keep_fresh(Arc::downgrade(&credentials.0), dir.to_owned()));
+        let dir = dir.to_owned();
+        tokio::spawn(keep_fresh(Arc::downgrade(&credentials.0), move |_| Texts::read(&dir)));
         Ok(credentials)
+    }
+
+    /// Has a client take its token from `file` from now on, since a call may outlast a token. A
+    /// pipe cannot be read again, and with no runtime there is nothing to read it with.
+    pub fn follow_token(&self, file: &Path) {
+        if let (true, Ok(runtime)) = (file.is_file(), tokio::runtime::Handle::try_current()) {
+            let file = file.to_owned();
+            let read = move |old: &Texts| Ok(Texts { token: read(&file)?, ..old.clone() });
+            runtime.spawn(keep_fresh(Arc::downgrade(&self.0), read));
+        }
     }
 
     /// The files that [`Self::of_node`] reads.
@@ -96,11 +114,15 @@ impl Credentials {
     }
 }
 
-async fn keep_fresh(credentials: Weak<RwLock<Arc<Loaded>>>, dir: PathBuf) {
+async fn keep_fresh(
+    credentials: Weak<RwLock<Arc<Loaded>>>,
+    read: impl Fn(&Texts) -> Result<Texts>,
+) {
     while let Some(current) = credentials.upgrade() {
-        let reloaded = Texts::read(&dir).and_then(|texts| {
-            if texts != current.read().texts {
-                texts.require_all_of(&current.read().texts)?;
+        let old = current.read().clone();
+        let reloaded = read(&old.texts).and_then(|texts| {
+            if texts != old.texts {
+                texts.require_all_of(&old.texts)?;
                 *current.write() = Arc::new(Loaded::parse(texts)?);
                 tracing::info!("reloaded credentials");
             }
@@ -154,6 +176,13 @@ fn read(path: &Path) -> Result<Option<String>> {
 }
 
 impl Loaded {
+    /// Whether other servers deny this one's token, so that its keys are probably not the cluster's.
+    pub fn is_rejected(&self) -> bool {
+        let is_within = |span, at: Option<Instant>| at.is_some_and(|at| at.elapsed() < span);
+        is_within(DENIAL_LASTS, *self.denied.lock())
+            && !is_within(ACCEPTANCE_LASTS, *self.accepted.lock())
+    }
+
     /// A server shows its admin token only with the calls that it sends to other servers.
     pub fn token_for(&self, call: &str) -> Option<&HeaderValue> {
         let is_for_a_server = is_between_servers(call) || call == ClusterStatus::NAME;
@@ -177,6 +206,8 @@ impl Loaded {
             host_token: texts.host_token.as_deref().map(bearer).transpose()?,
             client_tls: texts.ca.as_deref().map(client_tls).transpose().map_err(bad(CA))?,
             server_tls: texts.tls.as_deref().map(server_tls).transpose().map_err(bad(TLS))?,
+            accepted: Mutex::default(),
+            denied: Mutex::default(),
             texts,
         })
     }

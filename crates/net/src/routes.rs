@@ -9,8 +9,10 @@ use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
 use axum::routing::{get, post};
 use bytes::Bytes;
 use forklog_core::limits::MESSAGE_BYTES_MAX;
-use forklog_core::{Error, Result};
-use forklog_protocol::version::{NO_SUCH_CALL, refuse_older_caller, version_of};
+use forklog_core::{Error, ErrorKind, Result};
+use forklog_protocol::version::{
+    NO_SUCH_CALL, is_between_servers, refuse_older_caller, version_of,
+};
 use forklog_protocol::{Access, Caller, Incoming, Router, Served, Wire, not_allowed};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use tokio::sync::Semaphore;
@@ -111,7 +113,18 @@ pub fn authorize(
     access: Access,
     name: &str,
 ) -> Result<Caller, Refusal> {
-    let caller = credentials.current().verifier.admit_call(required_bearer(headers)?, name)?;
+    let loaded = credentials.current();
+    let caller = match loaded.verifier.admit_call(required_bearer(headers)?, name) {
+        // A client takes `denied` for final, and another server may have the token's key.
+        Err(no)
+            if no.error.kind == ErrorKind::Denied
+                && loaded.is_rejected()
+                && !is_between_servers(name) =>
+        {
+            return Err(Error::unavailable("this server's keys are not those of its peers").into());
+        }
+        admitted => admitted?,
+    };
     if caller.has(access) { Ok(caller) } else { Err(not_allowed(name).into()) }
 }
 

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::flow::Progress;
 use forklog_core::{Error, ErrorKind, Result, is_loopback};
-use forklog_protocol::version::{explain_refusal, version_of};
+use forklog_protocol::version::{explain_refusal, is_between_servers, version_of};
 use forklog_protocol::{Address, Net, Transport};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
@@ -105,7 +105,8 @@ impl Http {
         self.throttle.sent(body.len()).await;
 
         let mut request = Request::post(format!("{to}/v{}/{name}", version_of(name)));
-        if let Some(token) = self.credentials.current().token_for(name) {
+        let shown = self.credentials.current();
+        if let Some(token) = shown.token_for(name) {
             request = request.header(AUTHORIZATION, token);
         }
         if let Some(same_store) = self.same_store.as_ref().filter(|_| needs_proof(name)) {
@@ -130,7 +131,13 @@ impl Http {
         };
         self.throttle.received(reply.len()).await;
         let status = head.status;
+        let note = |at: &Mutex<_>| {
+            if is_between_servers(name) {
+                *at.lock() = Some(std::time::Instant::now());
+            }
+        };
         if status.is_success() {
+            note(&shown.accepted);
             return Ok(Answer::Reply(reply));
         } else if let Some(callee) = process_in(&head.headers) {
             return Ok(Answer::Challenge(callee));
@@ -138,6 +145,9 @@ impl Http {
         // Anything else came from a proxy, which cannot know the outcome.
         let refusal =
             serde_json::from_slice::<Refusal>(&reply).map_err(|_| out_of_reach(to, status))?;
+        if refusal.error.kind == ErrorKind::Denied {
+            note(&shown.denied);
+        }
         Err(explain_refusal(to, name, refusal.error))
     }
 

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_core::{Error, Namespace, Result, ShardId};
+use forklog_core::{Error, ErrorKind, Namespace, Result, ShardId};
 use forklog_protocol::api::ClusterStatus;
 use forklog_protocol::same_store::Greet;
 use forklog_protocol::version::lacks_call;
@@ -51,6 +51,14 @@ pub struct OlderPeers(Mutex<BTreeSet<u64>>);
 
 impl Node {
     pub(crate) async fn forward(&self, leader: &Member, call: Forward) -> Result<Result<Bytes>> {
+        // It was this server's token that was denied, and the caller's may be good for another.
+        self.pass_on(leader, call).await.map_err(|error| match error.kind {
+            ErrorKind::Denied => Error::unavailable(format!("{} is refused: {error}", self.name())),
+            _ => error,
+        })
+    }
+
+    async fn pass_on(&self, leader: &Member, call: Forward) -> Result<Result<Bytes>> {
         if !self.is_older_peer(leader) {
             match self.net.call(&leader.address, &call).await {
                 Err(error) if lacks_call(&error) => self.meet_older(leader).await?,
