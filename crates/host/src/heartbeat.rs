@@ -3,6 +3,8 @@
 //! Each heartbeat goes to one server, which relays it to the others, so a host's traffic does not
 //! grow with the number of servers. Hosts rank the servers by rendezvous hashing, which spreads them
 //! evenly. A host moves down its ranking while servers fail it, and tries the top again later.
+//! A lease does not last long enough to wait for many silent servers in turn, so after a failure
+//! the calls overlap.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
@@ -13,6 +15,8 @@ use forklog_core::limits::HEARTBEAT_INTERVAL;
 use forklog_protocol::Address;
 use forklog_protocol::node::{Heartbeat, HeartbeatReply, ServerList};
 use forklog_protocol::same_store::Greet;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::host::Shared;
@@ -20,6 +24,10 @@ use crate::host::Shared;
 /// A server that has just started can place no session here until it hears from this host.
 const RETRY_FIRST: Duration = Duration::from_millis(50);
 const RETRY_MAX: Duration = Duration::from_millis(500);
+/// After a failure, every server is called within this time, unless one has taken the heartbeat.
+const SEARCH: Duration = Duration::from_millis(500);
+/// So many servers that have left the roster are still tried, last of all.
+const DROPPED_MAX: usize = 8;
 /// How long a host stays with a server that is not its first choice.
 const DETOUR_MAX: Duration = Duration::from_secs(30);
 /// Servers place sessions by the loads that they last heard, so a host reports early when it has
@@ -48,6 +56,7 @@ pub async fn run(host: Arc<Shared>) {
     let sender = Sender {
         host: &host,
         servers: ServerList::default(),
+        dropped: Vec::new(),
         peers_version: 0,
         failures: 0,
         failed_at: Instant::now(),
@@ -58,20 +67,32 @@ pub async fn run(host: Arc<Shared>) {
 struct Sender<'a> {
     host: &'a Shared,
     servers: ServerList,
+    /// Newest first. In a split, one of them may be the only server that can speak for this host.
+    dropped: Vec<Address>,
     peers_version: u64,
     /// How far down its ranking of the servers the host has moved, and when it last did.
     failures: usize,
     failed_at: Instant,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Outcome {
+    Taken,
+    /// It would be of no use to ask again soon.
+    Refused,
+    Failed,
+}
+
 impl Sender<'_> {
     async fn run(mut self) {
         let mut draining = self.host.draining.subscribe();
-        let mut retry_after = RETRY_FIRST;
+        let (mut retry_after, mut is_taken) = (RETRY_FIRST, true);
         loop {
             draining.mark_unchanged();
             let (sent, load) = (Instant::now(), self.host.table.count());
-            let pause = if self.beat().await {
+            let outcome = self.beat(!is_taken).await;
+            is_taken = outcome == Outcome::Taken;
+            let pause = if outcome != Outcome::Failed {
                 retry_after = RETRY_FIRST;
                 self.greet_outsiders();
                 HEARTBEAT_INTERVAL
@@ -95,37 +116,44 @@ impl Sender<'_> {
         }
     }
 
-    /// Returns false if another server should be tried soon.
-    async fn beat(&mut self) -> bool {
-        let server = self.choose_server();
-        let beat = Heartbeat {
-            servers_revision: self.servers.revision,
-            peers_version: self.peers_version,
-            ..next(self.host)
+    async fn beat(&mut self, tries_all: bool) -> Outcome {
+        let mut servers = self.choose_servers();
+        servers.truncate(if tries_all { usize::MAX } else { 1 });
+        let (host, gap) = (self.host, SEARCH / servers.len() as u32);
+        let (servers_revision, peers_version) = (self.servers.revision, self.peers_version);
+        let call = async |(turn, server): (usize, Address)| {
+            if turn > 0 {
+                sleep(gap * turn as u32).await;
+            }
+            let beat = Heartbeat { servers_revision, peers_version, ..next(host) };
+            let call = host.resources.servers().net().call(&server, &beat);
+            (turn, timeout(HEARTBEAT_INTERVAL, call).await, server)
         };
-        let call = self.host.resources.servers().net().call(&server, &beat);
-        let is_definite = match timeout(HEARTBEAT_INTERVAL, call).await {
-            Ok(Ok(reply)) => {
-                let is_cut_off = reply.is_cut_off;
-                self.learn(reply);
-                self.host.known.cancel();
-                if !is_cut_off {
-                    return true;
+        let mut calls = FuturesUnordered::from_iter(servers.into_iter().enumerate().map(call));
+        let mut outcome = Outcome::Refused;
+        while let Some((turn, answer, server)) = calls.next().await {
+            match answer {
+                Ok(Ok(reply)) if !reply.is_cut_off => {
+                    if turn > 0 {
+                        (self.failures, self.failed_at) = (self.failures + turn, Instant::now());
+                    }
+                    self.learn(reply);
+                    return Outcome::Taken;
                 }
-                false
+                Ok(Ok(reply)) => self.learn(reply),
+                Ok(Err(cause)) if !cause.is_retryable() => {
+                    tracing::warn!(%server, %cause, "a server refused a heartbeat");
+                    continue;
+                }
+                Ok(Err(cause)) if (self.failures + 1).is_power_of_two() && self.failures > 2 => {
+                    tracing::warn!(%server, %cause, "no server takes this host's heartbeats");
+                }
+                _ => {}
             }
-            Ok(Err(cause)) if !cause.is_retryable() => {
-                tracing::warn!(%server, %cause, "a server refused a heartbeat");
-                true
-            }
-            Ok(Err(cause)) if (self.failures + 1).is_power_of_two() && self.failures > 2 => {
-                tracing::warn!(%server, %cause, "no server takes this host's heartbeats");
-                false
-            }
-            _ => false,
-        };
+            outcome = Outcome::Failed;
+        }
         (self.failures, self.failed_at) = (self.failures + 1, Instant::now());
-        is_definite
+        outcome
     }
 
     /// A seed that is no member may have been started on the wrong store, and answer clients for a
@@ -141,18 +169,24 @@ impl Sender<'_> {
         }
     }
 
-    fn choose_server(&mut self) -> Address {
+    /// In the order in which to try them.
+    fn choose_servers(&mut self) -> Vec<Address> {
         if self.failed_at.elapsed() > DETOUR_MAX {
             self.failures = 0;
         }
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
         let mut ranking = self.host.resources.servers().addresses();
-        // A seed that is no member may be gone for good, so it comes last.
+        self.dropped.retain(|server| !ranking.contains(server));
+        self.dropped.truncate(DROPPED_MAX);
+        ranking.extend(self.dropped.iter().cloned());
+        // A server that is no member may be gone for good, so it comes last.
         ranking.sort_by_cached_key(|server| {
             let is_member = self.servers.members.iter().any(|(member, _)| member == server);
             (!is_member, hasher.hash_one((&self.host.run.name, server)))
         });
-        ranking.swap_remove(self.failures % ranking.len())
+        let passed = self.failures % ranking.len();
+        ranking.rotate_left(passed);
+        ranking
     }
 
     fn learn(&mut self, reply: HeartbeatReply) {
@@ -163,6 +197,9 @@ impl Sender<'_> {
             };
             if addresses(&servers) != addresses(&self.servers) {
                 known.learn_members(&addresses(&servers));
+                let mut former = addresses(&self.servers);
+                former.retain(|server| !self.dropped.contains(server));
+                self.dropped.splice(..0, former);
                 self.failures = 0;
             }
             self.servers = servers;
@@ -179,5 +216,6 @@ impl Sender<'_> {
         if let Some(hosts) = reply.peers {
             self.host.hints.set_hosts(hosts);
         }
+        self.host.known.cancel();
     }
 }

@@ -35,6 +35,8 @@ pub struct Shape {
 pub struct Fleet {
     pub world: Arc<World>,
     pub shape: Shape,
+    /// The servers whose addresses a process is not given at its start.
+    pub unlisted: Mutex<Vec<Address>>,
     members: Mutex<BTreeMap<String, Member>>,
     mounts: Mounts,
 }
@@ -57,8 +59,8 @@ enum Program {
 
 impl Fleet {
     pub fn start(world: &Arc<World>, shape: Shape) -> Arc<Self> {
-        let (members, mounts) = Default::default();
-        let fleet = Arc::new(Self { world: world.clone(), shape, members, mounts });
+        let (unlisted, members, mounts) = Default::default();
+        let fleet = Arc::new(Self { world: world.clone(), shape, unlisted, members, mounts });
         fleet.names().for_each(|name| fleet.restart(&name));
         fleet
     }
@@ -93,6 +95,7 @@ impl Fleet {
     pub fn connect(&self, process: &Process) -> Servers {
         let mut seeds = Vec::from_iter(self.server_names().map(|name| Address(name.into())));
         seeds.rotate_left(self.world.below(self.shape.servers));
+        seeds.retain(|it| !self.unlisted.lock().contains(it));
         Servers::new(process.net(), seeds).with_env(process.env())
     }
 

@@ -385,3 +385,96 @@ fn a_server_that_loses_the_hosts_and_one_peer() {
     println!("without the hosts and a peer: {worst:.2?} at worst");
     assert!(worst < 3 * SECOND, "seed {seed}");
 }
+
+/// Each server has its turn, since the order in which a host tries them is its own.
+#[test]
+fn a_host_that_reaches_one_of_many_servers_keeps_its_leases() {
+    for (seed, count) in (0..6).zip([4, 5, 9].into_iter().cycle()) {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, count).await;
+            let servers = addresses(rig.fleet.server_names());
+            let host = Address(rig.mount.host.as_str().into());
+            for near in &servers {
+                let far = servers.iter().filter(|it| *it != near);
+                rig.cut(
+                    far.flat_map(|it| [(host.clone(), it.clone()), (it.clone(), host.clone())]),
+                );
+                assert_held_for(&rig, 45 * SECOND).await;
+                *world.net_weather.lock() = Default::default();
+                sleep(5 * SECOND).await;
+            }
+        });
+    }
+}
+
+/// Moves the mount to `host`, and then leaves that host and `server` only each other.
+async fn split_off(rig: &mut Rig, host: &str, server: &str, delay: Duration) {
+    rig.client.pause(rig.mount.lease).await.unwrap();
+    rig.mount = rig.client.resume(rig.mount.session, Some(host)).await.unwrap();
+    rig.fleet.world.store_weather.lock().delay = delay;
+    sleep(3 * SECOND).await;
+    let is_near = |it: &Address| [host, server].contains(&&*it.0);
+    let (near, far): (Vec<_>, Vec<_>) = addresses(rig.fleet.names()).into_iter().partition(is_near);
+    for it in near {
+        rig.cut(far.iter().flat_map(|far| [(it.clone(), far.clone()), (far.clone(), it.clone())]));
+    }
+}
+
+/// Asks the leader often, since a lease may be open to a rival only for a moment.
+async fn assert_never_taken(rig: &Rig, span: Duration) {
+    let (end, net) = (Instant::now() + span, Process::new(&rig.fleet.world, "rival").net());
+    let resume = format!(r#"{{"session": "{}", "key": "k"}}"#, rig.mount.session);
+    let resume: Resume = Resume::WIRE.decode(resume.as_bytes()).unwrap();
+    while Instant::now() < end {
+        assert!(net.call(&rig.leader, &resume).await.is_err());
+        sleep(SECOND / 10).await;
+    }
+    *rig.fleet.world.net_weather.lock() = Default::default();
+    rig.client.call(&Save { lease: rig.mount.lease }).await.unwrap();
+}
+
+impl Rig {
+    fn follower(&self) -> String {
+        self.fleet.server_names().find(|it| *it != *self.leader.0).unwrap()
+    }
+}
+
+#[test]
+fn an_outsider_keeps_the_leases_of_a_host_that_is_not_among_its_witnesses() {
+    for seed in 0..12 {
+        World::run(seed, async |world| {
+            let mut rig = Rig::start(&world, 3).await;
+            let server = rig.follower();
+            split_off(&mut rig, "host-3", &server, Duration::ZERO).await;
+            assert_never_taken(&rig, 20 * SECOND).await;
+        });
+    }
+}
+
+#[test]
+fn a_split_on_a_slow_store_ends_no_lease() {
+    for (seed, tenths) in (0..12).zip([11, 15, 20].into_iter().cycle()) {
+        World::run(seed, async |world| {
+            let mut rig = Rig::start(&world, 3).await;
+            let server = rig.follower();
+            split_off(&mut rig, "host-0", &server, tenths * SECOND / 10).await;
+            assert_never_taken(&rig, 90 * SECOND).await;
+        });
+    }
+}
+
+#[test]
+fn a_host_keeps_calling_a_dropped_server_that_it_was_not_given() {
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            let mut rig = Rig::start(&world, 3).await;
+            let server = rig.follower();
+            rig.fleet.unlisted.lock().push(Address(server.as_str().into()));
+            let host = rig.fleet.host_names().find(|it| *it != rig.mount.host).unwrap();
+            rig.fleet.restart(&host);
+            sleep(3 * SECOND).await;
+            split_off(&mut rig, &host, &server, Duration::ZERO).await;
+            assert_never_taken(&rig, 90 * SECOND).await;
+        });
+    }
+}

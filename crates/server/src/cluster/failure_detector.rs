@@ -24,6 +24,12 @@ const FAILED_IF_ALONE: u32 = 12;
 const HANDICAP: u32 = 2;
 /// A live outsider renews its doubt several times in this long.
 const COMPANY_LASTS: u32 = 20;
+/// A live server that has been dropped raises its first doubt well within this.
+const DOUBT_IS_DUE: u32 = 8;
+/// Either wait is longer by this many round trips to the store, since doubts travel through it.
+const TRIPS_FOR_A_DOUBT: u32 = 10;
+/// What a request that failed counts as taking.
+const FAILED_TRIP: Duration = Duration::from_secs(2);
 /// Time for a live member to read a doubt and clear it.
 const UNANSWERED: u32 = 7;
 /// A server that was dropped must be sound for this long, so that a sick one does not come and go.
@@ -105,8 +111,12 @@ pub struct FailureDetector {
     hosts: BTreeMap<Address, PeerState>,
     /// Ticks since another server last answered.
     alone_for: u32,
-    /// Ticks since the last doubt of an outsider that reaches hosts, or other outsiders.
-    whole_for: u32,
+    /// Ticks since a member was last silent, until it has had time to raise a doubt.
+    missed_for: Option<u32>,
+    /// Ticks since an outsider's last doubt, until it has had time to raise another.
+    whole_for: Option<u32>,
+    /// The ticks that a slow store adds to that time. It wears off once the store is quick.
+    slack: u32,
     /// The revision with the first of the doubts that have come since then without a break.
     first_doubt: u64,
     /// The revision with a doubt in it, and for how long it has stood.
@@ -119,7 +129,7 @@ impl FailureDetector {
     pub fn new(name: String, me: Member) -> Self {
         let (peers, mut store, hosts, doubted) = <(_, PeerState, _, _)>::default();
         store.heard();
-        let (alone_for, whole_for, was_member, is_leaving) = (u32::MAX, u32::MAX, false, false);
+        let (alone_for, was_member, is_leaving) = (u32::MAX, false, false);
         Self {
             name,
             me,
@@ -127,7 +137,9 @@ impl FailureDetector {
             store,
             hosts,
             alone_for,
-            whole_for,
+            missed_for: None,
+            whole_for: None,
+            slack: 0,
             first_doubt: 0,
             unprobed_for: u32::MAX,
             log_sound_for: u32::MAX,
@@ -153,6 +165,12 @@ impl FailureDetector {
         if has_probed {
             self.unprobed_for = 0;
         }
+    }
+
+    /// `took` is `None` if the read failed.
+    pub fn note_trip(&mut self, took: Option<Duration>) {
+        let slack = (took.unwrap_or(FAILED_TRIP) * TRIPS_FOR_A_DOUBT).div_duration_f32(TICK);
+        self.slack = self.slack.max(slack as u32);
     }
 
     /// It takes up to two ticks to notice that, and the roster may have been read meanwhile.
@@ -189,15 +207,15 @@ impl FailureDetector {
     }
 
     /// They may be alive and hear hosts, and have had no time to say so.
-    pub fn has_just_lost_its_peers(&self) -> bool {
+    pub fn has_just_lost_peers(&self) -> bool {
         let is_alone = self.peers.values().all(|peer| peer.link.silent >= WORRYING);
-        is_alone && self.alone_for <= COMPANY_LASTS
+        self.missed_for.is_some() || (is_alone && self.alone_for <= COMPANY_LASTS)
     }
 
-    /// If outsiders that may hear hosts keep showing that they are alive, the revision at which
+    /// If outsiders, which may hear hosts, keep showing that they are alive, the revision at which
     /// they began to.
     pub fn doubts_since(&self) -> Option<u64> {
-        (self.whole_for <= COMPANY_LASTS).then_some(self.first_doubt)
+        self.whole_for.map(|_| self.first_doubt)
     }
 
     /// Whether some member misses the heartbeats that this server passes on.
@@ -212,9 +230,10 @@ impl FailureDetector {
 
     /// Takes every revision, since another member may clear a doubt before the next tick.
     pub fn saw(&mut self, roster: &Roster) {
-        if self.is_member(roster) && roster.doubt.is_some_and(|doubt| doubt.is_in_touch) {
+        // An outsider that reaches none of the few hosts that it asks may still hear another.
+        if self.is_member(roster) && roster.doubt.is_some() {
             self.first_doubt = self.doubts_since().unwrap_or(roster.revision);
-            self.whole_for = 0;
+            self.whole_for = Some(0);
         }
     }
 
@@ -248,7 +267,15 @@ impl FailureDetector {
         self.hosts.values_mut().for_each(PeerState::tick);
         if self.store.sound > 0 {
             self.alone_for = self.alone_for.saturating_add(1);
-            self.whole_for = self.whole_for.saturating_add(1);
+            let age = |ticks: Option<u32>, limit| {
+                ticks.map(|it| it + 1).filter(|it| *it <= limit + self.slack)
+            };
+            self.missed_for = age(self.missed_for, DOUBT_IS_DUE);
+            self.whole_for = age(self.whole_for, COMPANY_LASTS);
+            self.slack = self.slack.saturating_sub(1);
+        }
+        if self.peers.values().any(|peer| peer.link.silent >= WORRYING) {
+            self.missed_for = Some(0);
         }
         self.saw(roster);
         // A doubt ages only while the store answers, or a member could not have cleared it.

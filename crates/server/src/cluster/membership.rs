@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::retry::retry;
-use forklog_core::{Result, Service, ShardId};
+use forklog_core::{Error, ErrorKind, Result, Service, ShardId};
 use forklog_protocol::node::{HostStatus, Trailing};
 use forklog_protocol::{Address, call};
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use super::STORE_TIMEOUT;
 use super::failure_detector::{Report, TICK, Verdict};
@@ -103,7 +103,12 @@ pub async fn keep_membership(node: Arc<Node>) {
 async fn read_store(node: Arc<Node>) {
     let (cluster, roster) = (&node.cluster, node.cluster.roster());
     // A client whose renewal waits for the store on another server may send none to this one.
-    let read = node.stalled_renewals.watch(Service::StoreReads, cluster.refresh());
+    let read = async {
+        let sent = Instant::now();
+        let read = node.stalled_renewals.watch(Service::StoreReads, cluster.refresh()).await;
+        cluster.detector.lock().note_trip(read.is_ok().then(|| sent.elapsed()));
+        read
+    };
     let probes = cluster.watched.is_log_failing() || cluster.detector.lock().needs_probes(&roster);
     let probe = async {
         let probe = || timeout(STORE_TIMEOUT, cluster.watched.probe_log(node.env.random()));
@@ -145,10 +150,11 @@ async fn ping_members(node: Arc<Node>) {
     join_all(pings).await;
 }
 
-/// Even a refusal shows that the host can be reached.
+/// Even a refusal shows that the host can be reached, unless it is of this server's credentials.
 async fn ping_host(node: Arc<Node>, host: Address) {
     let answer = timeout(PING_TIMEOUT, node.net.call(&host, &HostStatus {})).await;
-    if answer.is_ok_and(|answer| !answer.is_err_and(|error| error.is_retryable())) {
+    let is_useless = |error: Error| error.is_retryable() || error.kind == ErrorKind::Denied;
+    if answer.is_ok_and(|answer| !answer.is_err_and(is_useless)) {
         node.cluster.detector.lock().heard_host(&host);
     }
 }

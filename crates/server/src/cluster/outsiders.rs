@@ -70,7 +70,7 @@ impl Cluster {
     pub async fn may_be_heard_elsewhere(&self, host: &str, silence: Duration) -> bool {
         let doubts_since = {
             let detector = self.detector.lock();
-            if detector.has_just_lost_its_peers() {
+            if detector.has_just_lost_peers() {
                 return true;
             }
             detector.doubts_since()

@@ -28,6 +28,8 @@ pub struct StoreWeather {
     /// The share of reads whose bytes are damaged on the way.
     pub damage_rate: f64,
     pub is_down: bool,
+    /// Every request takes this much longer.
+    pub delay: Duration,
     /// Reads work, and no write is answered.
     pub swallows_writes: bool,
     /// The share of writes that are refused at once.
@@ -110,6 +112,7 @@ impl Process {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send,
     {
+        let latency = latency + self.world.store_weather.lock().delay;
         let world = self.world.clone();
         world.note(format_args!("{} {what} {fault:?}", self.address));
         let way_there = latency.mul_f64(world.fraction());
