@@ -105,6 +105,11 @@ impl Cells {
         }
     }
 
+    /// The init has a cell only in version 2, where it is the first.
+    pub fn init_kills(&self) -> u64 {
+        if self.container.is_version_1 { 0 } else { self.all.lock()[0].kills.read() }
+    }
+
     /// One that has no process. It is the caller's until it is dropped.
     pub fn take(&self) -> Option<Tenant> {
         let cell = self.find_empty()?;

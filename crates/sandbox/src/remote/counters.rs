@@ -39,10 +39,11 @@ pub struct Counters {
 /// What has happened to a container so far.
 #[derive(Clone, Copy, Default)]
 pub struct Counts {
-    /// How many of its processes have been killed for lack of memory, its own or the machine's.
-    pub kills: u64,
-    /// How many of those were in no cell.
+    /// How many of its processes that were in no cell have been killed for lack of memory, its own or
+    /// the machine's.
     pub stray_kills: u64,
+    /// How many such kills, in a cell or not, may have hit its init.
+    pub init_kills: u64,
     /// How many were in the cells of commands that had ended.
     pub background_kills: u64,
     /// How many followed no shortage of its own.
@@ -149,7 +150,15 @@ impl Counters {
             tokio::spawn(self.clone().settle());
         }
         let refused_forks = self.refused_forks.read();
-        Counts { kills, stray_kills, background_kills, foreign_kills, shortages, refused_forks }
+        let init_kills = stray_kills + self.cells.as_ref().map_or(0, Cells::init_kills);
+        Counts {
+            stray_kills,
+            init_kills,
+            background_kills,
+            foreign_kills,
+            shortages,
+            refused_forks,
+        }
     }
 
     /// Only a reading ends a shortage, which must not answer for a kill that comes much later.

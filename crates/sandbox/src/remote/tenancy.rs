@@ -170,12 +170,12 @@ impl Container {
         let (now, killed) = (self.counters.counts(), ExecOutcome::of_signal(KILLED));
         if self.is_cut_off() {
             return None;
-        } else if now.kills > before.kills {
+        } else if now.init_kills > before.init_kills {
             return Some(ExecOutcome { out_of_memory: true, ..killed });
         }
         // The limit on processes applies to gVisor's own threads, and it dies for want of one.
-        (now.refused_forks > before.refused_forks || self.was_killed_from_inside().await)
-            .then_some(killed)
+        let lacked_thread = self.tracing.is_none() && now.refused_forks > before.refused_forks;
+        (lacked_thread || self.was_killed_from_inside().await).then_some(killed)
     }
 
     /// Linux keeps a container's signals from its first process. gVisor does not, and then exits with
