@@ -13,14 +13,19 @@ STOPS = [["down"], ["restart", "host-1"], ["up", "--hosts=1"]]
 
 
 def write_behind_a_slow_link(scene: Scene, mib: int, rate: float) -> tuple[Cluster, Mount]:
-    """The link carries one pack at a time, at `rate` bytes a second."""
+    """The link carries one pack at a time, at `rate` bytes a second.
+
+    A host hangs up on its second copy of a pack once the first is stored, so that takes no time.
+    """
     cluster, proxy = scene.up_behind_proxy(hosts=2)
     mount, link = cluster.resume(host="host-1"), threading.Lock()
+    carried = set()
 
     def carry_slowly(request: Request) -> None:
         if len(request.body) > 1 << 16:
             with link:
-                time.sleep(len(request.body) / rate)
+                time.sleep(0 if request.path in carried else len(request.body) / rate)
+                carried.add(request.path)
 
     proxy.rule = carry_slowly
     (mount.path / "file").write_bytes(os.urandom(mib << 20))
@@ -59,8 +64,8 @@ def test_readers_give_up_a_save_that_is_stuck(scene: Scene) -> None:
 
 @known_issue(
     harm="other",
-    text="A save's progress shows only when a whole pack is stored. So `sync`, `pause` and `fork`"
-    " end `unavailable` if the link needs longer than `--timeout` for one.",
+    text="A save shows no progress while its packs wait in buffers. So `sync`, `pause` and `fork`"
+    " end `unavailable` if a link or a proxy needs longer than `--timeout` to drain those.",
 )
 def test_a_sync_outlasts_a_pack_that_takes_longer_than_its_timeout(scene: Scene) -> None:
     cluster, mount = write_behind_a_slow_link(scene, 3, 2e5 if TRIGGER else 2e7)

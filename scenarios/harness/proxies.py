@@ -59,11 +59,12 @@ class Proxy(_Listener):
     """`rule` answers each request, on a thread of its own, so it may wait.
 
     If it returns `None` the request is passed on. If it raises `ConnectionError` the connection is
-    closed unanswered.
+    closed unanswered. `bytes_per_second` limits how fast each request's body is read.
     """
 
     def __init__(self, upstream: str) -> None:
         self.rule: Callable[[Request], Reply | None] = lambda _: None
+        self.bytes_per_second: float | None = None
         super().__init__(upstream, _Exchange)
 
 
@@ -71,6 +72,7 @@ class _Exchange(BaseHTTPRequestHandler):
     server: Proxy
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
+    _PIECE_BYTES = 16 << 10
 
     def handle(self) -> None:
         with suppress(OSError, http.client.HTTPException):
@@ -103,7 +105,15 @@ class _Exchange(BaseHTTPRequestHandler):
         return b"".join(pieces)
 
     def _exactly(self, size: int) -> bytes:
-        if len(data := self.rfile.read(size)) < size:
+        if rate := self.server.bytes_per_second:
+            pieces = []
+            for start in range(0, size, self._PIECE_BYTES):
+                pieces.append(self.rfile.read(min(size - start, self._PIECE_BYTES)))
+                time.sleep(len(pieces[-1]) / rate)
+            data = b"".join(pieces)
+        else:
+            data = self.rfile.read(size)
+        if len(data) < size:
             raise ConnectionError
         return data
 

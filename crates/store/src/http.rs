@@ -9,6 +9,7 @@ use std::error::Error as StdError;
 use std::net::Ipv4Addr;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -115,7 +116,13 @@ impl Http {
             let piece = move |start| whole.slice(start..whole.len().min(start + PIECE_BYTES));
             stream::iter(starts.map(piece).map(Ok::<_, HttpError>))
         });
-        let body = pieces.try_flatten().inspect_ok(move |_| progress.note());
+        let (sent, mut offset) = (Progress::sent(), 0);
+        let body = pieces.try_flatten().inspect_ok(move |piece| {
+            progress.note();
+            // The last piece is thus left out, so the store's answer shows as progress too.
+            sent.fetch_max(offset, Relaxed);
+            offset += piece.len() as u64;
+        });
         let request = self.client.request(head.method, head.uri.to_string()).headers(head.headers);
         let failed = |error| HttpError::new(HttpErrorKind::Request, error);
         let response = request.body(reqwest::Body::wrap_stream(body)).send().await;

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
+use forklog_core::flow::Progress;
 use forklog_core::limits::PACK_BYTES_MAX;
 use forklog_core::{ChunkHash, ChunkRef, Error, PackId, Result, UploadId, compute};
 use futures::future::{BoxFuture, Shared, select_all, try_join_all};
@@ -52,6 +55,8 @@ struct State {
 
 struct Sealed {
     bytes: PackBytes,
+    /// How much of it has been sent, in its best try.
+    sent: Arc<AtomicU64>,
     /// `None` until it starts, and after it fails.
     attempt: Option<Attempt>,
 }
@@ -106,6 +111,12 @@ impl PackWriter {
     /// The size of the packs that are durable so far.
     pub fn stored_bytes(&self) -> u64 {
         self.unstored.0.lock().stored_bytes
+    }
+
+    /// As [`Self::stored_bytes`], with what has been sent of the other packs. It never falls.
+    pub fn sent_bytes(&self) -> u64 {
+        let state = self.unstored.0.lock();
+        state.stored_bytes + state.sealed.values().map(|it| it.sent.load(Relaxed)).sum::<u64>()
     }
 
     pub fn chunks(&self) -> &Chunks {
@@ -215,24 +226,25 @@ impl PackWriter {
         if !state.open.is_empty() {
             let pack = mem::take(&mut state.open);
             let bytes: PackBytes = Arc::new(LazyLock::new(Box::new(|| pack.finish())));
-            let attempt = Some(self.start(state.open_id, bytes.clone()));
-            state.sealed.insert(state.open_id, Sealed { bytes, attempt });
+            let sent = Arc::<AtomicU64>::default();
+            let attempt = Some(self.start(state.open_id, bytes.clone(), sent.clone()));
+            state.sealed.insert(state.open_id, Sealed { bytes, sent, attempt });
             state.open_id.index += 1;
         }
     }
 
     /// The uploads of all sealed packs, with those that had failed started again.
     fn attempts(&self, state: &mut State) -> Vec<Attempt> {
-        let running = |(&pack, Sealed { bytes, attempt }): (&PackId, &mut Sealed)| {
-            attempt.get_or_insert_with(|| self.start(pack, bytes.clone())).clone()
+        let running = |(&pack, Sealed { bytes, sent, attempt }): (&PackId, &mut Sealed)| {
+            attempt.get_or_insert_with(|| self.start(pack, bytes.clone(), sent.clone())).clone()
         };
         state.sealed.iter_mut().map(running).collect()
     }
 
-    fn start(&self, pack: PackId, bytes: PackBytes) -> Attempt {
+    fn start(&self, pack: PackId, bytes: PackBytes, sent: Arc<AtomicU64>) -> Attempt {
         let (packs, unstored) = (self.chunks.packs().clone(), self.unstored.clone());
         let task = tokio::spawn(async move {
-            let outcome = packs.write(pack, Bytes::clone(&bytes)).await;
+            let outcome = Progress::count_sent(sent, packs.write(pack, Bytes::clone(&bytes))).await;
             let State { sealed, stored_bytes, .. } = &mut *unstored.0.lock();
             match outcome {
                 Ok(()) => {

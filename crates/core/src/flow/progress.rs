@@ -5,6 +5,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -12,6 +13,7 @@ use tokio::time::{Instant, timeout_at};
 
 tokio::task_local! {
     static WATCHER: Progress;
+    static SENT: Arc<AtomicU64>;
 }
 
 #[derive(Clone, Default)]
@@ -38,6 +40,19 @@ impl Progress {
     /// The watcher of this task's transfer, for a part of it that another task will run.
     pub fn current() -> Self {
         WATCHER.try_get().unwrap_or_default()
+    }
+
+    /// Runs `upload`, which raises `sent` to the furthest that any try of it has got.
+    pub fn count_sent<F: Future>(
+        sent: Arc<AtomicU64>,
+        upload: F,
+    ) -> impl Future<Output = F::Output> {
+        SENT.scope(sent, upload)
+    }
+
+    /// The count that this task's upload should raise.
+    pub fn sent() -> Arc<AtomicU64> {
+        SENT.try_get().unwrap_or_default()
     }
 
     pub fn note(&self) {

@@ -187,7 +187,7 @@ impl Saver {
     }
 
     pub fn uploaded_bytes(&self) -> u64 {
-        self.uploader.writer.stored_bytes()
+        self.uploader.writer.sent_bytes()
     }
 
     pub fn current_upload(&self) -> UploadId {
@@ -302,7 +302,7 @@ impl Saver {
     }
 
     fn surplus(&self) -> i64 {
-        self.uploaded_bytes() as i64 - self.shared.view().growth.bytes
+        self.uploader.writer.stored_bytes() as i64 - self.shared.view().growth.bytes
     }
 
     /// Rotates the upload if its garbage has reached `level`, unless the lease is leaving this process.
@@ -312,7 +312,7 @@ impl Saver {
             // What is deleted from here on may be held by the next upload, and so counts there.
             let growth = self.shared.view().growth.bytes;
             log.rotate_upload().await?;
-            self.garbage.restart(self.uploaded_bytes() as i64 - growth);
+            self.garbage.restart(self.uploader.writer.stored_bytes() as i64 - growth);
         }
         Ok(())
     }
