@@ -59,3 +59,8 @@ by a new lease went on without it. A storm that moved sessions could have met th
 `forklog bench scale --share 20` was then run with ten seeds, tied to two cores of a machine whose load was 104 to
 142 on 32. It checks its forks' bytes and its commands' outcomes. All ten were right. That is no proof, and the
 causes stay unconfirmed.
+
+They were tried once more with a debug build, under a cap of 12 GB, at a load of 150 to 350 on 32 cores. Three forks
+of 400 children each went to 40 real hosts and three servers, which stands in for the one to 994. Every child then read
+its 300 files, wrote one and paused. No call failed, and no child was fenced. `forklog bench scale --share 20`, with
+150 simulated hosts and 4,000 resumes, met no `EIO`. The full sizes were not run.

@@ -1,6 +1,10 @@
 """Requests that something on their way sends again, after they were refused."""
 
-from harness import TRIGGER, Cluster, promise
+import httpx
+import pytest
+
+import forklog
+from harness import TRIGGER, Cluster, Reply, Request, Scene, known_issue, promise
 
 
 def test_a_replayed_first_copy_is_refused_again(cluster: Cluster) -> None:
@@ -9,3 +13,36 @@ def test_a_replayed_first_copy_is_refused_again(cluster: Cluster) -> None:
     assert cluster.post("create", json=request).status_code == 404
     cluster.base("touch file", "--name=later")
     promise(cluster.post("create", json=request).status_code == 404)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A request of a call that ended `unavailable` can still apply after a repeat with its key"
+    " was refused. So can a copy that an HTTP caller did not number.",
+)
+@pytest.mark.parametrize("caller", ["python", "http"])
+def test_a_refused_repeat_stops_the_call_that_was_given_up(scene: Scene, caller: str) -> None:
+    cluster, held = scene.up(), []
+    proxy = scene.proxy(cluster.url)
+
+    def hold(request: Request) -> Reply:
+        held.append(request)
+        raise ConnectionError
+
+    proxy.rule = hold
+    if caller == "python":
+        client = cluster.client(proxy.url, token=cluster.admin_token, timeout=2)
+        with client, pytest.raises(forklog.Unavailable):
+            client.create("later", key="key")
+    else:
+        call, url = {"base": "later", "key": "key"}, f"{proxy.url}/v1/create"
+        with pytest.raises(httpx.TransportError):
+            cluster.request("POST", url, cluster.admin_token, json=call)
+    assert cluster.run("--json", "create", "later", "--key=key").kind == "not_found"
+    late = next(it for it in held if it.path == "/v1/create")
+    if not TRIGGER:
+        late.forward()
+    cluster.base("touch file", "--name=later")
+    if TRIGGER:
+        assert late.forward().status in (200, 404)
+    promise(not cluster.call("list")["sessions"])

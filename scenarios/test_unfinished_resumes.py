@@ -99,3 +99,38 @@ def test_a_lease_that_its_leader_never_delivered_holds_up_no_fork(
     time.sleep(seconds_later)
     forked = cluster.run("--json", "fork", child)
     promise(forked.kind == "ok", forked)
+
+
+@known_issue(
+    harm="other",
+    text="If a resume's host cannot mount and its leader dies just then, a repeat of its key is"
+    " `fenced`, where it should acquire again.",
+)
+def test_a_resume_that_mounted_nowhere_can_be_repeated_after_a_crash(scene: Scene) -> None:
+    cluster, store = scene.up_behind_proxy(hosts=2)
+    mounts = cluster.resume().path.parents[2] / "host-1"
+
+    def repeat_after_crash(commits: list[bool]) -> str:
+        words = ["--json", "resume", cluster.create(), "--host=host-1", "--key=key"]
+        leader = cluster.pid("server-0")
+
+        def crash(request: Request) -> None:
+            if TRIGGER and is_commit(request) and commits and commits.pop(0):
+                request.forward()
+                os.kill(leader, signal.SIGKILL)
+
+        moved = mounts.rename(mounts.with_name("moved"))
+        mounts.touch()
+        store.rule = crash
+        assert cluster.run("--timeout=5", *words).kind != "ok"
+        store.rule = lambda _: None
+        mounts.unlink()
+        moved.rename(mounts)
+        cluster.call("cluster", "restart", "server-0")
+        kind = cluster.run(*words).kind
+        assert kind in ("ok", "fenced")
+        return kind
+
+    # The host's giving back is the second commit, unless one of the server's own comes first.
+    for before in (1, 1, 2, 1, 3):
+        promise(repeat_after_crash([False] * before + [True]) == "ok")

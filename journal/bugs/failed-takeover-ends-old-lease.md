@@ -12,7 +12,9 @@
 
 **What was rejected.** Mounting under the new epoch first, and committing only then. If that commit failed, the epoch would be given out again, perhaps to the same host at a later position, and the host would answer with the mount that it already had.
 
-**What is left.** A host can die or break after its rehearsal. No order of steps closes that. The new mount must start from the last position that the old holder can ever save, so it can be given out only after the fence, and its host can die between any last sign of life and that commit. One that dies just after a takeover has succeeded loses the same writes.
+**What is left.** A host can die or break after its rehearsal. No order of steps closes that. The new mount must start from the last position that the old holder can ever save, so it can be given out only after the fence, and its host can die between any last sign of life and that commit. One that dies just after a takeover has succeeded loses the same writes. Holding the old lease's saves back, mounting, and only then fencing would turn this failure into that one, and save no write.
+
+**A lead that was wrong.** A new host that cannot list the store was thought to pass its rehearsal and then fail. With every listing refused, the takeover and a save under it succeeded, since a host lists nothing. So did a takeover to a host that was cut off from the store.
 
 **Tests.** `a_takeover_for_a_host_that_does_not_answer_ends_no_lease`, `a_takeover_passes_over_a_dead_host_in_one_call` and `a_takeover_for_a_host_that_cannot_mount_ends_no_lease` in `crates/server/tests/sessions/endings.rs`, `test_a_failed_takeover_leaves_the_old_lease` in `scenarios/test_ended_leases.py`, and `test_a_takeover_for_a_host_that_cannot_mount_leaves_the_old_lease` in `scenarios/test_unfinished_resumes.py`. The expected failure there kills the host during the commit.
 

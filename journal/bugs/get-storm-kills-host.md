@@ -9,17 +9,17 @@ The host made every piece at once, and the server counted a reply only when it h
 
 ## Fix
 
-A server passes on 64 at once. Another 1,024 wait, and the rest are `unavailable`.
+A server passes on 64 at once, of which one host gets at most 32, and one more for each host. The others wait.
 
 A lease reads 16 at once. With only a server's bound, of 128, a host that was capped at 576 MiB still died.
 
 ## Test
 
-`few_gets_reach_the_hosts_at_once` in `crates/web/src/buffers.rs`, and `test_a_host_survives_many_gets` in
+`few_gets_reach_the_hosts_at_once_and_every_host_gets_one` in `crates/server/src/host_calls/replies.rs`, and `test_a_host_survives_many_gets` in
 `scenarios/test_memory_in_storms.py`.
 
 ## Cost
 
-64 calls to a host that does not answer hold up that server's other `get` calls until they fail. The bound is
-for each server, so a host can get 64 from each. `exec/read` has no such bound, since most of its calls only
+While two hosts do not answer, that server's calls to any other may go one at a time. The bound is
+for each server, so a host can get 33 from each. `exec/read` has no such bound, since most of its calls only
 wait for output.

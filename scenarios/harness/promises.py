@@ -23,15 +23,10 @@ def promise(is_kept: object, seen: object = "") -> None:
         raise BrokenPromise(seen)
 
 
-def known_issue(*, harm: str, text: str, applies: bool = True) -> pytest.MarkDecorator:
-    """The test must break its promise. Once the bug is fixed it fails, until this is removed.
-
-    `applies` is false on a kind of machine that does not have the bug.
-    """
+def known_issue(*, harm: str, text: str) -> pytest.MarkDecorator:
+    """The test must break its promise. Once the bug is fixed it fails, until this is removed."""
     assert harm in HARMS, f"the harm must be one of {HARMS}"
-    return pytest.mark.xfail(
-        TRIGGER and applies, strict=True, raises=BrokenPromise, reason=text, harm=harm
-    )
+    return pytest.mark.xfail(TRIGGER, strict=True, raises=BrokenPromise, reason=text, harm=harm)
 
 
 def within(seconds: float, is_so: Callable[[], object]) -> bool:
