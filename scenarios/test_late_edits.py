@@ -1,5 +1,6 @@
 """A reload ends no mount, whenever the host's settings were edited."""
 
+import json
 import shutil
 import signal
 from pathlib import Path
@@ -40,6 +41,28 @@ def test_an_edit_just_before_a_reloads_start_ends_no_mount(scene: Scene, edited:
     )
     if host.process.poll() is None:
         (mount.path / "after").write_text("saved")
+    synced = cluster.run("sync", mount.lease)
+    host.stop()
+    promise(synced.code == 0, Path("extra.log").read_text())
+
+
+@pytest.mark.parametrize("setting", ["check", "hide"])
+def test_no_setting_passes_a_trial_and_then_stops_the_host(scene: Scene, setting: str) -> None:
+    bucket, config = Bucket(scene), Path("host.toml").absolute()
+    cluster = bucket.up("c")
+    config.write_text("[host]\n")
+    host = Node.host(cluster, "extra", f"--config={config}", f"--store={bucket.url('c')}")
+    eventually(host.is_ready)
+    mount = cluster.resume(host="extra")
+    value = {"check": True, "hide": [f"/absent/{n:050}" for n in range(2000)]}[setting]
+    config.write_text(f"[host]\n{setting} = {json.dumps(value)}\n")
+    host.process.send_signal(signal.SIGUSR2)
+
+    def is_decided() -> bool:
+        log = Path("extra.log").read_text()
+        return log.count("starting a host") == 2 or "could not hand over" in log
+
+    eventually(lambda: host.process.poll() is not None or is_decided())
     synced = cluster.run("sync", mount.lease)
     host.stop()
     promise(synced.code == 0, Path("extra.log").read_text())

@@ -22,7 +22,8 @@ def test_a_server_on_a_wrong_prefix_denies_no_session(scene: Scene) -> None:
     server = Node.server(cluster, "added", bucket.url("prdo" if TRIGGER else "prod"))
     eventually(lambda: server.process.poll() is not None or server.is_ready())
     shown = cluster.run(*cluster.through(server.url), "--json", "--timeout=10", "show", session)
-    promise(shown.kind != "not_found", shown)
+    assert shown.code == 0 or shown.kind in ["not_found", "unavailable"], shown
+    promise(shown.code == 0 or (TRIGGER and shown.kind == "unavailable"), shown)
 
 
 @known_issue(

@@ -13,3 +13,15 @@
 **Tests.** `plain_pulls_give_the_base_that_was_last_stored_afresh` in `crates/server/tests/sessions/names.rs`, and `test_a_plain_pull_gives_the_base_that_was_stored_afresh` in `python/tests/test_pull.py`.
 
 **Cost.** None.
+
+## A repair by 9e01e68
+
+**Found by** the fourth independent test of operators' tools. That release left the image's key on the damaged base, so the first plain pull after the upgrade undid its repair.
+
+**Fix.** A base does not say that it was a repair, and an import can claim any layers, so the name's holder is not trusted. Instead a pull that would move a name back from a later base with the same layers first checks its own base. If that is damaged, the pull stores the image afresh, and the new base gets the key.
+
+**What is left.** Until then, a pull under a name that no repair has still gives the damaged base.
+
+**Test.** `scenarios/test_repaired_pulls.py`, in which an import stands in for the old repair. The tester's case, with the real 9e01e68, passes too.
+
+**Cost.** Such a pull reads the whole base once, also when a name goes back from a base with refreshed git indexes to the plain one.

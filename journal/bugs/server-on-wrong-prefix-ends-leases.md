@@ -17,3 +17,5 @@
 **Cost.** One small call every 2 s from each host to each seed that is no member, such as a load balancer's address.
 
 **What is left** has an expected failure, `test_a_server_on_a_wrong_prefix_denies_no_session` in `scenarios/test_unseen_mistakes.py`, in which no host names the server.
+
+**What failed.** A server that answers no client, and is not ready, until it has heard a host was built. `cluster up` then never finished, since it waits for servers before it starts hosts, and such a rule also forbids importing into a cluster that has no host yet. It was dropped. No rule within the server can do better: on an empty prefix it has the same flags, files and calls as the first server of a new cluster, which must answer.

@@ -30,7 +30,9 @@ pub use archive::{ArchiveOptions, ArchivePlan, import_archive};
 pub use export::{ExportOptions, Exported, export};
 pub use fingerprint::Scanned;
 pub use git_index::GitOwner;
-pub use image::{Claims, DOCUMENT_BYTES_MAX, INDEX_TYPES, MANIFEST_TYPES, RemoteImage, Repository};
+pub use image::{
+    Claims, DOCUMENT_BYTES_MAX, INDEX_TYPES, MANIFEST_TYPES, RemoteImage, Repository, layers_of,
+};
 pub use image::{Platform, Selection, import_image, import_image_archive};
 pub use import::{ImportOptions, import};
 pub use remove::remove_tree;

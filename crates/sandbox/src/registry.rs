@@ -136,16 +136,23 @@ pub struct Registry {
 }
 
 impl Registry {
+    /// Refuses the secrets that [`Self::open`] would.
+    pub fn check(secrets: &Secrets) -> Result<()> {
+        // If only the first could be sent, it would pass for an earlier release's whole greeting.
+        let second = serde_json::to_vec(&messages_about(secrets)[1]).expect("paths are plain data");
+        match second.len() <= forklog_init::GREETING_BYTES_MAX {
+            true => Ok(()),
+            false => Err(Error::invalid("there are too many paths to hide")),
+        }
+    }
+
     /// Ends the sandboxes of every lease but the `inherited`, since an upgrade may have come just as
     /// the last program was ending them. No sandbox will show the `secrets`.
     pub fn open(mount_dir: &Path, inherited: &[LeaseId], secrets: &Secrets) -> Result<Self> {
+        Self::check(secrets)?;
         let dir = registry_of(mount_dir);
         let start = || {
             let messages = messages_about(secrets);
-            // If only the first could be sent, it would pass for an earlier release's whole greeting.
-            if serde_json::to_vec(&messages[1])?.len() > forklog_init::GREETING_BYTES_MAX {
-                return Err(io::Error::other("there are too many paths to hide"));
-            }
             make_dir(&dir, 0o755)?;
             for entry in fs::read_dir(&dir)?.flatten() {
                 let name = entry.file_name().to_string_lossy().into_owned();

@@ -105,6 +105,7 @@ impl HostArgs {
         let store = self.store.open()?;
         let mut servers = addresses(&self.servers.join(","))?;
         let credentials = self.listen.check()?;
+        Registry::check(&self.secrets())?;
         self.containers.open(None)?.map(|runtime| runtime.check()).transpose()?;
         if LiveUpgrade::accept_offer(&self.identity())? {
             // A successor that could not make a mount would stop, and end those it has inherited.

@@ -2,15 +2,19 @@
 
 use std::sync::Arc;
 
-use forklog_core::{Error, Namespace, Result};
+use forklog_core::{BaseId, Error, ErrorKind, Namespace, Result, Snapshot, offload};
+use forklog_disk::layers_of;
+use forklog_ledger::Reader;
 use forklog_ledger::answers::Answer;
-use forklog_ledger::bases;
+use forklog_ledger::bases::{self, Base};
 use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_protocol::api::{Pull, Pulled, PulledImage};
 use forklog_protocol::{Attempt, Call, namespace, while_wanted};
+use forklog_tree::Tree;
 use futures::future::BoxFuture;
 
 use super::limits;
+use crate::inspect::check;
 use crate::soft_state::LastNamed;
 use crate::{Routes, ShardLeader};
 
@@ -31,12 +35,37 @@ async fn pull(led: Arc<ShardLeader>, call: Pull, attempt: Attempt) -> Result<Pul
     }
     let puller =
         led.node.puller.get().ok_or_else(|| Error::denied("this server pulls no images"))?;
-    let (last, is_afresh) =
+    let (last, mut is_afresh) =
         (led.pulled_names.watch(namespace, bases::shortest(&name)), call.no_share);
-    let image = while_wanted(puller(namespace, call)).await?;
+    let mut image = while_wanted(puller(namespace, call.clone())).await?;
+    if while_wanted(would_undo_repair(&led, &name, image.pulled.base)).await? {
+        is_afresh = true;
+        image = while_wanted(puller(namespace, Pull { no_share: true, ..call })).await?;
+    }
     let naming = Naming { led: &led, namespace, name, image, is_afresh, answer, last };
     while !naming.commit().await? {}
     Ok(naming.image.pulled)
+}
+
+/// Whether `id` is damaged, and would take `name` back from a later base. A repair by an earlier
+/// release left the image's key with the damaged one. Another image's base is no repair, so a tag
+/// that moves back costs no reading of the files.
+async fn would_undo_repair(led: &ShardLeader, name: &str, id: BaseId) -> Result<bool> {
+    let holder = bases::holder_of(&led.shard, id.0.namespace(), name).await?;
+    let Some(later) = holder.filter(|holder| *holder > id) else { return Ok(false) };
+    let layers = async |id: BaseId| {
+        let Some(base) = led.shard.row::<Base>(id).await? else { return Ok(None) };
+        match layers_of(&Tree::open(led.node.chunks.clone(), &Snapshot::of_root(base.root))).await {
+            Err(error) if error.kind == ErrorKind::Corrupt => Ok(None),
+            layers => layers.map(Some),
+        }
+    };
+    let Some(own) = layers(id).await? else { return Ok(true) };
+    if own.is_empty() || layers(later).await? != Some(own) {
+        return Ok(false);
+    }
+    let node = led.node.clone();
+    offload(async move { Ok(!check::is_sound(&node, id).await?) }).await
 }
 
 struct Naming<'a> {

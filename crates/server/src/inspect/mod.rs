@@ -1,6 +1,6 @@
 //! Looking at files with no mount or lease. A leader only says which tree; any server reads it.
 
-mod check;
+pub mod check;
 mod chunks;
 mod diff;
 mod results;

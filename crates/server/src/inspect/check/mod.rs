@@ -11,7 +11,8 @@ use std::ops::ControlFlow;
 use std::sync::{Arc, Weak};
 
 use forklog_core::{
-    ChunkRef, Error, ErrorKind, FamilyId, Namespace, Reservation, Result, SessionId, Snapshot,
+    BaseId, ChunkRef, Error, ErrorKind, FamilyId, Namespace, Reservation, Result, SessionId,
+    Snapshot,
 };
 use forklog_protocol::api::*;
 use forklog_protocol::namespace;
@@ -81,11 +82,7 @@ impl Turns {
 async fn check(node: Arc<Node>, turns: Arc<Turns>, call: Check) -> Result<Checked> {
     let turn = if call.session.is_some() { &turns.one_family } else { &turns.everything };
     let _turn = turn.acquire().await.expect("it is never closed");
-    // A cache of its own, so that every node is read from the store. Nodes get half of it.
-    let chunks = Chunks::new(node.packs.clone(), 2 * node.work.job_bytes_max() / CACHE_SHARE);
-    let reading = Semaphore::new((BATCHES_AT_ONCE * PERMITS_PER_BATCH) as usize);
-    let (intact, found, visits) = Default::default();
-    let checker = Checker { node: &node, chunks, reading, intact, found, visits };
+    let checker = Checker::new(&node);
     let (mut problems, ()) = match call.session {
         Some(session) => {
             node.call(session.shard(), &Show { session }).await?;
@@ -103,6 +100,13 @@ async fn check(node: Arc<Node>, turns: Arc<Turns>, call: Check) -> Result<Checke
     problems.extend(checked.problems);
     problems.truncate(PROBLEMS_MAX);
     Ok(Checked { problems, ..checked })
+}
+
+/// Whether all that a base needs reads from the store as it should.
+pub async fn is_sound(node: &Node, base: BaseId) -> Result<bool> {
+    let checker = Checker::new(node);
+    checker.families(vec![base.0]).await?;
+    Ok(checker.found.lock().problems.is_empty())
 }
 
 async fn every_family(node: &Arc<Node>, checker: &Checker<'_>) -> Result<()> {
@@ -153,7 +157,15 @@ struct Page {
 /// What is wrong, and with which file if that can be told.
 type Damage = (Option<FilePath>, Error);
 
-impl Checker<'_> {
+impl<'a> Checker<'a> {
+    fn new(node: &'a Node) -> Self {
+        // A cache of its own, so that every node is read from the store. Nodes get half of it.
+        let chunks = Chunks::new(node.packs.clone(), 2 * node.work.job_bytes_max() / CACHE_SHARE);
+        let reading = Semaphore::new((BATCHES_AT_ONCE * PERMITS_PER_BATCH) as usize);
+        let (intact, found, visits) = Default::default();
+        Self { node, chunks, reading, intact, found, visits }
+    }
+
     async fn follow_pins(&self) -> Result<()> {
         loop {
             let unvisited = {
