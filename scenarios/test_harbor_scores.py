@@ -1,5 +1,6 @@
 """A Harbor trial gets the reward that Docker would give, or none if forklog disturbed it."""
 
+import glob
 import os
 import textwrap
 import time
@@ -180,6 +181,29 @@ def test_a_last_steps_verifier_counts_after_a_timeout(cluster: Cluster, is_distu
     assert (trial["reward_valid"] and reward_of(trial)) == (False if is_disturbed else 0.5)
 
 
+def test_a_last_verifier_that_an_outage_keeps_from_starting_counts(cluster: Cluster) -> None:
+    cluster.image(TOOLS, "--name=task")
+    cluster.image(TOOLS + verifier("false"), "--name=verifier")
+    for step in ("one", "two"):
+        place = f"task/steps/{step}"
+        sh(f"mkdir -p {place}; cd {place}; echo {step} > instruction.md", Path())
+    sh(verifier("true"), Path("task/steps/one"))
+    steps = """build_timeout_sec = 20\n[[steps]]\nname = "one"\n[[steps]]\nname = "two"
+        [steps.verifier]\nenvironment_mode = "separate"
+        [steps.verifier.environment]\ndocker_image = "verifier"\nnetwork_mode = "no-network"\n"""
+    body = f"""
+        if "two" in instruction:
+            start = type(environment).start
+            async def start_in_outage(verifiers, force_build):
+                forklog("cluster", "freeze", "store")
+                threading.Timer(22, forklog, ["cluster", "thaw", "store"]).start()
+                await start(verifiers, force_build)
+            if {TRIGGER}:
+                type(environment).start = start_in_outage
+            raise TimeoutError"""
+    promise_reward(harbor_trial(cluster, TASK + steps, "", agent(body)), 0.5)
+
+
 def test_a_commands_timeout_spares_its_daemon(cluster: Cluster) -> None:
     add_task(cluster, "test -e /tmp/timed-out && kill -0 $(cat /tmp/pid)")
     body = """
@@ -311,7 +335,7 @@ def test_an_outage_starts_no_task_before_its_entrypoint_is_done(cluster: Cluster
     add_task(cluster, "test -e /tmp/done", Entrypoint=["sh", "-c", f'{start}; exec "$@"', "sh"])
 
     def outage() -> None:
-        eventually(lambda: any(cluster.directory.glob("mounts/*/*/files/tmp/begun")))
+        eventually(lambda: glob.glob(f"{cluster.directory}/mounts/*/l-*/files/tmp/begun"))
         with cluster.faults(*["--outage"] * TRIGGER):
             time.sleep(12)
 

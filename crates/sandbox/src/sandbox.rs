@@ -121,12 +121,13 @@ impl Sandbox {
             .with_hint("do not score it; the lease's next command makes a new one"))
     }
 
-    /// Ends the sandbox, and fails, if the machine's files have come to show where they must not.
-    /// Blocks.
+    /// Ends the sandbox, and fails, if the machine's files have come to show where they must not,
+    /// or its disk has failed the layers. Blocks.
     pub fn check_view(&self) -> Result<()> {
         let Some(watch) = &self.description.watch else { return Ok(()) };
-        let path = match Inside::of(&self.init).and_then(|inside| watch.breach(&inside)) {
-            Ok(Some(path)) => path,
+        let why = match Inside::of(&self.init).and_then(|inside| watch.breach(&inside)) {
+            Ok(Some(path)) => format!("the machine's {} was replaced", path.display()),
+            Ok(None) if watch.has_damaged_layers() => "the host's disk is full or failing".into(),
             Err(cause) if self.is_alive() => return Err(unreachable(cause)),
             // A sandbox that has died shows nothing, and its commands hear of that by themselves.
             Ok(None) | Err(_) => return Ok(()),
@@ -135,11 +136,8 @@ impl Sandbox {
         let _ = pidfd_send_signal(&self.init, Signal::KILL);
         // The next command must not find it still listening.
         let _ = poll(&mut [PollFd::new(&self.init, PollFlags::IN)], Some(&END_TIMEOUT));
-        let path = path.display();
-        Err(Error::interrupted(format!(
-            "the sandbox was ended, since the machine's {path} was replaced"
-        ))
-        .with_hint("do not score the command; the lease's next one makes a new sandbox"))
+        Err(Error::interrupted(format!("the sandbox was ended, since {why}"))
+            .with_hint("do not score the command; the lease's next one makes a new sandbox"))
     }
 
     /// Whether this caller made it, and so chose what is shared.

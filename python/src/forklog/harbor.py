@@ -131,11 +131,18 @@ class ForklogEnvironment(BaseEnvironment):
         if force_build and (self.environment_dir / DOCKERFILE_NAME).exists():
             raise SandboxBuildFailedError("forklog builds no image: import the new one with --from")
         disturbance = Disturbance()
+        is_verifiers = self._disturbance is None and self.context_id in _DISTURBANCES
         if self.context_id is not None:
             disturbance = _DISTURBANCES.setdefault(self.context_id, disturbance)
         self._disturbance, self._trial, self._mirrors = disturbance, _calling_trial(), {}
         with self._reporting(), disturbance.watching():
-            await self._start(disturbance)
+            try:
+                await self._start(disturbance)
+            except asyncio.CancelledError:
+                # Harbor may drop a verifier's timeout, and average the steps before it.
+                if is_verifiers:
+                    disturbance.record(CannotStart("a verifier's container did not start in time"))
+                raise
 
     async def _start(self, disturbance: Disturbance) -> None:
         labels = {"framework": "harbor", "task": self.environment_name, "trial": self.session_id}

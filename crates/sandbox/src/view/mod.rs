@@ -147,7 +147,9 @@ impl View {
         let at = rules.make_room(at, &machine.hidden)?;
         let above = rules.nearest(at.parent().unwrap_or(&at)).1;
         let is_on_machine = matches!(above, Rule::ReadOnly | Rule::Shared);
-        let watch = Watch { workspace: Name::of(&at), is_on_machine, secrets: Vec::new() };
+        let device = layers.as_ref().map(|it| fstat(it.root())).transpose()?.map(|it| it.st_dev);
+        let watch =
+            Watch { workspace: Name::of(&at), is_on_machine, secrets: Vec::new(), layers: device };
         let is_awaited = |it: &&PathBuf| rules.nearest(it).1 == Rule::Layered && !it.exists();
         let awaited = rules.secrets.iter().filter(is_awaited).cloned().collect();
         let workspace = (clone_mount(&mount.path(), Depth::Alone, Access::Unchanged)?, at);

@@ -10,7 +10,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use forklog_mount::{mount_dir_of, mount_table};
-use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
+use rustix::fs::{Mode, OFlags, ResolveFlags, major, minor, openat2};
 use serde::{Deserialize, Serialize};
 
 /// What must stay true of a view.
@@ -21,6 +21,9 @@ pub struct Watch {
     /// Whether the directory above that is the machine's. A command may rename one that is its own.
     pub(super) is_on_machine: bool,
     pub(super) secrets: Vec<Name>,
+    /// The device of the file system that holds its layers.
+    #[serde(default)]
+    pub(super) layers: Option<u64>,
 }
 
 /// A path that need not be UTF-8, as JSON would have it.
@@ -45,6 +48,18 @@ impl Name {
 }
 
 impl Watch {
+    /// Whether the host's disk has failed a write of the layers, as it does once it is full. That shows
+    /// to commands only later, as a failed `fsync` or lost bytes.
+    pub fn has_damaged_layers(&self) -> bool {
+        let Some(device) = self.layers else { return false };
+        let link = fs::read_link(format!("/sys/dev/block/{}:{}", major(device), minor(device)));
+        let Some(name) = link.as_deref().ok().and_then(Path::file_name) else { return false };
+        // A failed write of data is only a warning to ext4.
+        let counts = ["warning_count", "errors_count"]
+            .map(|it| Path::new("/sys/fs/ext4").join(name).join(it));
+        counts.iter().flat_map(fs::read_to_string).any(|count| count.trim() != "0")
+    }
+
     /// A path at which the view shows the machine's files, and should not.
     pub fn breach(&self, inside: &Inside) -> io::Result<Option<PathBuf>> {
         let workspace = self.workspace.path();
