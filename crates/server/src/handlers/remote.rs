@@ -100,7 +100,7 @@ async fn pass_on_with<C: Call>(
     let view = led.shard.view();
     let holder = match leases::current(&view, lease).await {
         Ok((_, holder)) => holder,
-        Err(error) => return led.confirmed(Err(error)).await,
+        Err(error) => return refuse_ended(led, lease, error).await,
     };
     if led.holders.is_mounting(lease) {
         return Err(Error::unavailable(format!("lease {lease} is still being mounted")));
@@ -150,7 +150,7 @@ async fn pass_on_with<C: Call>(
     let answer = answer.await;
     // The host may not yet have heard of a takeover.
     if let Err(error) = leases::current(&led.shard, lease).await {
-        return led.confirmed(Err(error)).await;
+        return refuse_ended(led, lease, error).await;
     }
     let error = match answer {
         Ok(reply) => return C::WIRE.decode(&reply),
@@ -167,6 +167,15 @@ async fn pass_on_with<C: Call>(
         Ok(_) => Error::unavailable(format!("{} did not answer for {lease}", holder.host.name)),
         Err(error) => error,
     })
+}
+
+/// Names the last saved position, as did the copy of the call that may have ended the lease.
+async fn refuse_ended<T>(led: &ShardLeader, lease: LeaseId, error: Error) -> Result<T> {
+    let error = match error.kind {
+        ErrorKind::Fenced => leases::fenced_at(&led.shard, lease).await?,
+        _ => error,
+    };
+    led.confirmed(Err(error)).await
 }
 
 /// Whether the answer has a little output and no outcome. A repeat of the call then returns promptly,
