@@ -95,6 +95,7 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 - [one-path-for-file-data](one-path-for-file-data.md): why a fork equals its mount beside mappings, direct writes, holes and kills
 - [background-fsync](background-fsync.md): an `fsync` that starts a save and does not wait for it
 - [flushes-that-miss-nothing](flushes-that-miss-nothing.md): a full queue, a remount, and hosts in containers
+- [hearing-every-open](hearing-every-open.md): what a round trip for each `open` mended, and what it costs
 - [upgrades-that-keep-mounts](upgrades-that-keep-mounts.md): the last cut before an `exec`, and finding out first that one would fail
 - [saving-and-upload-ahead](saving-and-upload-ahead.md): three sizes of save, and uploading before the sync
 - [saving-rewrites](saving-rewrites.md): saving a rewritten file in one commit, by pointing into the old one

@@ -116,3 +116,9 @@ for each block until the disk's share is full.
 With two hosts and a git command in every second lease, the heap grew by 0.3 KB a lease over 18,000 leases,
 about half of it in that same table, and the resident size stayed at 118 to 123 MiB from 6,000 on. That run ended just
 after the table filled, so it does not show the heap levelling off.
+
+## A later half hour (open)
+
+A soak of 28 minutes with a development build, on a machine at a load of over 100, met 1,142 faults and 59,822 calls. The lasting host's levels were 75, 104, 113 and 119 MiB, so it still rose, by less in each quarter. That passes the rule, and shows neither a leak nor an end. No fix was tried, and there is no expected failure, since no run short enough for CI tells the two apart.
+
+The run failed on directories for mounts, because it counted [tombstones](bugs/zombie-remakes-its-path.md). It now leaves links out. It also flagged the cache of a host that had been wiped, and 4 of 42 calls on lapsed leases: each a `get` that was `fenced` with no position.

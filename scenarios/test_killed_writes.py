@@ -64,7 +64,9 @@ def descendants(pid: int) -> list[int]:
     return [it for child in map(int, found) for it in (child, *descendants(child))]
 
 
-def mounts_fail_after_a_kill(scene: Scene, is_of_earlier_release: bool) -> bool:
+def mounts_fail_after_a_kill(
+    scene: Scene, is_of_earlier_release: bool, kills_helpers: bool = TRIGGER
+) -> bool:
     def fails_at_once(name: str) -> bool:
         cluster = scene.cluster(name, HANDING_OVER_LESS * is_of_earlier_release)
         cluster.call("cluster", "up", "--servers=1", "--hosts=1", "--shards=1")
@@ -92,7 +94,7 @@ def mounts_fail_after_a_kill(scene: Scene, is_of_earlier_release: bool) -> bool:
         helpers = descendants(host)
         stop(host)
         second.begin()
-        for pid in [*helpers * TRIGGER, host]:
+        for pid in [*helpers * kills_helpers, host]:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
         os.kill(store, signal.SIGCONT)
@@ -107,6 +109,10 @@ def mounts_fail_after_a_kill(scene: Scene, is_of_earlier_release: bool) -> bool:
 
 def test_a_mount_fails_once_its_host_and_helpers_are_killed(scene: Scene) -> None:
     promise(mounts_fail_after_a_kill(scene, is_of_earlier_release=False))
+
+
+def test_an_earlier_releases_mount_fails_once_only_its_host_is_killed(scene: Scene) -> None:
+    promise(mounts_fail_after_a_kill(scene, is_of_earlier_release=True, kills_helpers=False))
 
 
 @known_issue(

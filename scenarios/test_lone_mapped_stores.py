@@ -3,14 +3,12 @@
 Any `sync` on the machine writes the page back and hides the fault, so each test tries many times.
 """
 
+import os
 import subprocess
 import sys
 from pathlib import Path
 
-import pytest
-
 from harness import TRIGGER, Cluster, Scene, known_issue, promise, within
-from harness.filters import HANDING_OVER_LESS, WITHOUT_CACHESTAT
 
 TRIES = 100 if TRIGGER else 3
 STORE = """
@@ -42,41 +40,28 @@ def test_a_lone_mapped_store_is_saved_within_seconds(scene: Scene, cluster: Clus
     promise(all(is_saved() for _ in range(min(TRIES, 20))))
 
 
-def stores_move_mtime(scene: Scene, cluster: Cluster, is_upgraded: bool = False) -> bool:
+@known_issue(
+    harm="wrong answer",
+    text="A store to a file that stays mapped does not move its `mtime` until it is written back,"
+    " so `make` misses the edit.",
+)
+def test_a_mapped_store_moves_mtime(scene: Scene, cluster: Cluster) -> None:
     mount = cluster.resume(cluster.create(cluster.base(FILES)))
-    if is_upgraded:
-        cluster.call("cluster", "restart", "host-0", "--keep-mounts")
 
     def moves(path: Path) -> bool:
         assert path.stat().st_mtime == 1000
         store(scene, path)
         return path.stat().st_mtime != 1000
 
-    return all(moves(mount.path / str(name)) for name in range(TRIES))
+    promise(all(moves(mount.path / str(name)) for name in range(TRIES)))
 
 
-@pytest.mark.parametrize("is_upgraded", [False, True])
-def test_a_mapped_store_moves_mtime(scene: Scene, cluster: Cluster, is_upgraded: bool) -> None:
-    promise(stores_move_mtime(scene, cluster, is_upgraded))
-
-
-@known_issue(
-    harm="wrong answer",
-    text="Before Linux 6.5, a store to a file that stays mapped does not move its `mtime` until it"
-    " is written back, so `make` misses the edit.",
-)
-def test_a_mapped_store_moves_mtime_without_cachestat(scene: Scene) -> None:
-    cluster = scene.cluster(inside=WITHOUT_CACHESTAT)
-    cluster.call("cluster", "up", "--servers=1", "--hosts=1", "--shards=1")
-    promise(stores_move_mtime(scene, cluster))
-
-
-@known_issue(
-    harm="wrong answer",
-    text="A store moves `mtime` late in a mount that 9e01e68 made, too, and in a file that an"
-    " ordinary user's host may not read.",
-)
-def test_a_mapped_store_moves_mtime_in_an_earlier_releases_mount(scene: Scene) -> None:
-    cluster = scene.cluster(inside=HANDING_OVER_LESS)
-    cluster.call("cluster", "up", "--servers=1", "--hosts=1", "--shards=1")
-    promise(stores_move_mtime(scene, cluster, is_upgraded=True))
+def test_a_store_does_not_undo_a_time_that_is_set_later(scene: Scene, cluster: Cluster) -> None:
+    mount = cluster.resume(cluster.create(cluster.base(FILES)))
+    for name in "012":
+        store(scene, mount.path / name)
+        os.utime(mount.path / name, (2000, 2000))
+    cluster.call("pause", mount.lease)
+    later = cluster.resume(mount.session).path
+    assert [(later / name).read_text() for name in "012"] == ["new"] * 3
+    promise(all((later / name).stat().st_mtime == 2000 for name in "012"))

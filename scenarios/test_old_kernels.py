@@ -39,6 +39,10 @@ def test_a_save_has_the_stores_that_a_truncation_holds_back(user: int) -> None:
     promise(not loses_a_store("a_save_has_the_stores_that_a_truncation_holds_back", user))
 
 
+def test_a_save_outwaits_a_starved_truncation() -> None:
+    promise(not loses_a_store("a_save_outwaits_a_truncation_however_long_it_is_starved", 0))
+
+
 @pytest.mark.parametrize(("ending", "user"), [("refused", 0), ("killed", 0), ("refused", 65534)])
 def test_a_failed_write_undoes_no_store(ending: str, user: int) -> None:
     promise(not loses_a_store(f"a_{ending}_write_undoes_no_store_to_its_page", user))

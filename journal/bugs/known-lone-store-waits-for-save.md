@@ -10,7 +10,7 @@
 
 | Option | Why not |
 |---|---|
-| Hear `OPEN` in every mount, and flush only those with such a file | Idle mounts would stay free, but every `open` and `close` of a busy one would be a request, and would wait for a host that stands still. A mount that an upgrade has adopted cannot begin to hear it. It was [done later](known-store-leaves-mtime.md), for other bugs. |
+| Hear `OPEN` in every mount, and flush only those with such a file | Idle mounts would stay free, but every `open` and `close` of a busy one would be a request, and would wait for a host that stands still. A mount that an upgrade has adopted cannot begin to hear it. It was [done later](../hearing-every-open.md), for other bugs. |
 | A dirty limit of one page for the mount | The kernel looks at it only after a program has dirtied many. |
 
 **Test.** `test_a_lone_mapped_store_is_saved_within_seconds` in `scenarios/test_lone_mapped_stores.py`.

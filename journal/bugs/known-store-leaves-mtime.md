@@ -1,28 +1,23 @@
-# A store to a mapped file did not move its `mtime` at once (fixed from Linux 6.5)
+# A store to a mapped file does not move its `mtime` at once (open)
 
 **Found by** our own review of mappings, and shown by the independent test of mounts.
 
 **How it showed.** A program stores to a file that it keeps mapped. `stat` gives the old time, so `make` misses the edit.
 
-**Cause.** For a cached file the kernel sends no request for the `open`, the `mmap`, the store or the `stat`, and it leaves the times to us.
+**Cause.** For a cached file the kernel sends no request for the `mmap`, the store or the `stat`, and it leaves the times to us.
 
-**Fix.** [Looking for lone stores](known-lone-store-waits-for-save.md) first cut the delay from about 30 s to 4. Now every mount hears `OPEN`. The attributes of a file that is open for reading and writing expire at once, and before the host answers for them it writes the file back, if `cachestat` finds a dirty page. That write-back takes no lock, since the kernel also asks with the file's lock held.
+**What was done.** [Looking for lone stores](known-lone-store-waits-for-save.md) has cut the delay from about 30 s to 4.
 
-**What failed.** The first version wrote the file back for every question. That starts a thread and makes about six round trips, and SQLite asks in each transaction: a small `SELECT` went from 12 µs to 3 ms. So the host keeps up to 64 such files of a mount open, and a standing thread asks `cachestat`, which never calls into the mount.
+**What failed.** Every mount now [hears `OPEN`](../hearing-every-open.md). We let the attributes of a file that is open for reading and writing expire at once, and wrote the file back before answering for them.
 
-**What is left.** Linux 6.1 has no `cachestat`, and only the first version would work there. A slowdown of 250 times would make honest programs miss their time limits, so those hosts are as they were. So is a mount that was made before an upgrade, since its kernel has stopped sending `OPEN`, and a file that an ordinary user's host may not read.
+1. The first version did so for every question. SQLite asks in each transaction, and a small `SELECT` went from 12 µs to 3 ms.
+2. The second kept up to 64 such files of a mount open, and wrote one back only if `cachestat` found a dirty page. The test passed from Linux 6.5, and that `SELECT` took 0.1 to 0.2 ms.
 
-**Test.** `test_a_mapped_store_moves_mtime` in `scenarios/test_lone_mapped_stores.py`. Beside it, `test_a_mapped_store_moves_mtime_without_cachestat` and `test_a_mapped_store_moves_mtime_in_an_earlier_releases_mount` are the expected failures. Two tests in `mount/kernel/old_kernels` now open their files before they store, since an `open` would write the stores back and leave them nothing to lose. The helper that kills a write [was mended too](test-of-killed-writes-hangs.md).
+An independent review then found two new bugs in the second, and we took it out.
 
-**Cost.** Microseconds for one call from Python, as the median of five rounds, in two runs of each build. They were development builds on Linux 7.3, with 32 cores at a load of about 150, so only the orders of size mean much.
+- The host's own `open` broke a program's `F_SETLEASE` lease, so a mere `fstat` killed it with `SIGIO`. `cachestat` needs an open file.
+- In an outage, a `stat` of a large dirty mapping waited for room for its pages. So did `ls -l`, and queries of other, clean databases.
 
-| | before | after |
-|---|---|---|
-| `open` and `close` of a cached file | 4, 4 | 24, 25 |
-| `fstat` of a file that is open for reading and writing | 1, 1 | 34, 194 |
-| SQLite, a `SELECT` of one row | 11, 11 | 178, 103 |
-| SQLite, an `INSERT` with `synchronous=off` | 522, 345 | 1,712, 1,125 |
+A timeout would have mended the second, and we saw no cure for the first. We judged those, with SQLite seven to sixteen times slower, worse than a time that is 4 s late. The kernel's write-back cache would move the time by itself, but reorders writes between files.
 
-One more run at a load of 160 gave 7 and 28 µs for the `open`, 5 and 199 for the `fstat`, and 28 and 198 for the `SELECT`. In WAL mode SQLite was no slower. A warm `grep -r` of 7,955 files went from 0.20 to 0.40 s, and `cp -r` of them was no slower.
-
-An `open` also waits now while its host is frozen. Root's hosts before Linux 6.18 paid for `OPEN` already.
+**Test.** `test_a_mapped_store_moves_mtime` in `scenarios/test_lone_mapped_stores.py` is the expected failure.

@@ -12,4 +12,4 @@
 
 **Test.** `test_a_save_ends_beside_many_dirty_ranges` in `scenarios/test_busy_mappings.py`. `test_a_save_ends_beside_dirty_ranges_of_unreadable_files` is the expected failure for the rest.
 
-**Cost.** [That of hearing `OPEN`](known-store-leaves-mtime.md).
+**Cost.** [That of hearing `OPEN`](../hearing-every-open.md).

@@ -1,4 +1,4 @@
-"""Commands that run another as if its kernel, or its release, lacked something."""
+"""A command that runs a host as if it were of an earlier release."""
 
 import errno
 import os
@@ -17,7 +17,7 @@ _LOAD, _MASK, _IF_EQUAL, _RETURN = 0x20, 0x54, 0x15, 0x06
 _FAIL, _ALLOW = 0x0005_0000, 0x7FFF_0000
 
 
-def _refusing(call: int, argument: int = 0, mask: int = 0, value: int = 0) -> list[str]:
+def _refusing(call: int, argument: int, mask: int, value: int) -> list[str]:
     """A seccomp filter answers `call` with ENOSYS, if those bits of its argument have `value`."""
     steps = [
         (_LOAD, 0, 0, 0),
@@ -31,9 +31,6 @@ def _refusing(call: int, argument: int = 0, mask: int = 0, value: int = 0) -> li
     program = b"".join(struct.pack("HBBI", *it) for it in steps)
     return [sys.executable, "-c", _INSTALL, program.hex()]
 
-
-WITHOUT_CACHESTAT = _refusing(451)
-"""As before Linux 6.5."""
 
 _OPEN = (2, 1) if os.uname().machine == "x86_64" else (56, 2)
 HANDING_OVER_LESS = _refusing(*_OPEN, os.O_PATH | os.O_CLOEXEC, os.O_PATH)

@@ -11,8 +11,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use forklog_workspace::Attr;
 
 use crate::connection::Connection;
-use crate::fuse::abi::{InHeader, ROOT};
-use crate::fuse::{Answer, attributes};
+use crate::fuse::abi::{AttrOut, InHeader, ROOT};
+use crate::fuse::{Answer, answer_with, attributes, entry_out};
 
 const TRIES: usize = 1000;
 
@@ -22,10 +22,10 @@ impl Connection {
         // Opening the directory of aliases is the last step that needs the top one's leave.
         let is_entering = caller.node == ROOT && caller.uid != 0 && !self.has_aliases.load(SeqCst);
         if !is_entering || !self.is_self_call(caller) {
-            return attributes(attr, self.lifetime_of(caller.node));
+            return attributes(attr);
         }
         let own = Attr { uid: caller.uid, mode: attr.mode | 0o500, ..attr };
-        attributes(own, 0)
+        answer_with(AttrOut { attr: entry_out(own).attr, ..Default::default() })
     }
 }
 

@@ -191,10 +191,7 @@ impl Call {
                     return if is_settings { entry_of(Settings::Plain) } else { Err(Errno::NOENT) };
                 };
                 connection.lookups.lock().add(attr.ino);
-                answer_with(abi::EntryOut {
-                    entry_valid: 0,
-                    ..connection.mind_stores(entry_out(attr))
-                })
+                answer_with(abi::EntryOut { entry_valid: 0, ..entry_out(attr) })
             })),
         }
     }

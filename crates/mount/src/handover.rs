@@ -88,9 +88,6 @@ impl Mount {
         let this = self.clone();
         blocking(move || this.check_is_mounted(path)).await?;
         self.connection.quiesce().await;
-        // Some kernels wait for our answer as they close a file, which the `exec` would do.
-        self.connection.times.unwatch_all();
-        self.context.self_calls.reaper.finish().await;
         Ok(())
     }
 

@@ -37,7 +37,7 @@ use crate::fuse::{Answer, Device, answer_with, ino_of};
 use crate::git_hook::GitHook;
 use crate::mount::Mount;
 use crate::pages::{
-    AliasNames, BackgroundRequests, Evictors, OpenFiles, StalePages, Times, Truncations, WriteOrder,
+    AliasNames, BackgroundRequests, Evictors, OpenFiles, StalePages, Truncations, WriteOrder,
 };
 use crate::self_calls::SelfCalls;
 
@@ -66,7 +66,6 @@ pub struct Connection {
     has_doorbell: bool,
     pub alias_names: AliasNames,
     pub evictors: Evictors,
-    pub times: Times,
     notices: Notices,
     set_ids: SetIds,
     pub git_hook: GitHook,
@@ -108,7 +107,6 @@ impl Connection {
             has_doorbell,
             alias_names: AliasNames::default(),
             evictors: Evictors::default(),
-            times: Times::default(),
             write_order: WriteOrder::default(),
             truncations: Truncations::default(),
             sizing: Arc::default(),

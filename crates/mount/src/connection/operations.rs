@@ -57,11 +57,17 @@ impl Operation<'_> {
             opcode::GETATTR => {
                 self.connection.attributes_for(self.header, self.current_attributes().await?)
             }
-            opcode::STATX => extended_attributes(self.current_attributes().await?, self.lifetime()),
+            opcode::STATX => extended_attributes(self.current_attributes().await?),
             opcode::SETATTR => {
-                let change =
-                    self.connection.set_ids.complete(self.header, change(self.args.take()?), files);
-                attributes(files.setattr(ino, change.await?).await?, self.lifetime())
+                let request: abi::SetattrIn = self.args.take()?;
+                // An earlier store's write-back would undo the time. A truncation holds those back.
+                if request.valid & (abi::set::MTIME | abi::set::SIZE) == abi::set::MTIME
+                    && self.connection.may_have_stores(self.header.node)
+                {
+                    files.take_in_mmap_writes().await?;
+                }
+                let change = self.connection.set_ids.complete(self.header, change(request), files);
+                attributes(files.setattr(ino, change.await?).await?)
             }
             opcode::READLINK => Ok(vec![files.readlink(ino).await?]),
             opcode::READDIRPLUS => self.list().await,
@@ -143,11 +149,9 @@ impl Operation<'_> {
     }
 
     async fn current_attributes(&self) -> Result<Attr, Errno> {
-        self.connection.current_attributes(self.header, self.args, self.files).await
-    }
-
-    fn lifetime(&self) -> u64 {
-        self.connection.lifetime_of(self.header.node)
+        let get = || self.files.getattr(self.ino());
+        let look = || async { get().await.map(|attr| (attr, Some(attr.size))) };
+        self.connection.in_step_with_kernel(self.header, look).await
     }
 
     fn caller(&self) -> Owner {
@@ -163,8 +167,7 @@ impl Operation<'_> {
         self.connection.lookups.lock().add(attr.ino);
         // Others wait for this answer, unless they come by another name.
         let has_other_names = attr.nlink > 1 && !FileType::from_raw_mode(attr.mode).is_dir();
-        let entry = if has_other_names { slow_entry_out(attr) } else { entry_out(attr) };
-        answer_with(self.connection.mind_stores(entry))
+        answer_with(if has_other_names { slow_entry_out(attr) } else { entry_out(attr) })
     }
 
     async fn look_up(mut self) -> Answer {
@@ -233,8 +236,7 @@ impl Operation<'_> {
             }
             let (name_len, kind) = (name.len() as u32, attr.mode >> 12);
             let is_bare = wants_only_names && !FileType::from_raw_mode(attr.mode).is_dir();
-            let entry = if is_bare { abi::EntryOut::default() } else { slow_entry_out(attr) };
-            let mut entry = self.connection.mind_stores(entry);
+            let mut entry = if is_bare { abi::EntryOut::default() } else { slow_entry_out(attr) };
             entry.entry_valid *= u64::from(!needs_lookup(name));
             let cookie = cookie.unwrap_or_else(|| self.connection.cookies.lock().issue(name));
             let dirent = abi::DirentPlus { entry, ino: attr.number, cookie, name_len, kind };

@@ -64,13 +64,12 @@ pub fn slow_entry_out(attr: Attr) -> abi::EntryOut {
     abi::EntryOut { attr_valid, ..entry_out(attr) }
 }
 
-/// The kernel may keep them for `valid` seconds.
-pub fn attributes(attr: Attr, valid: u64) -> Answer {
-    answer_with(abi::AttrOut { valid, attr: attr_out(attr), ..Default::default() })
+pub fn attributes(attr: Attr) -> Answer {
+    answer_with(abi::AttrOut { valid: FOREVER_SECONDS, attr: attr_out(attr), ..Default::default() })
 }
 
 /// As [`attributes`], with the birth time if it is known.
-pub fn extended_attributes(attr: Attr, valid: u64) -> Answer {
+pub fn extended_attributes(attr: Attr) -> Answer {
     let abi::Attr { ino, size, blocks, mode, nlink, uid, gid, rdev, blksize, .. } = attr_out(attr);
     let time = |Timestamp { seconds, nanos }| abi::Time { seconds, nanos, padding: 0 };
     let mut known = StatxFlags::BASIC_STATS;
@@ -93,7 +92,7 @@ pub fn extended_attributes(attr: Attr, valid: u64) -> Answer {
         rdev_minor: minor(rdev.into()),
         ..Default::default()
     };
-    answer_with(abi::StatxOut { valid, stat, ..Default::default() })
+    answer_with(abi::StatxOut { valid: FOREVER_SECONDS, stat, ..Default::default() })
 }
 
 pub fn change(request: abi::SetattrIn) -> SetAttr {

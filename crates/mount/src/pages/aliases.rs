@@ -75,19 +75,17 @@ impl Reach<'_> {
     /// Opens a regular file for reading. It is `None` if the kernel has forgotten the file, and so has
     /// none of its pages, and `ACCESS` if its mode keeps the host out.
     pub fn open(self, node: u64, flags: OFlags) -> Result<Option<OwnedFd>, Errno> {
-        unless_forgotten(match open_by_handle(self.dir, node, READING | flags) {
-            Err(Errno::PERM | Errno::NOSYS) => self.open_alias(node, flags),
+        let flags = READING | flags;
+        let opened = match open_by_handle(self.dir, node, flags) {
+            Err(Errno::PERM | Errno::NOSYS) => {
+                self.by_alias(node, |alias| openat(self.dir, alias, flags, Mode::empty()))
+            }
             opened => opened,
-        })
-    }
-
-    /// As [`Self::open`], but a program that watches the file's directory is not told.
-    pub fn open_unseen(self, node: u64) -> Result<Option<OwnedFd>, Errno> {
-        unless_forgotten(self.open_alias(node, OFlags::empty()))
-    }
-
-    fn open_alias(self, node: u64, flags: OFlags) -> Result<OwnedFd, Errno> {
-        self.by_alias(node, |alias| openat(self.dir, alias, READING | flags, Mode::empty()))
+        };
+        match opened {
+            Err(Errno::STALE) => Ok(None),
+            opened => opened.map(Some),
+        }
     }
 
     /// Makes a `chown` that changes nothing. It takes the file's lock, whatever the file's mode.
@@ -117,13 +115,6 @@ impl Reach<'_> {
     }
 }
 
-fn unless_forgotten(opened: Result<OwnedFd, Errno>) -> Result<Option<OwnedFd>, Errno> {
-    match opened {
-        Err(Errno::STALE) => Ok(None),
-        opened => opened.map(Some),
-    }
-}
-
 impl Mount {
     /// Makes a self-call. Blocks.
     pub fn reach<T: Send + 'static>(
@@ -133,15 +124,6 @@ impl Mount {
         let aliases = self.aliases.get();
         let names = aliases.map(|_| self.connection.alias_names.clone());
         aliases.unwrap_or(&self.root).call(move |dir| call(Reach { dir, names: names.as_ref() }))
-    }
-
-    /// Keeps a regular file open, unless descriptors are short. Blocks.
-    pub fn hold_open(&self, node: u64) -> io::Result<PrivateFd> {
-        let names = self.connection.alias_names.clone();
-        self.aliases.get().ok_or(Errno::ACCESS)?.hold(move |dir| {
-            check_descriptors().map_err(io::Error::other)?;
-            Ok(Reach { dir, names: Some(&names) }.open_alias(node, OFlags::empty())?)
-        })
     }
 
     /// Opens the directory of aliases in a new mount. Blocks.
@@ -199,6 +181,6 @@ impl Connection {
         let ino = name.and_then(|it| it.split_once('.')?.0.parse().ok()).ok_or(Errno::NOENT)?;
         let attr = files.getattr(ino).await?;
         self.lookups.lock().add(ino);
-        answer_with(abi::EntryOut { entry_valid: 0, ..self.mind_stores(entry_out(attr)) })
+        answer_with(abi::EntryOut { entry_valid: 0, ..entry_out(attr) })
     }
 }

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use forklog_workspace::Workspace;
 use futures::future::join_all;
+use rustix::fs::OFlags;
 use rustix::io::Errno;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
@@ -23,7 +24,7 @@ use super::open_files::DROPS_PAGES;
 use super::stale::StalePages;
 use crate::connection::Connection;
 use crate::fuse::abi::{self, Args, InHeader, opcode};
-use crate::fuse::{Answer, FOREVER_SECONDS, attributes, ino_of, node_of};
+use crate::fuse::{Answer, answer_with, attributes, entry_out, ino_of, node_of};
 use crate::mount::{Mount, blocking};
 
 /// How many files are evicted at a time, and how many once those have stalled. Each takes one of the
@@ -95,14 +96,14 @@ impl Connection {
             opcode::SETATTR if header.node == abi::ROOT && self.is_self_call(header) => {
                 let _running = self.evictions.try_read();
                 let _ = self.has_locked_top.set(());
-                Some(files.getattr(abi::ROOT).await.and_then(|it| attributes(it, FOREVER_SECONDS)))
+                Some(files.getattr(abi::ROOT).await.and_then(attributes))
             }
             opcode::SETATTR if self.is_self_call(header) => {
                 let ino = ino_of(header.node);
                 Box::pin(self.evict_locked(ino)).await;
                 Some(files.getattr(ino).await.and_then(|attr| {
                     self.stale.note_unwritable(ino);
-                    attributes(attr, 0)
+                    answer_with(abi::AttrOut { attr: entry_out(attr).attr, ..Default::default() })
                 }))
             }
             _ => None,
@@ -215,8 +216,10 @@ impl Connection {
     pub(super) fn drop_by_opening(&self, nodes: Vec<u64>) -> bool {
         let mount = self.mount.get().and_then(Weak::upgrade);
         let Some(mount) = mount.filter(|_| self.open_files.lock().is_some()) else { return false };
+        // It would otherwise wait for a program that has a lease on the file.
+        let flags = DROPS_PAGES | OFlags::NONBLOCK;
         let drop_each = move |reach: Reach<'_>| {
-            Ok(nodes.into_iter().filter(|node| reach.open(*node, DROPS_PAGES).is_err()).count())
+            Ok(nodes.into_iter().filter(|node| reach.open(*node, flags).is_err()).count())
         };
         mount.reach(drop_each).is_ok_and(|failures| failures == 0)
     }

@@ -10,7 +10,6 @@
 //! out, it repeats the `syncfs` until the queue has stayed short.
 
 use std::io;
-use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,20 +59,12 @@ impl Mount {
         }
     }
 
-    async fn write_back_files(self: &Arc<Self>, nodes: Vec<u64>) -> Result<bool> {
-        self.write_back_with(nodes, |reach, node| reach.open(node, OFlags::empty())).await
-    }
-
     /// Returns whether the host was let into every file.
-    pub(super) async fn write_back_with(
-        self: &Arc<Self>,
-        nodes: Vec<u64>,
-        open: fn(Reach<'_>, u64) -> Result<Option<OwnedFd>, Errno>,
-    ) -> Result<bool> {
+    async fn write_back_files(self: &Arc<Self>, nodes: Vec<u64>) -> Result<bool> {
         let write_each = move |reach: Reach<'_>| {
             let mut has_all = true;
             for node in nodes {
-                match open(reach, node) {
+                match reach.open(node, OFlags::empty()) {
                     Err(Errno::ACCESS) => has_all = false,
                     opened => opened?.iter().for_each(|file| write_back_range(file, 0, 0)),
                 }

@@ -4,9 +4,9 @@
 //! `writes` and `write_order` take bytes in the kernel's order. `flush` fetches what was written through
 //! `mmap` before each save. `stale` finds the pages whose bytes never reached us, and `eviction` has the
 //! kernel drop them. `ending` takes all pages away when a lease ends. `reads` refuses the pages that would
-//! do harm, and `lone_stores` finds the stores that no other change brings to a save. `times` has a store
-//! show in `mtime`, and `truncations` keeps a read from getting ahead of the kernel. They know the files
-//! that may be mapped from `open_files`, and reach them by `aliases`.
+//! do harm, and `lone_stores` finds the stores that no other change brings to a save. `truncations` keeps a
+//! read from getting ahead of the kernel. They know the files that may be mapped from `open_files`, and
+//! reach them by `aliases`.
 
 mod aliases;
 mod background;
@@ -19,7 +19,6 @@ mod lone_stores;
 mod open_files;
 mod reads;
 mod stale;
-mod times;
 mod truncations;
 mod write_order;
 mod writes;
@@ -30,6 +29,5 @@ pub use eviction::{Evictors, evict_stale_files};
 pub use lone_stores::look_for_lone_stores;
 pub use open_files::OpenFiles;
 pub use stale::{FrozenStalePages, StalePages};
-pub use times::Times;
 pub use truncations::Truncations;
 pub use write_order::WriteOrder;

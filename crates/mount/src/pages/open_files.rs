@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::connection::Connection;
 use crate::fuse::abi::{self, Args, InHeader};
-use crate::fuse::{Answer, answer_with, ino_of};
+use crate::fuse::{Answer, answer_with};
 
 /// A self-call that opens a file with this flag, which means nothing to a reader, drops its pages.
 pub const DROPS_PAGES: OFlags = OFlags::APPEND;
@@ -42,11 +42,7 @@ impl Connection {
         if flags & DROPS_PAGES.bits() != 0 && self.is_self_call(header) {
             return answer_with(abi::OpenOut { flags: abi::FOPEN_NOFLUSH, ..Default::default() });
         }
-        let answer = self.opened(header.node, flags);
-        if may_be_mapped(flags) && self.lifetime_of(header.node) == 0 {
-            let _ = self.device.invalidate_attributes(ino_of(header.node));
-        }
-        answer
+        self.opened(header.node, flags)
     }
 
     /// Whether `node` is known to be open in a way that lets it be mapped for stores.
@@ -71,9 +67,6 @@ impl Connection {
             && let Some(count @ 2..) = counts.remove(&header.node)
         {
             counts.insert(header.node, count - 1);
-        }
-        if !self.may_have_stores(header.node) {
-            self.times.unwatch(header.node);
         }
         Ok(Vec::new())
     }

@@ -31,8 +31,6 @@ const STANDING_THREADS: usize = 4;
 #[derive(Clone)]
 pub struct SelfCalls {
     calls: Sender<Call>,
-    /// Its threads stand ready for the calls that never wait for a mount.
-    glances: Sender<Call>,
     threads: Arc<Mutex<HashSet<u32>>>,
     pub reaper: Reaper,
     /// Where `/proc` shows their table, if it does.
@@ -45,13 +43,12 @@ impl SelfCalls {
         let (report, started) = mpsc::channel();
         std::thread::Builder::new().name("fuse-self-calls".into()).spawn(move || {
             block_signals();
-            let helpers = leave_descriptors_behind(None).and_then(|()| {
-                Ok((Reaper::start()?, start_standing_threads()?, start_standing_threads()?))
-            });
-            let standing = helpers.as_ref().ok().map(|(_, standing, _)| standing.clone());
+            let helpers = leave_descriptors_behind(None)
+                .and_then(|()| Ok((Reaper::start()?, start_standing_threads()?)));
+            let standing = helpers.as_ref().ok().map(|(_, standing)| standing.clone());
             let thread = std::fs::read_link("/proc/thread-self");
             let table = thread.ok().map(|it| Path::new("/proc").join(it).join("fd").into());
-            let _ = report.send(helpers.map(|(reaper, _, glances)| (reaper, glances, table)));
+            let _ = report.send(helpers.map(|(reaper, _)| (reaper, table)));
             let Some(standing) = standing else { return };
             for call in queue {
                 // A new thread shares this one's table. It gets its call only once it is there.
@@ -63,8 +60,8 @@ impl SelfCalls {
                 };
             }
         })?;
-        let (reaper, glances, table) = started.recv().map_err(io::Error::other)??;
-        Ok(Self { calls, glances, threads: Arc::default(), reaper, table })
+        let (reaper, table) = started.recv().map_err(io::Error::other)??;
+        Ok(Self { calls, threads: Arc::default(), reaper, table })
     }
 
     pub fn include(&self, thread: u32) -> bool {
@@ -160,7 +157,7 @@ fn leave_descriptors_behind(kept: Option<BorrowedFd<'_>>) -> io::Result<()> {
     if highest > 3 { close(3, highest - 1) } else { Ok(()) }
 }
 
-/// A directory or a file of a mount, or its loop device, held open in the table of the self-calls.
+/// A directory of a mount, or its loop device, held open in the table of the self-calls.
 ///
 /// It is the mount's last reference, so the work of emptying the kernel's caches falls to the
 /// reaper, and not to whoever unmounts.
@@ -178,22 +175,6 @@ impl PrivateFd {
     ) -> io::Result<T> {
         let fd = self.fd.clone().expect("open until dropped");
         self.self_calls.run(move || call(fd.as_fd()))
-    }
-
-    /// As [`Self::call`], for one that never waits for a mount, and so may hold up a mount's reader.
-    pub fn glance<T: Send + 'static>(
-        &self,
-        call: impl FnOnce(BorrowedFd<'_>) -> io::Result<T> + Send + 'static,
-    ) -> io::Result<T> {
-        let (fd, (report, outcome)) =
-            (self.fd.clone().expect("open until dropped"), mpsc::channel());
-        let _ = self.self_calls.glances.send(Box::new(move || {
-            let found = call(fd.as_fd());
-            // Once the caller goes on, this could be the reference that closes the file.
-            drop(fd);
-            let _ = report.send(found);
-        }));
-        outcome.recv().map_err(io::Error::other)?
     }
 
     /// Keeps the descriptor that `open` makes from this one. Blocks.

@@ -42,7 +42,6 @@ fn refuse_a_write_beside_a_store(mode: u32) {
         open(&path, libc::O_CREAT).set_len(PAGE as u64).unwrap();
     });
     let (mapping, go): (_, &AtomicU64) = (Mapping::new(&path), shared());
-    // It opens the file before the store, which an `open` would have written back.
     let program = Program::start(|report| {
         let (file, mut bytes) = (open(&path, 0), [0; 6]);
         report.store(1, SeqCst);
@@ -119,6 +118,7 @@ fn a_rename_of_another_file_does_not_hurry_a_save_past_a_truncation() {
 }
 
 #[test]
+#[ignore = "it slows the whole machine, so scenarios/test_old_kernels.py runs it in a virtual one"]
 fn a_save_outwaits_a_truncation_however_long_it_is_starved() {
     // Beside a call that waits, a save doubts after five seconds that a lock will ever come.
     save_beside_a_starved_truncation(20, rename_and_back);
@@ -174,7 +174,6 @@ fn save_beside_a_starved_truncation(seconds: u64, step: fn(&Path)) {
         // This stops the file's write-back, and then waits for that of the first page.
         file.set_len(3 * PAGE as u64).unwrap();
     });
-    // An `open` would have written these back.
     mapping.store(0, b"first");
     mapping.store(PAGE, b"second");
     let _other = Program::start(|report| {

@@ -1,0 +1,49 @@
+"""A program has a write lease, from `F_SETLEASE`, on a file of a mount."""
+
+import signal
+import subprocess
+import sys
+
+from harness import TRIGGER, Cluster, Mount, Scene, known_issue, promise, within
+
+HOLD = """
+import fcntl, os, signal, sys
+signal.signal(signal.SIGIO, signal.Handlers(int(sys.argv[2])))
+file = os.open(sys.argv[1], os.O_RDWR)
+if sys.argv[3] == "True":
+    fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+print(flush=True)
+input()
+"""
+
+
+def hold(scene: Scene, mount: Mount, on_break: signal.Handlers) -> subprocess.Popen:
+    words = [sys.executable, "-c", HOLD, mount.path / "file", on_break.value, TRIGGER]
+    program = scene.spawn(*words, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert program.stdout and program.stdout.readline()
+    return program
+
+
+@known_issue(
+    harm="crash or hang",
+    text="A host breaks a program's `F_SETLEASE` write lease, with `SIGIO`, when it opens the file:"
+    " in a save before Linux 6.18 or as an ordinary user, and otherwise in a pause or after a"
+    " killed call. Such a save waits up to 45 s for a program that keeps its lease.",
+)
+def test_a_save_breaks_no_file_lease(scene: Scene) -> None:
+    cluster = scene.up("--host-arg=--hear-syncfs-by-doorbell")
+    mount = cluster.resume()
+    program = hold(scene, mount, signal.SIG_DFL)
+    (mount.path / "other").write_text("new")
+    cluster.call("sync", mount.lease)
+    program.communicate(b"\n")
+    assert program.returncode in (0, -signal.SIGIO)
+    promise(program.returncode == 0)
+
+
+def test_a_pause_waits_for_no_file_lease(scene: Scene, cluster: Cluster) -> None:
+    mount = cluster.resume()
+    hold(scene, mount, signal.SIG_IGN)
+    pause = cluster.start("pause", mount.lease)
+    # The kernel gives a holder 45 s.
+    promise(within(35, lambda: pause.poll() == 0))
