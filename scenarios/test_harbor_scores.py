@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TRIGGER, Cluster, Reply, Request, Scene, eventually, promise, sh
+from harness import TRIGGER, Cluster, Reply, Request, Scene, eventually, known_issue, promise, sh
 from harness.labs import harbor_trial, reward_of, verifier, with_programs
 
 TOOLS = with_programs("bash", "tar")
@@ -150,6 +150,17 @@ def test_an_outage_before_the_agents_timeout_spoils_only_a_trial_that_times_out(
 def test_an_agent_that_kills_the_idle_command_is_scored(cluster: Cluster, start: str) -> None:
     add_task(cluster, "true", Entrypoint=["sh", "-c", start, "sh"])
     trial = harbor_trial(cluster, TASK, "kill -9 $(pidof sleep); sleep 3")
+    assert (trial["reward_valid"], reward_of(trial)) == (True, 1), trial["exception_info"]
+
+
+def test_a_first_command_that_becomes_idle_late_may_be_killed(cluster: Cluster) -> None:
+    start = "until [ -e /tmp/begun ]; do usleep 100000; done; exec /bin/sleep infinity"
+    add_task(cluster, "true", Entrypoint=["sh", "-c", start, "sh"])
+    body = """
+        await environment.exec("touch /tmp/begun; until pidof sleep; do usleep 100000; done")
+        await asyncio.sleep(2)
+        await environment.exec("kill -9 $(pidof sleep); sleep 3")"""
+    trial = harbor_trial(cluster, TASK, "", agent(body))
     assert (trial["reward_valid"], reward_of(trial)) == (True, 1), trial["exception_info"]
 
 
@@ -328,6 +339,38 @@ def test_a_slow_store_is_not_the_agents_timeout(cluster: Cluster) -> None:
     promise(harbor_trial(cluster, TASK, "", agent(body))["reward_valid"] != TRIGGER)
 
 
+@known_issue(
+    harm="other",
+    text="Lone errors of the store, each retried at once, count as up to 250 ms more than they "
+    "took, so a dozen or two can take the score from a trial of Harbor or a sample of Inspect.",
+)
+def test_lone_errors_of_the_store_take_no_score_away(scene: Scene) -> None:
+    cluster, proxy = scene.up_behind_proxy("--runtime=runc")
+    add_task(cluster, "true")
+    begun, enough, times = Path("begun").resolve(), Path("enough").resolve(), [0.0]
+
+    def refuse_now_and_then(request: Request) -> Reply | None:
+        is_due = begun.exists() and time.monotonic() > times[-1] + 1
+        if request.method != "PUT" or "pack" not in request.path or not is_due:
+            return None
+        if len(times) > 40:
+            enough.touch()
+            return None
+        times.append(time.monotonic())
+        return Reply(500) if TRIGGER else None
+
+    proxy.rule = refuse_now_and_then
+    body = """
+        save = "dd if=/dev/urandom of=/tmp/f bs=200k count=1 conv=fsync"
+        await environment.exec(f"(until [ -e /tmp/end ]; do {save}; done) > /dev/null 2>&1 &")
+        open("begun", "w").close()
+        while not os.path.exists("enough"):
+            await environment.exec("sleep 1")
+        await environment.exec("touch /tmp/end")"""
+    trial = harbor_trial(cluster, TASK, "", agent(body))
+    promise(trial["reward_valid"] and reward_of(trial) == 1, trial["exception_info"])
+
+
 def test_an_outage_starts_no_task_before_its_entrypoint_is_done(cluster: Cluster) -> None:
     start = (
         "touch /tmp/begun; sleep 2; dd if=/bin/tar of=/tmp/f conv=fsync; sleep 3; touch /tmp/ready"
@@ -344,6 +387,24 @@ def test_an_outage_starts_no_task_before_its_entrypoint_is_done(cluster: Cluster
         trial = harbor_trial(cluster, TASK, "test -e /tmp/ready && touch /tmp/done")
         fault.result()
     promise(reward_of(trial) == 1 or (TRIGGER and not trial["reward_valid"]), trial)
+
+
+@pytest.mark.parametrize("latency", [0, 400])
+def test_a_busy_event_loop_is_no_outage_and_hides_none(cluster: Cluster, latency: int) -> None:
+    add_task(cluster, "true")
+    body = f"""
+        import time
+        await asyncio.sleep(3)
+        forklog("cluster", "faults", "--latency-ms={latency}")
+        before = environment._disturbance.held_up
+        for _ in range(400):
+            time.sleep(0.07)
+            await asyncio.sleep(0)
+        open("held-up", "w").write(str(environment._disturbance.held_up - before))
+        forklog("cluster", "faults")"""
+    harbor_trial(cluster, TASK, "", agent(body))
+    held_up = float(Path("held-up").read_text())
+    assert held_up >= 1 if latency else held_up < 14
 
 
 def test_an_agent_that_blocks_the_event_loop_is_not_held_up(cluster: Cluster) -> None:

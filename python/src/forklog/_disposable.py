@@ -7,13 +7,16 @@ limits, variables and user, its entrypoint running, and its health check passed.
 import asyncio
 import contextlib
 import dataclasses
+import functools
 import os
+import re
 import time
 from collections.abc import Mapping, Sequence
 from signal import SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGKILL, SIGSEGV, SIGSYS, SIGTRAP
 from typing import Any, Self, Unpack
 
 import anyio
+import anyio.to_thread
 
 from ._config import key_or_fresh
 from ._disturbance import SILENCE_MAX, Disturbance, Pace
@@ -36,7 +39,7 @@ IDLE_PROGRAMS = {"(sleep)", "(tail)", "(cat)"}
 # Each command leads a session, so this names the first among others.
 LIST_LEADERS = """for it in /proc/[0-9]*/stat; do
     read -r pid name state parent group session rest < "$it" && [ "$pid" = "$session" ] &&
-    echo "$name"; done; :"""
+    echo "$pid $name"; done; :"""
 # With its input open, a shell waits for ever.
 SHELLS = ("sh", "bash", "/bin/sh", "/bin/bash")
 # Docker waits for no entrypoint, but its own start takes a second or so, and tasks rely on that.
@@ -87,6 +90,8 @@ class DisposableSession:
         self._main: asyncio.Task[None] | None = None
         self._probing: asyncio.Task[None] | None = None
         self._is_main_idle = False
+        self._main_pid: int | None = None
+        self._next_look = 0.0
 
     @classmethod
     async def start(
@@ -144,6 +149,7 @@ class DisposableSession:
     ) -> CompletedCommand:
         """`patience` is a time limit that kills only the first process. It goes with no input."""
         with self.disturbance.watching(Invalid, TimedOut):
+            await self._look_at_main_again()
             options["key"] = key = key_or_fresh(None)
             running = asyncio.create_task(self._exec(words, options, patience))
             try:
@@ -181,8 +187,21 @@ class DisposableSession:
         """
         body = {"lease": self.workspace.lease, "key": "", "stdout_offset": 0, "stderr_offset": 0}
         pace, last, waited = Pace(), 0.0, 0.0
+        servers, turn = self.client._servers, anyio.CapacityLimiter(1)
+
+        async def ask() -> tuple[Any, float]:
+            began = time.monotonic()
+            reply = await servers.call_unnoticed("exec/read", body)
+            took = time.monotonic() - began
+            if pace.is_slow(took) and took < SILENCE_MAX:
+                # A busy event loop slows every call on it, so the call is timed again outside it.
+                timing = functools.partial(servers.time_apart, "exec/read", body, SILENCE_MAX)
+                again = await anyio.to_thread.run_sync(timing, abandon_on_cancel=True, limiter=turn)
+                took = min(took, again)
+            return reply, took
+
         while self.disturbance.failure is None:
-            probe = asyncio.create_task(self.client._servers.call_unnoticed("exec/read", body))
+            probe = asyncio.create_task(ask())
             # An outage may have begun as soon as the last answer came.
             silence, asked, was_blocked = PROBE_INTERVAL, time.monotonic(), False
             try:
@@ -203,12 +222,13 @@ class DisposableSession:
                 probe.cancel()
             if isinstance(probe.exception(), Fenced):
                 return
-            if probe.exception() is None and not was_blocked and silence < SILENCE_MAX:
-                self._note_delay(pace.lost_by(asked, time.monotonic()))
+            reply, took = ({}, None) if probe.exception() else probe.result()
+            if took is not None and not was_blocked and silence < SILENCE_MAX:
+                self._note_delay(pace.lost_by(asked, asked + took))
             # A host or a server of an earlier release tells of none.
-            if probe.exception() is None and "outages" in probe.result():
+            if "outages" in reply:
                 # An upgrade starts the host's count again.
-                growth, last = max(probe.result()["outages"] - last, 0), probe.result()["outages"]
+                growth, last = max(reply["outages"] - last, 0), reply["outages"]
                 waited += growth
                 self._note_delay(growth)
                 self.disturbance.processes_waited(waited)
@@ -310,8 +330,22 @@ class DisposableSession:
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(ready.wait(), ENTRYPOINT_WAIT if is_idle else COMMAND_WAIT)
         if not ready.is_set():
-            leaders = await self.require("/bin/sh", "-c", LIST_LEADERS, user=0, cwd="/")
-            self._is_main_idle = not IDLE_PROGRAMS.isdisjoint(os.fsdecode(leaders).split())
+            leaders = _leaders(await self.require("/bin/sh", "-c", LIST_LEADERS, user=0, cwd="/"))
+            self._is_main_idle = not IDLE_PROGRAMS.isdisjoint(leaders.values())
+            # Only process 1 and its supervisors, which have its name, are older.
+            others = (pid for pid, name in leaders.items() if name != leaders.get(1, "(init)"))
+            self._main_pid = min(others, default=None)
+
+    async def _look_at_main_again(self) -> None:
+        """Its setup may end at any time, and any command of the task may then kill it."""
+        if self._is_main_idle or self._main_pid is None or time.monotonic() < self._next_look:
+            return
+        self._next_look = time.monotonic() + COMMAND_WAIT
+        # The task may have broken its own shell by now.
+        with contextlib.suppress(Invalid, TimedOut):
+            options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT)
+            done = await self.exec("/bin/sh", "-c", LIST_LEADERS, **options)
+            self._is_main_idle |= _leaders(done.stdout).get(self._main_pid) in IDLE_PROGRAMS
 
     async def _run_main(
         self, words: list[str], wanted: Container, begun: asyncio.Event, ready: asyncio.Event
@@ -377,6 +411,10 @@ async def _find_or_pull(client: AsyncClient, wanted: Container) -> BaseInfo:
     except NotFound:
         pulled = await client.pull(wanted.base, platform=wanted.architecture)
         return await client.show_base(pulled.base)
+
+
+def _leaders(listing: bytes) -> dict[int, str]:
+    return {int(pid): name for pid, name in re.findall(r"(?m)^(\d+) (.*)$", os.fsdecode(listing))}
 
 
 def _describe(done: CompletedCommand) -> str:

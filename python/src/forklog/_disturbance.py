@@ -27,10 +27,13 @@ class Pace:
         self._spell: float | None = None
         self._counted = 0.0
 
+    def is_slow(self, seconds: float) -> bool:
+        return seconds > self._quickest + EXCESS_MAX
+
     def lost_by(self, asked: float, answered: float) -> float:
         """The seconds that this answer adds. A spell is recognised late, and counted in full."""
         self._quickest = min(self._quickest, answered - asked)
-        if answered - asked <= self._quickest + EXCESS_MAX:
+        if not self.is_slow(answered - asked):
             self._spell = None
         elif self._spell is None or asked - self._counted > SILENCE_MAX * 2:
             self._spell = self._counted = asked

@@ -137,6 +137,22 @@ class Servers:
         """As `call`, for one that nobody waits for, so that `on_delay` is not told of it."""
         return await self.persist(lambda url: self._ask(url, name, body), is_awaited=False)
 
+    def time_apart(self, name: str, body: Mapping[str, Any], patience: float) -> float:
+        """The seconds that the server in use takes to answer. It needs a thread of its own."""
+
+        async def timed() -> float:
+            apart = Servers(self._endpoint, patience)
+            try:
+                began = time.monotonic()
+                await asyncio.wait_for(apart._ask(self._urls[0], name, body), patience)
+                return time.monotonic() - began
+            except (ForklogError, OSError):
+                return patience
+            finally:
+                await apart.close()
+
+        return asyncio.run(timed())
+
     async def ask(self, server: int, name: str, body: Mapping[str, Any]) -> Any:
         """Makes one attempt, on the server with this number."""
         return await self._ask(self._endpoint.urls[server], name, body)
