@@ -1,11 +1,14 @@
 """A machine-wide `sync` would wait for other tests' hosts, so it runs only in a virtual machine."""
 
+import json
+import re
 import shutil
 import subprocess
 
 import pytest
 
 from harness import BINARY, TRIGGER, Scene, known_issue, promise
+from images import busybox_layer, write_image
 from test_old_kernels import CLONE, KERNEL
 
 GUEST = """
@@ -23,6 +26,34 @@ for _ in $(seq "$2"); do [ -e returned ] || sleep 1; done
 forklog cluster thaw host-0
 wait
 """
+TWO_HOSTS = """
+forklog() { "$0" --timeout=300 --json "$@"; }
+lease_on() { forklog resume "$(forklog create "$base" | jq -r .session)" --host=$1 | jq -r .lease; }
+export FORKLOG_CLUSTER=/tmp/cluster
+cd /tmp
+forklog cluster up --servers=1 --hosts=2 --shards=1 --runtime=runc >/dev/null
+base=$(forklog import --oci "$3" | jq -r .base)
+own=$(lease_on host-1)
+forklog exec "$own" -- sync
+lease_on host-0
+[ "$1" = False ] || forklog cluster freeze host-0
+(echo "outcome $(forklog exec "$own" --time-limit="$2" -- sync | jq -c .)"; touch returned) &
+for _ in $(seq 90); do [ -e returned ] || sleep 1; done
+forklog cluster thaw host-0
+wait
+"""
+
+
+def in_guest(scene: Scene, script: str, *arguments: object) -> str:
+    # The guest has a /tmp of its own, which would hide a program there.
+    program = shutil.copy(BINARY, scene.directory)
+    words = ["bash", "-ec", script, program, *arguments]
+    # The guest's disk then goes with the scene, however the test ends.
+    on_kernel = ["env", f"TMPDIR={scene.directory}", CLONE / "scripts/on-kernel", KERNEL]
+    guest = scene.spawn(*on_kernel, *words, stdout=subprocess.PIPE)
+    said = guest.communicate()[0].decode()
+    assert guest.returncode == 0, said
+    return said
 
 
 @pytest.mark.heavy
@@ -31,12 +62,20 @@ wait
     text="A machine-wide `sync` waits for a frozen host, even if its mounts have nothing to save.",
 )
 def test_a_machine_wide_sync_waits_for_no_idle_mount(scene: Scene) -> None:
-    # The guest has a /tmp of its own, which would hide a program there.
-    program = shutil.copy(BINARY, scene.directory)
-    words = ["bash", "-ec", GUEST, program, TRIGGER, 10 if TRIGGER else 120]
-    # The guest's disk then goes with the scene, however the test ends.
-    on_kernel = ["env", f"TMPDIR={scene.directory}", CLONE / "scripts/on-kernel", KERNEL]
-    guest = scene.spawn(*on_kernel, *words, stdout=subprocess.PIPE)
-    said = guest.communicate()[0].decode()
-    assert guest.returncode == 0, said
+    said = in_guest(scene, GUEST, TRIGGER, 10 if TRIGGER else 120)
     promise("sync has returned" in said, said)
+
+
+@pytest.mark.heavy
+@known_issue(
+    harm="wrong answer",
+    text="A command's `sync` waits for a frozen host of other leases on the same machine, and that "
+    "counts against its time limit.",
+)
+def test_a_sync_that_waits_for_another_host_is_not_timed_out(scene: Scene) -> None:
+    layout = scene.directory / "layout"
+    write_image(layout, [busybox_layer(scene.directory)], {"Env": ["PATH=/bin"]})
+    said = in_guest(scene, TWO_HOSTS, TRIGGER, 10 if TRIGGER else 120, layout)
+    (outcome,) = map(json.loads, re.findall(r"outcome (\{.*\})", said))
+    assert TRIGGER or outcome.get("exit") == 0, outcome
+    promise(not outcome.get("timed_out"), outcome)
