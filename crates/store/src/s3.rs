@@ -40,6 +40,7 @@ const BUFFERED_BYTES_MAX: usize = 4 << 20;
 const SLOWEST_BYTES_PER_SECOND: f64 = 50e3;
 /// The most packs that flow control has in flight at once.
 const UPLOADS_SHARING_MAX: usize = 64;
+const DELETE: &str = "delete";
 const DENIAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct S3Store {
@@ -134,14 +135,14 @@ impl S3Store {
         Ok(Some(Object { bytes, version }))
     }
 
-    async fn delete_one(&self, key: &str, started: tokio::time::Instant) -> Result<()> {
-        if let Err(error) = bounded(TIMEOUT, self.client.delete(&self.path(key)?)).await?
-            && Refusal::behind(&error).is_none_or(|no| no.code != "NoSuchKey")
+    async fn delete_one(&self, key: &str) -> Result<()> {
+        let outcome = bounded(TIMEOUT, self.client.delete(&self.path(key)?)).await?;
+        let refusal = outcome.as_ref().err().and_then(Refusal::behind);
+        self.deletes.note(refusal.is_some_and(|no| matches!(no.status, 429 | 503)));
+        if let Err(error) = &outcome
+            && refusal.is_none_or(|no| no.code != "NoSuchKey")
         {
-            if Refusal::behind(&error).is_some_and(|no| matches!(no.status, 429 | 503)) {
-                self.deletes.note_refusal(started);
-            }
-            return Err(self.explain("delete", key, &error));
+            return Err(self.explain(DELETE, key, error));
         }
         Progress::report();
         Ok(())
@@ -226,6 +227,9 @@ impl S3Store {
                 .with_hint("forklog needs an S3 service with conditional writes"),
             Some((429 | 503, _)) => {
                 Progress::report_throttled();
+                if verb != DELETE {
+                    self.deletes.note_others_refusal();
+                }
                 Error::unavailable(message)
             }
             _ => Error::unavailable(message),
@@ -309,9 +313,8 @@ impl Store for S3Store {
     async fn delete(&self, keys: &[String]) -> Result<()> {
         for batch in keys.chunks(DELETES_AT_ONCE) {
             // One key of each batch waits at a time, so that all batches advance.
-            let passed =
-                stream::iter(batch).then(|key| self.deletes.pass().map(move |at| (key, at)));
-            let deletes = passed.map(|(key, at)| self.delete_one(key, at));
+            let passed = stream::iter(batch).then(|key| self.deletes.pass().map(move |()| key));
+            let deletes = passed.map(|key| self.delete_one(key));
             let outcomes: Vec<_> = deletes.buffer_unordered(batch.len()).collect().boxed().await;
             outcomes.into_iter().collect::<Result<()>>()?;
         }

@@ -21,6 +21,7 @@ mod spacing;
 mod stats;
 #[cfg(test)]
 mod tests;
+mod turnstile;
 
 pub use bandwidth::Bandwidth;
 pub use budget::{Backoff, Budget};
@@ -28,5 +29,5 @@ pub use limiter::{Limiter, Permit, Transfer};
 pub use pace::Pace;
 pub use priority::{Demand, Interest, Priority};
 pub use progress::Progress;
-pub use spacing::Turnstile;
 pub use stats::{FlowStats, Link};
+pub use turnstile::Turnstile;

@@ -8,8 +8,7 @@
 
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 /// Timers cannot keep a shorter gap.
 const GAP_MIN: Duration = Duration::from_millis(5);
@@ -18,29 +17,6 @@ const GAP_MAX: Duration = Duration::from_secs(2);
 const WIDENING: f64 = 1.4;
 /// The gap is a half after this long with no refusal, and all but gone after twice as long.
 const HALVES_IN: Duration = Duration::from_millis(1700);
-
-/// Spaces out requests that pass no limiter.
-#[derive(Default)]
-pub struct Turnstile {
-    spacing: Mutex<Spacing>,
-    /// Held while waiting for the gap, so that requests keep their order.
-    next_to_start: tokio::sync::Mutex<()>,
-}
-
-impl Turnstile {
-    /// Returns the time at which the request may start.
-    pub async fn pass(&self) -> Instant {
-        let _next = self.next_to_start.lock().await;
-        while let Err(wait) = { self.spacing.lock().try_start() } {
-            sleep(wait).await;
-        }
-        Instant::now()
-    }
-
-    pub fn note_refusal(&self, started: Instant) {
-        self.spacing.lock().widen(started);
-    }
-}
 
 #[derive(Default)]
 pub struct Spacing {
