@@ -94,4 +94,3 @@ def test_a_collection_leaves_a_limited_store_room_for_commits(scene: Scene) -> N
     collect_strays(scene, is_past_thirty_a_second)
     # Each refusal stands for a chance that a commit was refused too.
     promise(len(refused) < STRAYS, len(refused))
-    print("REFUSED", len(refused))

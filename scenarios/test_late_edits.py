@@ -11,7 +11,7 @@ from buckets import Bucket, Node
 from harness import BINARY, TRIGGER, Scene, eventually, promise
 
 
-@pytest.mark.parametrize("edited", ["configuration", "keys", "credentials"])
+@pytest.mark.parametrize("edited", ["configuration", "keys", "credentials", "certificate"])
 def test_an_edit_just_before_a_reloads_start_ends_no_mount(scene: Scene, edited: str) -> None:
     bucket, program = Bucket(scene), Path("forklog").absolute()
     cluster, config = bucket.up("c"), Path("host.toml").absolute()
@@ -27,6 +27,7 @@ def test_an_edit_just_before_a_reloads_start_ends_no_mount(scene: Scene, edited:
         "configuration": f"echo 'capacty = 1' >> {config}",
         "keys": f"echo > {keys}",
         "credentials": f"rm {cluster.directory}/nodes/host-0/credentials/*",
+        "certificate": f"touch {cluster.directory}/nodes/host-0/credentials/tls.pem",
     }
     edit = edits[edited] if TRIGGER else ":"
     script = f'case "$*" in *--check) ;; *) {edit};; esac; exec {BINARY} "$@"'

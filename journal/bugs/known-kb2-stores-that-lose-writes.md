@@ -8,7 +8,7 @@
 
 **Fix.** A server does not start if the store says that its trial objects will expire. S3 documents the header `x-amz-expiration` for this, and that directory buckets put only `NotImplemented` in it. A replica or a partial restore whose log is behind the rest [stays closed](known-kb1-newest-slots-lost.md), and nodes on different replicas [fail their proof](host-left-on-old-bucket.md) unless the copy arrives at once.
 
-**A second fix.** A rule that came later, or covered only `packs/` or `log/`, went unseen. A pack or a slot whose reply has an expiry date now counts as not stored, and so does the read by which its writer would find it there after all. The save waits as in an outage, and the node logs why. Other reads pass, so that files can be rescued.
+**A second fix.** A rule that came later, or covered only `packs/` or `log/`, went unseen. A pack or a slot whose reply has an expiry date now counts as not stored, and so does the read by which its writer would find it there after all. The save waits as in an outage, and the node logs why. Other reads pass, but a review found that a rule on the log stops reads of sessions too, as any outage of writes does, until it is removed.
 
 **What is left.** What was stored before the rule is saved only by removing the rule in time. One save can still be confirmed if the reply to its write is lost. A node cannot see a rule that the store does not announce, a whole store that went back to one instant, or writes that two regions both accept.
 

@@ -11,3 +11,5 @@
 **Test.** `test_a_server_that_missed_a_rotation_denies_no_good_token` in `scenarios/test_rotated_keys.py`.
 
 **Cost.** For 10 s after a server's only peer has denied it, a bad token is retried before it is `denied`.
+
+**What a review found.** Of two servers, the stale one could drop the sound one, and then had no peer to deny it. That went once a server that hosts deny no longer counted as being in touch with them.

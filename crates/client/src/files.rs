@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::{ChunkRef, Error, ErrorKind, Freshness, PackId, Packs, Result};
 use forklog_protocol::api::{
-    At, FilePath, ListFiles, OpenFiles, OpenedFiles, READ_BYTES_MAX, ReadChunks, Subject, When,
+    At, OpenFiles, OpenedFiles, READ_BYTES_MAX, ReadChunks, Subject, When,
 };
 use forklog_tree::{Chunks, Tree, batches};
 use tokio::sync::{mpsc, oneshot};
@@ -24,14 +24,13 @@ impl Client {
     /// where a long call would also wait for one that is stuck.
     pub async fn settle(&self, at: Subject) -> Result<Subject> {
         let Subject::Session(At { session, when: When::Latest }) = at else { return Ok(at) };
-        let look = ListFiles { at, path: FilePath::new(b""), after: None, limit: Some(1) };
-        Ok(self.call_saving(&look, session).await?.at)
+        Ok(self.call_saving(&OpenFiles { at }, session).await?.at)
     }
 
     /// The exact position or base, and its files, which are fetched as they are read.
     pub async fn open_files(&self, at: Subject) -> Result<(Subject, Tree)> {
         let OpenedFiles { at, snapshot } =
-            self.call(&OpenFiles { at: self.settle(at).await? }).await?;
+            self.call_long(&OpenFiles { at: self.settle(at).await? }).await?;
         let (reads, queue) = mpsc::unbounded_channel();
         tokio::spawn(gather(self.clone(), at.clone(), snapshot.root, queue));
         Ok((at, Tree::open(Chunks::new(Arc::new(Gathering(reads)), CACHE_BYTES), &snapshot)))

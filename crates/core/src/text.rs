@@ -6,11 +6,14 @@ use std::{fs, io};
 
 use parking_lot::Mutex;
 
-static PINNED: Mutex<Option<BTreeMap<PathBuf, Vec<u8>>>> = Mutex::new(None);
+/// A file that is missing has no bytes.
+type Files = BTreeMap<PathBuf, Option<Vec<u8>>>;
+
+static PINNED: Mutex<Option<Files>> = Mutex::new(None);
 
 /// Until [`unpin`], these files read as given and every other as it did first, whatever is written
 /// to them. So what a program checks at its start is what it uses.
-pub fn pin(files: impl IntoIterator<Item = (PathBuf, Vec<u8>)>) {
+pub fn pin(files: impl IntoIterator<Item = (PathBuf, Option<Vec<u8>>)>) {
     PINNED.lock().get_or_insert_default().extend(files);
 }
 
@@ -19,15 +22,16 @@ pub fn unpin() {
 }
 
 pub fn exists(path: &Path) -> bool {
-    path.exists() || PINNED.lock().as_ref().is_some_and(|files| files.contains_key(path))
+    let pinned = PINNED.lock().as_ref().and_then(|files| files.get(path).map(Option::is_some));
+    pinned.unwrap_or_else(|| path.exists())
 }
 
 pub fn read_bytes(path: &Path) -> io::Result<Vec<u8>> {
     if let Some(files) = &mut *PINNED.lock() {
         if !files.contains_key(path) {
-            files.insert(path.into(), fs::read(path)?);
+            files.insert(path.into(), Some(fs::read(path)?));
         }
-        return Ok(files[path].clone());
+        return files[path].clone().ok_or_else(|| io::ErrorKind::NotFound.into());
     }
     fs::read(path)
 }

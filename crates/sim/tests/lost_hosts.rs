@@ -478,3 +478,27 @@ fn a_host_keeps_calling_a_dropped_server_that_it_was_not_given() {
         });
     }
 }
+
+#[test]
+fn a_killed_hosts_leases_lapse_beside_a_server_that_keeps_stalling() {
+    for seed in 0..8 {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 3).await;
+            let follower = rig.fleet.process(&rig.follower());
+            tokio::spawn(async move {
+                loop {
+                    follower.set_life(Life::Frozen);
+                    sleep(SECOND).await;
+                    follower.set_life(Life::Running);
+                    sleep(SECOND * 6 / 5).await;
+                }
+            });
+            sleep(5 * SECOND).await;
+            rig.fleet.kill(&rig.mount.host);
+            let killed = Instant::now();
+            let refusal = rig.client.call(&Save { lease: rig.mount.lease }).await.unwrap_err();
+            assert_eq!(refusal.kind, ErrorKind::Fenced, "seed {seed}");
+            assert!(killed.elapsed() < 10 * SECOND, "seed {seed}: {:?}", killed.elapsed());
+        });
+    }
+}

@@ -93,7 +93,7 @@ impl Http {
     }
 
     /// Whether the answer for an object that will expire could confirm a save. A writer that got no
-    /// yes reads the object to see if it is there. All other reads pass, so that files can be rescued.
+    /// yes reads the object to see if it is there. All other reads pass.
     fn would_confirm(&self, is_write: bool, path: &str) -> bool {
         let mut expiring = self.expiring.lock();
         let is_known = expiring.iter().any(|it| it == path);

@@ -85,7 +85,7 @@ async fn ls(client: &Client, mut call: ListFiles, long: bool) -> Result<Report> 
     call.at = client.settle(call.at).await?;
     let mut files = Vec::new();
     loop {
-        let page = client.call(&call).await?;
+        let page = client.call_long(&call).await?;
         files.extend(page.files);
         (call.at, call.after) = (page.at, page.next);
         if call.after.is_none() {

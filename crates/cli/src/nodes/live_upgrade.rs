@@ -54,8 +54,8 @@ const OFFERED_STORE: &str = "FORKLOG_HAND_OVER_STORE";
 const SEALS_PLACES: &str = "+sealed";
 const RESTART_HINT: &str = "drain the host, and then restart it";
 
-/// Each file of settings, with its bytes.
-type Settings = Vec<(OsString, Vec<u8>)>;
+/// Each file of settings, with its bytes unless it is missing.
+type Settings = Vec<(OsString, Option<Vec<u8>>)>;
 
 pub struct LiveUpgrade {
     /// Noted at the start, since the kernel's answer changes once the file is replaced.
@@ -215,7 +215,10 @@ impl LiveUpgrade {
 
     /// Something that changes whenever the program or a file of its settings is written or replaced.
     fn versions_of_files(&self) -> (impl PartialEq + use<>, Settings) {
-        let read = |path: PathBuf| std::fs::read(&path).ok().map(|bytes| (path.into(), bytes));
+        let read = |path: PathBuf| match std::fs::read(&path) {
+            Err(cause) if cause.kind() != io::ErrorKind::NotFound => None,
+            bytes => Some((path.into(), bytes.ok())),
+        };
         let settings = files_of_settings().into_iter().filter_map(read);
         let program = self.program.metadata().ok();
         let program = program.map(|it| (it.dev(), it.ino(), it.len(), it.modified().ok()));
@@ -240,7 +243,7 @@ fn files_of_settings() -> BTreeSet<PathBuf> {
         }
     }
     // Reading a pipe could wait for ever.
-    files.retain(|path| path.is_file());
+    files.retain(|path| path.is_file() || !path.exists());
     files
 }
 

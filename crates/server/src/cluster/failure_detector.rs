@@ -111,7 +111,7 @@ pub struct FailureDetector {
     hosts: BTreeMap<Address, PeerState>,
     /// Ticks since another server last answered.
     alone_for: u32,
-    /// Ticks since a member was last silent, until it has had time to raise a doubt.
+    /// Ticks since a silent member left the roster, until it has had time to raise a doubt.
     missed_for: Option<u32>,
     /// Ticks since an outsider's last doubt, until it has had time to raise another.
     whole_for: Option<u32>,
@@ -209,7 +209,8 @@ impl FailureDetector {
     /// They may be alive and hear hosts, and have had no time to say so.
     pub fn has_just_lost_peers(&self) -> bool {
         let is_alone = self.peers.values().all(|peer| peer.link.silent >= WORRYING);
-        self.missed_for.is_some() || (is_alone && self.alone_for <= COMPANY_LASTS)
+        let misses_one = self.peers.values().any(|peer| peer.link.silent >= WORRYING);
+        misses_one || self.missed_for.is_some() || (is_alone && self.alone_for <= COMPANY_LASTS)
     }
 
     /// If outsiders, which may hear hosts, keep showing that they are alive, the revision at which
@@ -254,6 +255,11 @@ impl FailureDetector {
     }
 
     pub fn tick(&mut self, roster: &Roster) {
+        // One that answers again passes its heartbeats on, so only one that has gone is waited for.
+        let is_gone = |name| !roster.members.contains_key(name);
+        if self.peers.iter().any(|(name, peer)| is_gone(name) && peer.link.silent >= WORRYING) {
+            self.missed_for = Some(0);
+        }
         self.peers
             .retain(|name, peer| roster.members.get(name).is_some_and(|now| now.run == peer.run));
         for (name, member) in roster.members.iter().filter(|(_, member)| **member != self.me) {
@@ -273,9 +279,6 @@ impl FailureDetector {
             self.missed_for = age(self.missed_for, DOUBT_IS_DUE);
             self.whole_for = age(self.whole_for, COMPANY_LASTS);
             self.slack = self.slack.saturating_sub(1);
-        }
-        if self.peers.values().any(|peer| peer.link.silent >= WORRYING) {
-            self.missed_for = Some(0);
         }
         self.saw(roster);
         // A doubt ages only while the store answers, or a member could not have cleared it.
