@@ -6,6 +6,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 
 [bugs/](bugs) has one entry for each bug that was found in `9e01e68` or in a fix of it: who found it, how it showed,
 its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-fixes](cost-of-the-fixes.md) times them together.
+[documents-against-the-product](documents-against-the-product.md) says what became of each contradiction in that release's manual.
 
 ## The log and its servers
 

@@ -50,17 +50,16 @@ def test_readers_wait_for_a_save_that_advances(scene: Scene) -> None:
 
 def test_readers_outlast_their_timeout_on_a_slow_store(scene: Scene) -> None:
     cluster, proxy = scene.up_behind_proxy()
-    # Its tree is deep enough to take several reads in a row.
-    session = cluster.create(cluster.base("echo first > file; seq 5000 | xargs touch"))
+    session = cluster.create()
     cluster.call("cluster", "restart", "server-0")
     cluster.call("show", session)
 
     def delay_files(request: Request) -> None:
         if request.method == "GET" and "/packs/" in request.path and "/log/" not in request.path:
-            time.sleep(3 * TRIGGER)
+            time.sleep(3.8 * TRIGGER)
 
     proxy.rule = delay_files
-    done = cluster.run("--timeout=5", "cat", session, "file")
+    done = cluster.run("--timeout=3", "cat", session, "file")
     promise(done.out == "first\n", done)
 
 
