@@ -16,5 +16,6 @@ def test_a_sync_waits_for_a_pack_whose_bytes_are_moving(scene: Scene) -> None:
     mount = cluster.resume()
     proxy.bytes_per_second = 1e5 if TRIGGER else 1e8
     (mount.path / "file").write_bytes(os.urandom(3 << 20))
-    done = cluster.run("--timeout=12", "sync", mount.lease)
+    # The pack takes 31 s, and for the last 14 of them it is in buffers and shows no progress.
+    done = cluster.run("--timeout=24", "sync", mount.lease)
     promise(done.code == 0, done)
