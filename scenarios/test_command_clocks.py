@@ -208,7 +208,23 @@ def test_a_slow_store_that_holds_up_a_stream_stops_the_clock(cluster: Cluster, s
     promise(not is_timed_out(done), done.out)
 
 
-@pytest.mark.parametrize(("mebibytes", "rate"), [(2, 4), (8, 1)], ids=["narrow", "very narrow"])
+@pytest.mark.parametrize(
+    ("mebibytes", "rate"),
+    [
+        (2, 4),
+        pytest.param(
+            8,
+            1,
+            marks=known_issue(
+                harm="wrong answer",
+                text="On a link to the store that takes over 2 s to drain a socket's buffers, a"
+                " command's own large saves count as an outage, and can turn its timeout into"
+                " `interrupted`.",
+            ),
+        ),
+    ],
+    ids=["narrow", "very narrow"],
+)
 def test_a_command_that_fills_the_link_to_the_store_stops_no_clock(
     cluster: Cluster, mebibytes: int, rate: int
 ) -> None:
@@ -282,3 +298,25 @@ def test_exec_returns_when_its_container_cannot_start(scene: Scene) -> None:
     has_returned = within(25, lambda: caller.poll() is not None)
     assert held or not TRIGGER
     promise(has_returned)
+
+
+def test_a_store_that_stalls_only_large_uploads_stops_the_clock(scene: Scene) -> None:
+    cluster, proxy = scene.up_behind_proxy("--runtime=runc")
+    mount, save = cluster.container(), "dd if=/dev/urandom of=data bs=1M count=4 conv=fsync"
+    cluster.exec(mount, save).ok()
+    # A second command's clock goes on asking the host while the first one's waits for an answer.
+    other = cluster.start("exec", mount.lease, "--", "sh", "-c", "echo; exec sleep 999")
+    assert other.stdout and other.stdout.readline()
+
+    def is_in_time() -> bool:
+        end = time.monotonic() + 20 * TRIGGER
+
+        def stall(request: Request) -> None:
+            if request.method == "PUT" and len(request.body) > 2 << 20:
+                time.sleep(max(end - time.monotonic(), 0))
+
+        proxy.rule = stall
+        done = cluster.exec(mount, save, "--json", f"--time-limit={6 if TRIGGER else 60}")
+        return not done.json.get("timed_out")
+
+    promise(all(is_in_time() for _ in range(TRIES)))

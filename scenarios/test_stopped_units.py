@@ -106,3 +106,34 @@ def test_the_next_command_hears_of_a_signal_to_an_idle_container(cluster: Cluste
             os.kill(pid, signal.SIGTERM)
     kinds = [cluster.exec(mount, "true", "--json").kind for _ in range(2)]
     promise(kinds == ["interrupted" if TRIGGER else "ok", "ok"], kinds)
+
+
+@pytest.mark.parametrize(
+    ("earlier", "own"),
+    [
+        pytest.param("kill 1;", "", id="earlier command"),
+        pytest.param(
+            "",
+            "kill 1;",
+            id="same command",
+            marks=known_issue(
+                harm="wrong answer",
+                text="A SIGTERM from inside to a container's process 1 hides one from outside that"
+                " comes before any command next starts or ends there, and a command that this ends"
+                " is taken to have ended by itself.",
+            ),
+        ),
+    ],
+)
+def test_a_signal_from_inside_hides_none_from_outside(
+    cluster: Cluster, earlier: str, own: str
+) -> None:
+    command = Marked(f"{own * TRIGGER} trap 'exit 0' TERM; echo; read line; :")
+    mount = cluster.container()
+    cluster.exec(mount, f"{earlier * TRIGGER} :").ok()
+    caller = cluster.start("--json", "exec", mount.lease, *command.words, stdin=subprocess.PIPE)
+    assert caller.stderr and caller.stderr.readline()
+    for pid in reversed(line_to_shim(command.pids()[0])):
+        os.kill(pid, signal.SIGTERM)
+    caller.wait(60)
+    promise(caller.returncode == 125, Result.of(caller))

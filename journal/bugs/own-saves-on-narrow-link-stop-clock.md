@@ -1,4 +1,4 @@
-# On a very narrow link, a command's own saves stopped its clock
+# On a very narrow link, a command's own saves stop its clock (open)
 
 **Found by** the developers, with a guard for [the fix for a slow store](slow-store-counts-against-limit.md). It is older than that.
 
@@ -6,10 +6,6 @@
 
 **Cause.** An upload shows progress only while its connection takes bytes. The time that the buffers on its way then take to drain was silence, and 2 s of that is an outage.
 
-**Fix.** While a command's lease has over 1 MiB to save, and the store's writes have been silent for half a second, the host writes an empty object. If the store takes that, the silence starts afresh. A failed request still counts as it did.
+**What failed.** Smaller socket buffers, of 128 KiB at each end, did not cure it. A small write to the store during the silence, whose success started the silence afresh, did. But it [gave a wrong score when the store stalled only large uploads](stalled-uploads-time-out.md), which is worse than none, and was taken out.
 
-**What failed.** Smaller socket buffers, of 128 KiB at each end, did not cure it.
-
-**Tests.** The case `very narrow` of `test_a_command_that_fills_the_link_to_the_store_stops_no_clock` in `scenarios/test_command_clocks.py`. `test_a_frozen_store_stops_the_clock_of_a_large_save` guards the other side.
-
-**Cost.** Up to two small writes a second during such a silence, and the object `cluster/proofs/writable`. If a store takes small writes and never answers large ones, the clock runs until one of those fails.
+**Tests.** The case `very narrow` of `test_a_command_that_fills_the_link_to_the_store_stops_no_clock` in `scenarios/test_command_clocks.py` is expected to fail. `test_a_frozen_store_stops_the_clock_of_a_large_save` guards the other side.

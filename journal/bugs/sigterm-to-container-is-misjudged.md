@@ -10,7 +10,7 @@
 
 **Options that lost.** The shim's own SIGTERM cannot be forged, but would miss a signal to the container alone.
 
-**What is left.** A SIGTERM from inside that is already pending in the init hides a later one, and so does a machine that forbids all tracing.
+**What is left.** A SIGTERM from inside that is already pending in the init [hides a later one](signal-from-inside-hides-stop.md), and so does a machine that forbids all tracing.
 
 **Test.** The last two tests of `scenarios/test_stopped_units.py`.
 

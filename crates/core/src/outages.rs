@@ -103,21 +103,6 @@ impl Outages {
         Request::begin(&self.0, service).note(Event::Failed);
     }
 
-    /// Makes a small `probe` if the service has been silent for a while, and does not yet count as
-    /// failing. Its success ends the silence, which was then only that of bytes on their way.
-    pub async fn test_silence<T>(&self, service: Service, probe: impl Future<Output = Result<T>>) {
-        let is_in_doubt = |it: &Health| {
-            it.requests > 0 && !it.is_failing && it.silent_since.elapsed() > self.0.silence_max / 4
-        };
-        if self.0.state.lock().services.get(&service).is_some_and(is_in_doubt)
-            && probe.await.is_ok()
-            && let Some(health) = self.0.state.lock().services.get_mut(&service)
-            && !health.is_failing
-        {
-            health.silent_since = Instant::now();
-        }
-    }
-
     /// Runs one attempt at a request. A definite refusal is an answer like any other.
     pub async fn watch<T>(
         &self,

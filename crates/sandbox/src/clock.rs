@@ -347,8 +347,6 @@ async fn answer(host: Host, pace: Arc<Pace>, mut caller: UnixStream) -> io::Resu
     let may_be_slowed = is_light && answer.is_waiting;
     if may_be_slowed {
         pace.look();
-    } else if !is_light {
-        pace.note_saving();
     }
     send(&mut caller, &Answer { slow_time: pace.slow_time(), may_be_slowed, ..answer }).await
 }

@@ -12,8 +12,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use forklog_core::{Condition, Outages, Service, Store};
+use forklog_core::Store;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
@@ -21,8 +20,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// Hosts may read there, and no object has this name.
 const KEY: &str = "cluster/proofs/pace";
-/// Hosts may write there too.
-const WRITTEN_KEY: &str = "cluster/proofs/writable";
 /// The first request also makes a connection.
 const FIRST_PROBES: usize = 3;
 const PAUSE: Duration = Duration::from_millis(250);
@@ -40,7 +37,6 @@ const ROUND_TRIPS_MAX: u32 = 4;
 #[derive(Default)]
 pub struct Pace {
     wanted: Notify,
-    saving: Notify,
     record: Mutex<Record>,
 }
 
@@ -54,9 +50,8 @@ struct Record {
 }
 
 impl Pace {
-    pub fn watch(store: Arc<dyn Store>, first_hop: String, outages: Outages) -> Arc<Self> {
+    pub fn watch(store: Arc<dyn Store>, first_hop: String) -> Arc<Self> {
         let pace = Arc::new(Self::default());
-        tokio::spawn(pace.clone().test_silent_writes(store.clone(), outages));
         let this = pace.clone();
         tokio::spawn(async move {
             for number in 0.. {
@@ -77,21 +72,6 @@ impl Pace {
             }
         });
         pace
-    }
-
-    /// An upload shows no progress while the buffers on its way drain, however long that takes.
-    async fn test_silent_writes(self: Arc<Self>, store: Arc<dyn Store>, outages: Outages) {
-        loop {
-            self.saving.notified().await;
-            let write = async { store.put(WRITTEN_KEY, Bytes::new(), Condition::Always).await };
-            outages.test_silence(Service::StoreWrites, write).await;
-            sleep(PAUSE).await;
-        }
-    }
-
-    /// Says that a lease has much to save.
-    pub fn note_saving(&self) {
-        self.saving.notify_one();
     }
 
     /// Has the store timed soon.

@@ -123,6 +123,7 @@ impl Init {
             let mut text = [0; 8];
             match sys::receive(CHANNEL, &mut text) {
                 Ok((0, _)) => return Ok(false),
+                Ok((len, _)) if text[..len] == *b"null" => sys::discard_signal(sys::SIGTERM),
                 Ok((len, [caller, input, output, errors, cell, ..])) => {
                     self.start(caller, [input, output, errors], cell, text[..len] == *b"true");
                     sys::close(cell);

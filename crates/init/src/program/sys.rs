@@ -21,6 +21,7 @@ const EPIPE: Errno = 32;
 
 pub const SIGTRAP: i32 = 5;
 pub const SIGKILL: i32 = 9;
+pub const SIGTERM: i32 = 15;
 pub const SIGCHLD: i32 = 17;
 pub const SIGCONT: i32 = 18;
 pub const SIGTSTP: i32 = 20;
@@ -282,6 +283,14 @@ pub fn block_only(set: u64) {
 pub fn default_signal(signal: i32) {
     let default = [0usize; 4];
     let _ = syscall!(SYS_rt_sigaction, signal, &raw const default, 0, SIGNAL_SET_BYTES);
+}
+
+/// Drops a blocked `signal` that is pending, which the kernel does when it is told to ignore it.
+pub fn discard_signal(signal: i32) {
+    const SIG_IGN: usize = 1;
+    let ignored = [SIG_IGN, 0, 0, 0];
+    let _ = syscall!(SYS_rt_sigaction, signal, &raw const ignored, 0, SIGNAL_SET_BYTES);
+    default_signal(signal);
 }
 
 pub fn open(dir: Fd, path: &CStr, flags: usize) -> Result<Fd> {

@@ -88,7 +88,7 @@ impl Relay {
         first_hop: String,
         router: &mut Router,
     ) -> Result<ContainerMetrics> {
-        let pace = Pace::watch(store, first_hop, self.host.outages());
+        let pace = Pace::watch(store, first_hop);
         let metrics = clock::serve(self.host.clone(), pace, &self.mount_dir)
             .and_then(|()| ContainerMetrics::listen(&self.mount_dir))
             .map_err(|cause| Error::unavailable(format!("cannot listen for commands: {cause}")))?;

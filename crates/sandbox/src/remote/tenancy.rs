@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use super::cells::Tenant;
 use super::counters::{Counters, Counts};
 use super::streams::has_writer;
-use super::termination::has_sigterm_from_outside;
+use super::termination::{Sender, sender_of_sigterm};
 use crate::greeting;
 use crate::network::ContainerNetwork;
 use crate::supervisor::Ending;
@@ -114,9 +114,17 @@ impl Container {
     async fn end_if_terminated(&self) {
         let Some(tracing) = &self.tracing else { return };
         let _turn = tracing.lock().await;
-        if self.is_alive() && has_sigterm_from_outside(self.process).await {
-            self.is_terminated.store(true, Relaxed);
-            self.kill();
+        if !self.is_alive() {
+            return;
+        }
+        match sender_of_sigterm(self.process).await {
+            Some(Sender::Outside) => {
+                self.is_terminated.store(true, Relaxed);
+                self.kill();
+            }
+            // The kernel would drop a later one for as long as this one is pending.
+            Some(Sender::Inside) => _ = greeting::send(&self.channel.0, &(), &[]),
+            None => {}
         }
     }
 

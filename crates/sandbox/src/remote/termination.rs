@@ -15,21 +15,26 @@ const PAUSES_MAX: u32 = 5000;
 /// A command can queue any number of other signals before it.
 const RECORDS_MAX: usize = 256;
 
-/// No two calls for one `init` may overlap.
-pub async fn has_sigterm_from_outside(init: Pid) -> bool {
+pub enum Sender {
+    Inside,
+    Outside,
+}
+
+/// Who sent the SIGTERM that is pending in `init`, if there is one. No two calls for one may overlap.
+pub async fn sender_of_sigterm(init: Pid) -> Option<Sender> {
     let status = std::fs::read_to_string(format!("/proc/{init}/status")).unwrap_or_default();
     let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
     let pending = pending.and_then(|set| u64::from_str_radix(set.trim(), 16).ok()).unwrap_or(0);
     if pending & (1 << (libc::SIGTERM - 1)) == 0 {
-        return false;
+        return None;
     }
     // The end of its thread lets the init go, even if that never stopped.
     let (tell, told) = oneshot::channel();
     let _ = std::thread::Builder::new().spawn(move || tell.send(trace(init)));
-    told.await.unwrap_or(false)
+    told.await.ok()?
 }
 
-fn trace(init: Pid) -> bool {
+fn trace(init: Pid) -> Option<Sender> {
     // SAFETY: zeroes are a valid record.
     let mut records: [libc::siginfo_t; RECORDS_MAX] = unsafe { std::mem::zeroed() };
     let (flags, nr) = (libc::PTRACE_PEEKSIGINFO_SHARED, RECORDS_MAX as i32);
@@ -38,18 +43,17 @@ fn trace(init: Pid) -> bool {
         // SAFETY: only the request to peek takes addresses, and they are of these two.
         usize::try_from(unsafe { libc::ptrace(request, init.as_raw_pid(), address, data) }).ok()
     };
-    if ptrace(libc::PTRACE_SEIZE, 0, 0).and_then(|_| ptrace(libc::PTRACE_INTERRUPT, 0, 0)).is_none()
-    {
-        return false;
-    }
+    ptrace(libc::PTRACE_SEIZE, 0, 0)?;
+    ptrace(libc::PTRACE_INTERRUPT, 0, 0)?;
     // It fails until the init has stopped.
     let count = (0..PAUSES_MAX).find_map(|_| {
         sleep(PAUSE);
         ptrace(libc::PTRACE_PEEKSIGINFO, &raw const wanted as usize, &raw mut records as usize)
     });
     ptrace(libc::PTRACE_DETACH, 0, 0);
-    records[..count.unwrap_or(0)].iter().any(|it| {
+    let is_outside = records[..count?].iter().any(|it| {
         // SAFETY: a record of `kill` has a sender, who has no id in the init's namespace if outside.
         it.si_signo == libc::SIGTERM && it.si_code == libc::SI_USER && unsafe { it.si_pid() } == 0
-    })
+    });
+    Some(if is_outside { Sender::Outside } else { Sender::Inside })
 }
