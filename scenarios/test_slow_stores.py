@@ -119,3 +119,23 @@ def test_doctor_passes_a_store_that_throttles(scene: Scene) -> None:
     proxy.rule = throttle
     done = cluster.run("doctor")
     promise(done.code == 0, done)
+
+
+@known_issue(
+    harm="other",
+    text="On a slow link, writes that come after a `sync` has begun can end it `unavailable`,"
+    " although its save advances.",
+)
+def test_later_writes_fail_no_sync(scene: Scene) -> None:
+    cluster, mount = write_behind_a_slow_link(scene, 24, 1e6)
+    # The second sync waits for this one's save, and its own then takes in the later writes.
+    cluster.start("sync", mount.lease)
+    time.sleep(4)
+    (mount.path / "small").write_text("small")
+    sync = cluster.start("--timeout=10", "sync", mount.lease)
+    time.sleep(5)
+    if TRIGGER:
+        (mount.path / "later").write_bytes(os.urandom(96 << 20))
+    done = Result.of(sync)
+    cluster.call("cluster", "kill", "host-1")
+    promise(done.code == 0, done)

@@ -268,14 +268,14 @@ fn a_repository_that_leaves_works_with_plain_git() {
 
 #[test]
 fn programs_that_take_turns_in_an_overlay_and_under_it_all_find_their_settings() {
-    let script = r#"unshare -m bash -ec 'w=$PWD; mount -t tmpfs t $0; cd $0; mkdir u w m
+    let script = r#"echo >.git/changed
+        unshare -m bash -ec 'w=$PWD; mount -t tmpfs t $0; cd $0; mkdir u w m
         mount -t overlay o -o lowerdir=$w,upperdir=u,workdir=w m; echo x >>m/f
         for round in 1 2; do for command in "status -s" "log -1" diff "rev-parse HEAD"; do
             git -C m $command; git -C $w $command; git -C $w --git-dir=$0/m/.git $command
             cat m/.git/.forklog-git-hook
         done; done >/dev/null
-        git -C m commit -qam edit; git -C m status -s' "$(mktemp -dp ~)"
-        echo >.git/changed; git status >/dev/null; looks"#;
+        git -C m commit -qam edit; git -C m status -s' "$(mktemp -dp ~)"; looks"#;
     let repository = Repository::new();
     let mount = repository.cluster.resume(&repository.fork(), "");
     let seen = repository.output(&format!("cd {};", mount.path.display()), script);
