@@ -39,3 +39,23 @@ few percent. Storms, merges and imports were not timed by themselves.
 
 Syncs and the whole run are about 8% slower at the median, and being ready takes about 60 ms longer. The episodes' ranges
 overlap. In the second run of `a718eff` the machine waited 78 s for its processors, and in the others 3 to 16 s.
+
+## With all the fixes
+
+`9e01e68` and `7f83fb2` ran in the same way, with `--case warm`.
+
+| seconds, in the order of the runs | `9e01e68` | `7f83fb2` |
+|---|---|---|
+| cold: ready, p99 | 0.45, 0.41, 0.46 | 0.46, 0.47, 0.51 |
+| cold: the episode, p50 | 4.53, 3.75, 3.85 | 4.11, 3.87, 4.42 |
+| warm: ready, p99 | 0.38, 0.45, 0.33 | 0.39, 0.39, 0.37 |
+| warm: a child's syncs, p50 | 0.287, 0.285, 0.256 | 0.296, 0.530, 0.266 |
+| warm: its search, p50 | 0.76, 0.85, 0.82 | 1.03, 0.93, 1.03 |
+| warm: the episode, p50 | 2.92, 3.21, 3.17 | 4.04, 3.90, 3.91 |
+| warm: the episode, p99 | 3.70, 3.65, 3.89 | 4.53, 4.72, 4.38 |
+| the whole run | 72, 67, 73 | 86, 102, 102 |
+| its CPU | 785, 739, 713 | 811, 788, 821 |
+
+The warm episode is 23% slower at the median, and the ranges no longer overlap. The likeliest cause is that a mount now hears
+every `open`, but no fix was timed by itself. The whole run is 42% longer, which its episodes do not explain, and I did not find
+where that time goes. In the third pair the machine waited 38 and 58 s for its processors, and in the others 6 to 11 s.
