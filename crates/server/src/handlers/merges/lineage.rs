@@ -26,8 +26,9 @@ use crate::ShardLeader;
 
 /// Enough for a thousand plain links, and within what a merge reserves at its start.
 const FIRST_LINKS_BYTES: u64 = 512 << 10;
-/// An answer is held as the leader's links, as bytes on either side, and as the merge's links.
-const ANSWER_COPIES: u64 = 4;
+/// An answer is held as the leader's links, as bytes on either side, and as the merge's links. The
+/// buffer of bytes doubles as it grows, and the allocator keeps what was freed for a while.
+const ANSWER_COPIES: u64 = 8;
 /// What a list or a glob takes besides its contents.
 const PART_BYTES: usize = 48;
 
