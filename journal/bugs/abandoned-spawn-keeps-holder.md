@@ -14,6 +14,6 @@ A leader that dies forgets its stranded leases. So a call that asks a live host 
 
 **What is left.** After a change of leader, `show` has such a holder, as lapsed, until some call needs the session.
 
-**Tests.** `test_a_spawn_that_is_not_repeated_leaves_no_holder` and `test_a_lease_that_its_leader_never_delivered_holds_up_no_fork` in `scenarios/test_unfinished_resumes.py`.
+**Tests.** `test_a_spawn_that_is_not_repeated_leaves_no_holder` and `test_a_lease_that_its_leader_never_delivered_holds_up_no_fork` in `scenarios/sessions/test_unfinished_resumes.py`.
 
 **Cost.** A `fenced` for a lease that a live host of 9e01e68 has dropped takes up to a second longer, since that host sends no word.

@@ -12,6 +12,6 @@
 
 **Wrong guess.** A sparse file in a directory does no harm, since exports keep holes. The first test used one, and passed without the fix.
 
-**Test.** `test_endless_output_does_not_void_an_agents_zero`, `test_a_file_that_would_fill_the_disk_does_not_void_an_agents_zero`, `test_a_spoilt_container_does_not_void_an_agents_zero` and `test_a_long_path_does_not_void_an_agents_zero` in `scenarios/test_harbor_transfers.py`.
+**Test.** `test_endless_output_does_not_void_an_agents_zero`, `test_a_file_that_would_fill_the_disk_does_not_void_an_agents_zero`, `test_a_spoilt_container_does_not_void_an_agents_zero` and `test_a_long_path_does_not_void_an_agents_zero` in `scenarios/adapters/test_harbor_transfers.py`.
 
 **Cost.** One more command at a trial's start. An artifact of over a quarter of the free disk is left out. Several large downloads at once can still fill it together.

@@ -12,6 +12,6 @@ The review of this fix found another way: BusyBox's `touch` refuses a log's time
 
 **What is left.** An agent can still void its trial by filling the trainer's disk, from reading by removing `touch`, or by passing the documented limits on a file or on output.
 
-**Test.** `test_a_long_path_does_not_void_an_agents_zero` in `scenarios/test_harbor_transfers.py`.
+**Test.** `test_a_long_path_does_not_void_an_agents_zero` in `scenarios/adapters/test_harbor_transfers.py`.
 
 **Cost.** Such files are missing from the copy.

@@ -8,7 +8,7 @@
 
 **Fix.** The container's namespace drops a packet from any address to which it has no route.
 
-**Test.** `test_only_listed_addresses_reach_a_udp_socket` in `scenarios/test_container_helpers.py`.
+**Test.** `test_only_listed_addresses_reach_a_udp_socket` in `scenarios/confinement/test_container_helpers.py`.
 
 **Cost.** None.
 
@@ -20,6 +20,6 @@
 
 **Options that lost.** A filter of `tc` runs after packet sockets. Taking those or raw sockets away would break `tcpdump` and `ping`.
 
-**Test.** `scenarios/test_packet_sockets.py`.
+**Test.** `scenarios/confinement/test_packet_sockets.py`.
 
 **Cost.** The kernel copies each large packet once more. A host that may not load XDP programs starts no container that has a list.

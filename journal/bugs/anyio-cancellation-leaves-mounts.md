@@ -8,6 +8,6 @@
 
 **Fix.** The pause runs as a task, and the block waits for it through any number of cancellations before it passes them on. A shield alone would have left the task to a client and an event loop that were about to close.
 
-**Test.** `scenarios/test_cancelled_blocks.py`.
+**Test.** `scenarios/clients/test_cancelled_blocks.py`.
 
 **Cost.** A cancellation waits for the pause, which in an outage takes the client's timeout. Under anyio that wait keeps a core busy.

@@ -8,7 +8,7 @@
 
 **Fix.** Every download first looks for its directory in the saved position. If only the session is there, the download fails by itself and the trial goes on. Harbor's own provider uses `docker cp`, which cannot copy from `/dev` either. No Docker was run.
 
-**Test.** `test_an_artifact_in_shared_memory_does_not_void_an_agents_zero` in `scenarios/test_harbor_transfers.py`.
+**Test.** `test_an_artifact_in_shared_memory_does_not_void_an_agents_zero` in `scenarios/adapters/test_harbor_transfers.py`.
 
 **Wrong guess.** The first fix caught the export's error, and left a file in such a directory as it was.
 

@@ -10,6 +10,6 @@
 
 **Options that lost.** Keeping the time of a check that found damage would compare two ages that are read in turn, so the same damage could interrupt two commands.
 
-**Tests.** `test_a_reload_forgets_no_damage_that_a_job_met` and `test_a_job_that_meets_damage_again_interrupts_again` in `scenarios/test_forgotten_damage.py`.
+**Tests.** `test_a_reload_forgets_no_damage_that_a_job_met` and `test_a_job_that_meets_damage_again_interrupts_again` in `scenarios/outcomes/test_forgotten_damage.py`.
 
 **Cost.** One more request to the mount for each command, once it has met damage. Damage from before a lease's first command now interrupts that one, and a lease that is used through both `exec` and `enter` tells each.

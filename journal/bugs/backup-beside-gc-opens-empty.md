@@ -10,6 +10,6 @@
 
 Doing this only in the hourly survey was rejected, since a few resumes carry the counter past the evidence. Doing it at every takeover would add a listing of the whole shard to each failover. A copy is always opened by a server that has not seen the shard led, so only such a server lists.
 
-**Tests.** `a_log_that_is_older_than_a_pack_stays_closed_until_the_pack_is_gone` in `crates/control/server/tests/damage.rs`, and `scenarios/test_restores.py`, which also follows the procedure in `docs/operations.md`. The older test of a stray pack gave it a number that its shard had never given out, and so required this very loss. It now gives the number out first.
+**Tests.** `a_log_that_is_older_than_a_pack_stays_closed_until_the_pack_is_gone` in `crates/control/server/tests/damage.rs`, and `scenarios/stores/test_restores.py`, which also follows the procedure in `docs/operations.md`. The older test of a stray pack gave it a number that its shard had never given out, and so required this very loss. It now gives the number out first.
 
 **Cost.** A cold start makes one LIST for each thousand packs of a shard, one after another, and replays the log's tail once more. So does a server that is killed and takes its own place again before its peers have moved its shards.

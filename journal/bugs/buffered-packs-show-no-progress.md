@@ -6,4 +6,4 @@
 
 **What holds.** The save goes on, and a repeated call, or one with a longer timeout, gets it.
 
-**Test.** `test_a_sync_gives_up_on_a_silent_upload_whose_save_goes_on` in `scenarios/test_slow_stores.py` asserts both.
+**Test.** `test_a_sync_gives_up_on_a_silent_upload_whose_save_goes_on` in `scenarios/outcomes/test_slow_stores.py` asserts both.

@@ -12,6 +12,6 @@
 
 **What is left.** A machine so busy that it slows the thread or the server as well still counts as an outage.
 
-**Test.** `test_a_busy_event_loop_is_no_outage_and_hides_none` in `scenarios/test_harbor_scores.py`.
+**Test.** `test_a_busy_event_loop_is_no_outage_and_hides_none` in `scenarios/adapters/test_harbor_scores.py`.
 
 **Cost.** One more call, on a new connection, for each slow probe.

@@ -8,6 +8,6 @@
 
 **Fix.** It is made exact by opening it, which reads no file.
 
-**Test.** `test_readers_outlast_their_timeout_on_a_slow_store` in `scenarios/test_slow_stores.py`.
+**Test.** `test_readers_outlast_their_timeout_on_a_slow_store` in `scenarios/outcomes/test_slow_stores.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** If all that was found damaged in a page has been let go, the page is examined again as it is now. After eight such rounds the answer is `unavailable`, and never `intact`.
 
-**Test.** `test_check_reports_damage_through_a_compaction` in `scenarios/test_missing_objects.py`.
+**Test.** `test_check_reports_damage_through_a_compaction` in `scenarios/stores/test_missing_objects.py`.
 
 **Cost.** None on a sound store, unless a collection overtakes the check.

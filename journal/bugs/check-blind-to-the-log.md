@@ -10,6 +10,6 @@
 
 At first this ran before the families, and a test of `check`'s progress failed, since no byte had been counted after ten round trips. It now runs beside them.
 
-**Test.** `test_check_reads_the_log_from_the_store` in `scenarios/test_restores.py`, for five kinds of object.
+**Test.** `test_check_reads_the_log_from_the_store` in `scenarios/stores/test_restores.py`, for five kinds of object.
 
 **Cost.** `check` reads every shard's checkpoint and lists its packs. `check S` reads the checkpoint of one whole shard.

@@ -10,6 +10,6 @@
 
 My first version passed such a copy. A session pins a proxy in its own shard, and it is the proxy's pin on the base that is missing. No listing has proxies, so `check` now follows pins to them.
 
-**Test.** `test_check_finds_a_base_that_is_not_kept_for_its_session` in `scenarios/test_restores.py`.
+**Test.** `test_check_finds_a_base_that_is_not_kept_for_its_session` in `scenarios/stores/test_restores.py`.
 
 **Cost.** One call between servers for each pin.

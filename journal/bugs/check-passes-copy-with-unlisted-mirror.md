@@ -10,6 +10,6 @@
 
 **What was rejected.** Having each new leader confirm its mirrors before it uses them. That would mend such a copy, but a `create` would again need shard 0 after every failover, and the copy may have other faults.
 
-**Test.** `scenarios/test_mixed_copies.py`, with either shard the older.
+**Test.** `scenarios/stores/test_mixed_copies.py`, with either shard the older.
 
 **Cost.** A call for each 256 mirrors of a shard. It is a new call between servers.

@@ -8,6 +8,6 @@
 
 **Fix.** Only a body that ends with its connection is asked for again.
 
-**Test.** `test_a_chunked_layer_is_asked_for_once` in `scenarios/test_unmeasured_layers.py`. Its first draft also counted the configuration, which a pull reads twice anyway.
+**Test.** `test_a_chunked_layer_is_asked_for_once` in `scenarios/transfers/test_unmeasured_layers.py`. Its first draft also counted the configuration, which a pull reads twice anyway.
 
 **Cost.** None.

@@ -10,4 +10,4 @@
 
 **Why it stays.** The caller chooses with `ttl`, or with a `with` block on the workspace. Docker does the same. In the source of its Python package, 7.2.0, `DockerClient.close` calls `close` on a `requests.Session`, which only clears pools of connections and sends nothing to the daemon. That was read, and not run.
 
-**Test.** `test_a_closed_clients_mount_stays_unless_it_has_a_ttl` in `scenarios/test_closed_clients.py` asserts both halves.
+**Test.** `test_a_closed_clients_mount_stays_unless_it_has_a_ttl` in `scenarios/clients/test_closed_clients.py` asserts both halves.

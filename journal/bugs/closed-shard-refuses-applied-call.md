@@ -10,6 +10,6 @@
 
 **What is left.** The repeat of a call that applied hears `corrupt` if its shard has been damaged since.
 
-**Tests.** `the_stores_refusal_of_a_shards_log_is_not_passed_off_as_that_of_a_call` in `crates/control/server/tests/sessions/damaged_replies.rs`, and `test_a_call_that_applied_is_not_refused` in `scenarios/test_odd_store_replies.py`.
+**Tests.** `the_stores_refusal_of_a_shards_log_is_not_passed_off_as_that_of_a_call` in `crates/control/server/tests/sessions/damaged_replies.rs`, and `test_a_call_that_applied_is_not_refused` in `scenarios/stores/test_odd_store_replies.py`.
 
 **Cost.** While the store denies a server's keys, a call to a shard that it has yet to open waits for its timeout, where it used to be `denied` at once.

@@ -8,6 +8,6 @@
 
 **Fix.** A host is killed only once its uploads have stood still for the timeout. All three commands then warn of it.
 
-**Test.** `test_a_host_that_is_saving_is_not_killed` and `test_a_host_that_had_to_be_killed_is_named` in `scenarios/test_slow_stores.py`.
+**Test.** `test_a_host_that_is_saving_is_not_killed` and `test_a_host_that_had_to_be_killed_is_named` in `scenarios/outcomes/test_slow_stores.py`.
 
 **Cost.** These commands last as long as the backlog does.

@@ -8,6 +8,6 @@
 
 **Fix.** Each variable replaces only itself, and an empty one removes it. The two keys and the session token are replaced together, and only if both keys are given.
 
-**Test.** `test_cluster_up_keeps_its_saved_keys` and `test_new_keys_replace_a_saved_session_token` in `scenarios/test_remembered_settings.py`.
+**Test.** `test_cluster_up_keeps_its_saved_keys` and `test_new_keys_replace_a_saved_session_token` in `scenarios/nodes/test_remembered_settings.py`.
 
 **Cost.** None.

@@ -16,7 +16,7 @@ Where only the extents of a file differ, the merge compares its bytes.
 ## Test
 
 `compaction_neither_stops_a_fast_forward_nor_touches_a_file` in `crates/files/merge/tests/merges/times.rs`, and
-`scenarios/test_compacted_merges.py`, whose two tests were expected failures.
+`scenarios/merges/test_compacted_merges.py`, whose two tests were expected failures.
 
 ## Cost
 

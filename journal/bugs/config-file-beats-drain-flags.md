@@ -8,6 +8,6 @@
 
 **Fix.** For every command, a setting is left out if a flag or a variable that conflicts with it is given.
 
-**Test.** `test_a_drain_flag_beats_the_configuration_file` in `scenarios/test_remembered_settings.py`.
+**Test.** `test_a_drain_flag_beats_the_configuration_file` in `scenarios/nodes/test_remembered_settings.py`.
 
 **Cost.** A command with a configuration file parses its line twice.

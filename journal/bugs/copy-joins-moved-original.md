@@ -12,6 +12,6 @@
 
 **What is left.** A clone of the whole disk keeps path and inode, so on another machine it joins its original. Nothing in the directory differs, and its nodes are then further nodes of that cluster.
 
-**Tests.** `test_a_copy_does_not_join_an_original_that_runs_elsewhere` and `test_a_copy_at_its_originals_path_starts_only_once_it_is_adopted` in `scenarios/test_moved_clusters.py`.
+**Tests.** `test_a_copy_does_not_join_an_original_that_runs_elsewhere` and `test_a_copy_at_its_originals_path_starts_only_once_it_is_adopted` in `scenarios/nodes/test_moved_clusters.py`.
 
 **Cost.** A restore of such a directory, or a move to another filesystem, needs `--adopt` once.

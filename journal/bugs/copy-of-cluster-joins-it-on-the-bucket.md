@@ -10,6 +10,6 @@
 
 **What it does not see.** A copy on another machine, or an original that has itself been moved, is like any two clusters that are given one `--store`.
 
-**Test.** `test_a_copy_does_not_join_its_original_on_the_users_bucket` in `scenarios/test_moved_clusters.py`.
+**Test.** `test_a_copy_does_not_join_its_original_on_the_users_bucket` in `scenarios/nodes/test_moved_clusters.py`.
 
 **Cost.** None.

@@ -10,4 +10,4 @@
 
 **What would not do.** A repeat could take a lease that has neither a `Lost` nor a `Released` row for given up. But a failed resume after a lost lease has a `Lost` row, and a lease that ended before there were such rows has none, so it would get a second mount.
 
-**Test.** `test_a_resume_that_mounted_nowhere_can_be_repeated_after_a_crash` in `scenarios/test_unfinished_resumes.py`.
+**Test.** `test_a_resume_that_mounted_nowhere_can_be_repeated_after_a_crash` in `scenarios/sessions/test_unfinished_resumes.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** In an outage, it takes a second Ctrl-C to leave at once.
 
-**Test.** `test_ctrl_c_kills_the_blocking_clients_command` in `scenarios/test_trainer_recovery.py`.
+**Test.** `test_ctrl_c_kills_the_blocking_clients_command` in `scenarios/clients/test_trainer_recovery.py`.

@@ -10,6 +10,6 @@
 
 **Options that lost, and what is left.** A fault between a caller and the servers still counts as a slow reader, since a caller could otherwise stop the clock at will. A server of an earlier release lacks the call, and is taken to be in reach.
 
-**Test.** `test_a_cut_from_servers_to_the_host_stops_the_clock` in `scenarios/test_command_clocks.py`.
+**Test.** `test_a_cut_from_servers_to_the_host_stops_the_clock` in `scenarios/outcomes/test_command_clocks.py`.
 
 **Cost.** The new call `host/call-back`, up to four times a second for each lease with such a command. It reads nothing from the store.

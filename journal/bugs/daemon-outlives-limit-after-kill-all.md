@@ -8,6 +8,6 @@
 
 **Fix.** It knows them by [their mark](busy-command-outlives-its-limit.md).
 
-**Test.** `test_a_time_limit_kills_a_daemon_after_kill_all` in `scenarios/test_command_kills.py`, and `test_a_time_limit_kills_a_daemon` in `scenarios/test_gvisor_gaps.py`.
+**Test.** `test_a_time_limit_kills_a_daemon_after_kill_all` in `scenarios/commands/test_command_kills.py`, and `test_a_time_limit_kills_a_daemon` in `scenarios/commands/test_gvisor_gaps.py`.
 
 **Cost.** None.

@@ -18,7 +18,7 @@ Under gVisor there is no cgroup, and the tested release has no subreapers, so th
 
 **What is left.** runc or crun that is told to make no cgroups has only the mark, and Linux gives the init no right to add the filter.
 
-**Tests.** `test_a_time_limit_kills_a_daemon_that_has_shed_its_mark` in `scenarios/test_command_kills.py`, and `scenarios/test_command_cgroups.py`.
+**Tests.** `test_a_time_limit_kills_a_daemon_that_has_shed_its_mark` in `scenarios/commands/test_command_kills.py`, and `scenarios/commands/test_command_cgroups.py`.
 
 **Cost.** A read or two of the cgroup for each command that is killed.
 

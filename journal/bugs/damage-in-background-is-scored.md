@@ -8,6 +8,6 @@
 
 **Fix.** The check reaches back to the last command's check. A shim keeps that time, and `enter` keeps it in a file in the lease's registration.
 
-**Test.** `test_damage_between_two_commands_interrupts_the_next` in `scenarios/test_command_damage.py`.
+**Test.** `test_damage_between_two_commands_interrupts_the_next` in `scenarios/outcomes/test_command_damage.py`.
 
 **Cost.** Damage that anything else meets in the mount, such as a `get`, also interrupts one command.

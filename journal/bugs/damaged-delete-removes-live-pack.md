@@ -10,4 +10,4 @@
 
 **Cost.** A request for each object, where one took a thousand. That is about two more for each commit, once a checkpoint has passed it. S3 does not charge for them, but they count against a prefix's rate. At 30 ms each, 32 at once come to about a thousand objects a second for each batch (calculated, not measured).
 
-**Tests.** `scenarios/test_damaged_deletes.py`. Its first test fails on the old program. Its second has the store limit the rate of deletes.
+**Tests.** `scenarios/stores/test_damaged_deletes.py`. Its first test fails on the old program. Its second has the store limit the rate of deletes.

@@ -10,6 +10,6 @@
 
 **Options that lost, and what is left.** A command that succeeded on damaged bytes was not noticed until [a later fix](success-on-damaged-image-is-scored.md).
 
-**Test.** `test_a_damaged_file_of_an_image_is_not_the_commands_doing` in `scenarios/test_command_surroundings.py`.
+**Test.** `test_a_damaged_file_of_an_image_is_not_the_commands_doing` in `scenarios/commands/test_command_surroundings.py`.
 
 **Cost.** A walk of the image after each failed command under `--image`. It was not timed.

@@ -8,6 +8,6 @@
 
 **Fix.** A listing now only suggests. A slot is deleted if it lies after the leader's own fence, where only that leader wrote, or if it has been read and is no fence. A pack must have the checkpoints' family in its name. The test for packs that are newer than the log asks the store again before it refuses a shard.
 
-**Test.** `scenarios/test_damaged_listings.py`.
+**Test.** `scenarios/stores/test_damaged_listings.py`.
 
 **Cost.** A leader's first checkpoint reads the slots of earlier terms once more. One that cannot be decoded is kept.

@@ -8,6 +8,6 @@
 
 **Fix.** A start that fails as `unavailable` or `internal` is `interrupted` if the workspace has met damage meanwhile.
 
-**Test.** `test_damaged_accounts_interrupt_at_once` in `scenarios/test_command_damage.py`.
+**Test.** `test_damaged_accounts_interrupt_at_once` in `scenarios/outcomes/test_command_damage.py`.
 
 **Cost.** None.

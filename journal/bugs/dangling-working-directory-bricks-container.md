@@ -8,7 +8,7 @@
 
 **Fix.** The init always starts in `/`. The shim makes the directory itself, within the root, and goes on if it cannot.
 
-**Test.** `test_a_working_directory_that_leads_nowhere_harms_only_commands_in_it` in `scenarios/test_command_starts.py`.
+**Test.** `test_a_working_directory_that_leads_nowhere_harms_only_commands_in_it` in `scenarios/commands/test_command_starts.py`.
 
 **Cost.** None.
 

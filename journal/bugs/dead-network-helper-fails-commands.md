@@ -8,7 +8,7 @@
 
 **Fix.** The container is killed with it, since its connections are gone, and [a command is told](killed-container-is-silently-replaced.md).
 
-**Test.** `test_a_dead_network_helper_is_not_the_commands_doing` in `scenarios/test_container_helpers.py`.
+**Test.** `test_a_dead_network_helper_is_not_the_commands_doing` in `scenarios/confinement/test_container_helpers.py`.
 
 **Cost.** None.
 

@@ -14,7 +14,7 @@ At first the HTTP client under the library turned a reply that listed any error 
 
 ## Test
 
-The first test of `scenarios/test_odd_store_replies.py`, which gives that reply to either kind of delete.
+The first test of `scenarios/stores/test_odd_store_replies.py`, which gives that reply to either kind of delete.
 
 ## Cost
 

@@ -8,6 +8,6 @@
 
 **Fix.** It is stored under the key alone, and holds the request.
 
-**Test.** `test_a_deleted_sessions_key_takes_no_other_request` in `scenarios/test_repeated_keys.py`. The tests in `crates/control/server/tests/sessions/mirrors.rs` used the bug to send two requests to one shard, and now look for a second key with the same home.
+**Test.** `test_a_deleted_sessions_key_takes_no_other_request` in `scenarios/sessions/test_repeated_keys.py`. The tests in `crates/control/server/tests/sessions/mirrors.rs` used the bug to send two requests to one shard, and now look for a second key with the same home.
 
 **Cost.** A program that used such a key again within a day, for another request, must give a new one.

@@ -10,6 +10,6 @@
 
 **A wrong guess.** Narrowing each batch seemed enough, until the finder's case showed dozens of batches at once.
 
-**Test.** `test_a_collection_leaves_a_limited_store_room_for_commits` in `scenarios/test_damaged_deletes.py` counts the refusals: 5,208 before. `a_failed_change_is_applied_or_not_as_its_fault_says` counts one request for each of its two keys, where it counted one for both.
+**Test.** `test_a_collection_leaves_a_limited_store_room_for_commits` in `scenarios/stores/test_damaged_deletes.py` counts the refusals: 5,208 before. `a_failed_change_is_applied_or_not_as_its_fault_says` counts one request for each of its two keys, where it counted one for both.
 
 **Cost.** A collection on a store that throttles takes longer.

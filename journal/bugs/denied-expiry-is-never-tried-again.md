@@ -8,6 +8,6 @@
 
 **Fix.** It repeats `denied` too.
 
-**Test.** `test_an_expiry_is_tried_again_after_a_denial` in `scenarios/test_ended_leases.py`.
+**Test.** `test_an_expiry_is_tried_again_after_a_denial` in `scenarios/sessions/test_ended_leases.py`.
 
 **Cost.** None.

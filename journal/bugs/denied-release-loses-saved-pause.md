@@ -8,6 +8,6 @@
 
 **Fix.** The release waits too, until the lease is revoked or the host stops.
 
-**Test.** `test_a_pause_waits_for_a_new_token` in `scenarios/test_ended_leases.py`.
+**Test.** `test_a_pause_waits_for_a_new_token` in `scenarios/sessions/test_ended_leases.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** An absolute path loses the fixed path at its start, unless the workspace is an image or has that very path. My first rule kept every path as it was if the workspace had a directory of the fixed path's name, and the review showed that a project at `/app` with its own `app/` still got an empty diff.
 
-**Test.** `scenarios/test_diff_paths.py`.
+**Test.** `scenarios/merges/test_diff_paths.py`.
 
 **Cost.** Two lookups for each such path.

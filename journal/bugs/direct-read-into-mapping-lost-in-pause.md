@@ -17,4 +17,4 @@ So a pause that waited for the second would not end beside the very program that
 
 **Why no fix is possible.** The one call by which a FUSE server can take a mapped page away is `invalidate_inode_pages2`. In `mm/truncate.c`, `invalidate_complete_folio2` says that it "ignores the folio's refcount", and a pin is such a reference. The kernel tells the server of neither the pin nor its end. The bytes are not synced, so no promise covers them: an `msync` after the read fails.
 
-**Test.** `test_a_pause_waits_for_no_direct_read_and_nothing_vouches_for_it` in `scenarios/test_pinned_pages.py` shows that failure, and that the session has the old bytes. It holds the read up in the mount of a frozen host.
+**Test.** `test_a_pause_waits_for_no_direct_read_and_nothing_vouches_for_it` in `scenarios/mounts/test_pinned_pages.py` shows that failure, and that the session has the old bytes. It holds the read up in the mount of a frozen host.

@@ -10,6 +10,6 @@
 
 **What it does not mend.** A race counts only if neither write is throttled. At 30 requests a second, on a loaded machine, the test of the store ran over 2,000 races and had not ended within two minutes.
 
-**Test.** `test_doctor_passes_a_store_that_throttles` in `scenarios/test_slow_stores.py`.
+**Test.** `test_doctor_passes_a_store_that_throttles` in `scenarios/outcomes/test_slow_stores.py`.
 
 **Cost.** A store that answers reads and no writes takes 30 s to diagnose, where it was 10.

@@ -8,6 +8,6 @@
 
 **Fix.** The call names its host, and any other answers `unavailable`. A host of an earlier release is first asked for its name.
 
-**Test.** `test_a_drain_reaches_only_the_named_host` in `scenarios/test_mistaken_identities.py`.
+**Test.** `test_a_drain_reaches_only_the_named_host` in `scenarios/nodes/test_mistaken_identities.py`.
 
 **Cost.** A new call between nodes, `mount/set-draining`. The old one is still served.

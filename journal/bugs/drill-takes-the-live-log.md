@@ -16,6 +16,6 @@
 
 **What is left.** A copy that is put at the original's own address, while the servers are stopped, is the same bytes in the same place, and so is the original. A log that no release after 0.4 has used has no record, and takes the first pair that it sees.
 
-**Tests.** `a_backup_with_the_originals_name_cannot_take_its_log` and `every_new_pair_of_addresses_has_to_be_adopted` in `crates/control/server/tests/damage.rs`. `test_a_drill_leaves_the_live_log_alone` and `test_a_new_route_to_the_main_bucket_needs_a_server_or_an_operator` in `scenarios/test_unseen_mistakes.py`.
+**Tests.** `a_backup_with_the_originals_name_cannot_take_its_log` and `every_new_pair_of_addresses_has_to_be_adopted` in `crates/control/server/tests/damage.rs`. `test_a_drill_leaves_the_live_log_alone` and `test_a_new_route_to_the_main_bucket_needs_a_server_or_an_operator` in `scenarios/stores/test_unseen_mistakes.py`.
 
 **Cost.** With `--log-store`, six more requests at each start, and one empty object that stays. A stopped cluster with a `--log-store` needs `forklog init --adopt` once if either bucket gets a new address.

@@ -10,7 +10,7 @@
 
 **What is left.** On a host that can give commands no cgroups of their own, any kill for memory may still have hit the init.
 
-**Test.** `test_a_command_that_met_a_limit_is_not_blamed_for_a_later_kill` in `scenarios/test_container_deaths.py`.
+**Test.** `test_a_command_that_met_a_limit_is_not_blamed_for_a_later_kill` in `scenarios/outcomes/test_container_deaths.py`.
 
 **Cost.** None.
 

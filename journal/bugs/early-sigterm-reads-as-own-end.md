@@ -12,6 +12,6 @@
 
 That remainder is a limit and no bug. `waitid` gives a parent the child's id, its user and its status, and no sender. A command that handles the signal and exits 0 has the very status of one that got none. Docker learns of an end by the same call, though it was not run for this.
 
-**Tests.** `test_a_signal_that_comes_before_the_hosts_is_not_the_commands_doing`, `test_a_signal_to_a_command_alone_gives_the_status_that_wait_gives` and `test_no_command_can_pass_its_own_signal_off_as_a_stop`, in `scenarios/test_stopped_units.py`.
+**Tests.** `test_a_signal_that_comes_before_the_hosts_is_not_the_commands_doing`, `test_a_signal_to_a_command_alone_gives_the_status_that_wait_gives` and `test_no_command_can_pass_its_own_signal_off_as_a_stop`, in `scenarios/outcomes/test_stopped_units.py`.
 
 **Cost.** One system call for each command.

@@ -10,6 +10,6 @@
 
 **What was rejected.** `syncfs` does not do the same. The kernel sends it to every mount for a machine-wide `sync`, which would then wait out each outage of the servers even on an idle host. Its success still says only what is true, that every write is saved.
 
-**Test.** `test_an_empty_fsync_does_not_succeed_after_fenced` in `scenarios/test_ended_leases.py`.
+**Test.** `test_an_empty_fsync_does_not_succeed_after_fenced` in `scenarios/sessions/test_ended_leases.py`.
 
 **Cost.** Such an `fsync`, as of a directory after its file, takes a call and a read of the store, and waits in an outage.

@@ -10,7 +10,7 @@
 
 **Options that lost, and what is left.** Two clusters on one machine that have the same keys are not told apart while the named one is silent or refuses the token. The note keeps the keys that the host started with, so a token of a newer key needs a server.
 
-**Test.** `scenarios/test_entering_by_id.py`.
+**Test.** `scenarios/confinement/test_entering_by_id.py`.
 
 **Cost.** `enter LEASE` behind a load balancer with no token at all, which worked, is refused.
 

@@ -8,6 +8,6 @@
 
 **Options that lost.** Applying the limits in force would refuse every command, since every session gets defaults once its cluster has a host with a runtime. So only what somebody asked for counts. A cgroup for each sandbox would need root, and a second copy of the code that tells whose doing a kill for memory was. It was not built.
 
-**Tests.** `test_enter_and_run_refuse_a_limit_that_they_cannot_keep` and `test_enter_gives_no_network_to_a_session_that_has_none` in `scenarios/test_command_surroundings.py`.
+**Tests.** `test_enter_and_run_refuse_a_limit_that_they_cannot_keep` and `test_enter_gives_no_network_to_a_session_that_has_none` in `scenarios/commands/test_command_surroundings.py`.
 
 **Cost.** One link for each lease that has such limits, and one `readlink` for each command.

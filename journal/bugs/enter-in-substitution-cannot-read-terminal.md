@@ -8,6 +8,6 @@
 
 **Fix.** The supervisor gives them their default action.
 
-**Test.** `test_it_reads_the_terminal_in_a_substitution` in `scenarios/test_command_jobs.py`.
+**Test.** `test_it_reads_the_terminal_in_a_substitution` in `scenarios/commands/test_command_jobs.py`.
 
 **Cost.** None.

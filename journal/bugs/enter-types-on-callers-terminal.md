@@ -8,7 +8,7 @@
 
 **Fix.** The joiner installs a seccomp filter that refuses `TIOCSTI` and `TIOCLINUX`, for 32-bit and x32 programs too, and whatever the upper half of the request holds. It has `CAP_SYS_ADMIN` in the sandbox's user namespace, so it needs no `no_new_privs`, and `sudo` goes on working. A command that is run in place as another user gets the same filter.
 
-**Test.** `test_it_cannot_type_on_its_callers_terminal` in `scenarios/test_sandbox_confinement.py`. Only x86-64 calls were tried.
+**Test.** `test_it_cannot_type_on_its_callers_terminal` in `scenarios/confinement/test_sandbox_confinement.py`. Only x86-64 calls were tried.
 
 **Cost.** A filter on each system call, which was not measured.
 

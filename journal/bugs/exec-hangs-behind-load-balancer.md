@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_exec_outlasts_a_silent_server_behind_a_balancer` in `scenarios/test_python_waits.py`.
+**Test.** `test_exec_outlasts_a_silent_server_behind_a_balancer` in `scenarios/clients/test_python_waits.py`.

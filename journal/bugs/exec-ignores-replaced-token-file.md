@@ -8,6 +8,6 @@
 
 **Fix.** Every client that takes its token from a file reads it again each second, as nodes do their credentials.
 
-**Test.** `test_a_command_outlasts_its_token` in `scenarios/test_rotated_keys.py`.
+**Test.** `test_a_command_outlasts_its_token` in `scenarios/confinement/test_rotated_keys.py`.
 
 **Cost.** None.

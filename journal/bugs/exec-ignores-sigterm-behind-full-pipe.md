@@ -8,7 +8,7 @@
 
 **Fix.** Output goes to the bare descriptor.
 
-**Test.** `test_sigterm_ends_exec_behind_a_full_pipe` in `scenarios/test_command_streams.py`.
+**Test.** `test_sigterm_ends_exec_behind_a_full_pipe` in `scenarios/commands/test_command_streams.py`.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Once it has an outcome and has been signalled, it exits with 125 within about 2 s, whether or not it could print.
 
-**Test.** `scenarios/test_stuck_streams.py`.
+**Test.** `scenarios/clients/test_stuck_streams.py`.
 
 **Cost.** A thread, as it exits.

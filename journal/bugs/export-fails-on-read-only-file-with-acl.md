@@ -8,6 +8,6 @@
 
 **Fix.** ACLs are set last.
 
-**Test.** `scenarios/test_exported_acls.py`.
+**Test.** `scenarios/transfers/test_exported_acls.py`.
 
 **Cost.** None.

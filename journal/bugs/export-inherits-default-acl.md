@@ -8,6 +8,6 @@
 
 **Fix.** Both ACLs are removed from the destination before anything is made in it.
 
-**Test.** `scenarios/test_exported_acls.py`.
+**Test.** `scenarios/transfers/test_exported_acls.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** After a second it asks for the page before, which gives another token. The collector's listings still repeat theirs, and are run again later.
 
-**Test.** `test_a_cold_start_gets_past_a_page_whose_token_fails` in `scenarios/test_restores.py`.
+**Test.** `test_a_cold_start_gets_past_a_page_whose_token_fails` in `scenarios/stores/test_restores.py`.
 
 **Cost.** It keeps one token for each thousand packs.

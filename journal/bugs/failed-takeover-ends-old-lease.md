@@ -16,6 +16,6 @@
 
 **A lead that was wrong.** A new host that cannot list the store was thought to pass its rehearsal and then fail. With every listing refused, the takeover and a save under it succeeded, since a host lists nothing. So did a takeover to a host that was cut off from the store.
 
-**Tests.** `a_takeover_for_a_host_that_does_not_answer_ends_no_lease`, `a_takeover_passes_over_a_dead_host_in_one_call` and `a_takeover_for_a_host_that_cannot_mount_ends_no_lease` in `crates/control/server/tests/sessions/endings.rs`, `test_a_failed_takeover_leaves_the_old_lease` in `scenarios/test_ended_leases.py`, and `test_a_takeover_for_a_host_that_cannot_mount_leaves_the_old_lease` in `scenarios/test_unfinished_resumes.py`. What is left is a stated limit, which `test_a_takeover_whose_host_dies_in_its_commit_loses_nothing_synced` there asserts.
+**Tests.** `a_takeover_for_a_host_that_does_not_answer_ends_no_lease`, `a_takeover_passes_over_a_dead_host_in_one_call` and `a_takeover_for_a_host_that_cannot_mount_ends_no_lease` in `crates/control/server/tests/sessions/endings.rs`, `test_a_failed_takeover_leaves_the_old_lease` in `scenarios/sessions/test_ended_leases.py`, and `test_a_takeover_for_a_host_that_cannot_mount_leaves_the_old_lease` in `scenarios/sessions/test_unfinished_resumes.py`. What is left is a stated limit, which `test_a_takeover_whose_host_dies_in_its_commit_loses_nothing_synced` there asserts.
 
 **Cost.** One round trip to the new host, and the making of a mount, which used to overlap the commit. The session is locked meanwhile, so a silent host holds up the old holder's saves for about a second at each try, or a few if it is named.

@@ -27,6 +27,6 @@
 
 **What is left.** If a listing omits the object at the same moment, a sound file is still reported as `corrupt`. Leadership rests on neither answer.
 
-**Tests.** `crates/control/log/tests/false_absence.rs`. Two tests in `scenarios/test_missing_objects.py` made a loss out of `NoSuchKey` alone, and now hide the object from its listing too.
+**Tests.** `crates/control/log/tests/false_absence.rs`. Two tests in `scenarios/stores/test_missing_objects.py` made a loss out of `NoSuchKey` alone, and now hide the object from its listing too.
 
 **Cost.** A pack that is really lost takes four reads and two listings to report, where it took two reads.

@@ -8,7 +8,7 @@
 
 **Fix.** The shim refuses such a root by name, and one with a directory where a file must be mounted. [The start is bounded](exec-outlasts-time-limit.md) too.
 
-**Test.** `test_a_file_that_a_runtime_cannot_use_is_named` in `scenarios/test_command_starts.py`.
+**Test.** `test_a_file_that_a_runtime_cannot_use_is_named` in `scenarios/commands/test_command_starts.py`.
 
 **Cost.** None.
 

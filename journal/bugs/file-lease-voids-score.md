@@ -10,8 +10,8 @@
 
 **Options that lost.** Waiting for the lease to break would cost each command 45 s, and the holder can take another. Using the last table that was read would mend neither `get` nor `put`. Neither was built.
 
-**What is left.** A program outside the container, on the same mount, can still take a lease. `test_a_file_lease_from_outside_holds_up_no_command` in `scenarios/test_file_leases.py` is the expected failure.
+**What is left.** A program outside the container, on the same mount, can still take a lease. `test_a_file_lease_from_outside_holds_up_no_command` in `scenarios/mounts/test_file_leases.py` is the expected failure.
 
-**Tests.** `test_a_file_lease_holds_up_no_command` and `test_only_leases_are_kept_from_fcntl` in `scenarios/test_own_doings.py`.
+**Tests.** `test_a_file_lease_holds_up_no_command` and `test_only_leases_are_kept_from_fcntl` in `scenarios/outcomes/test_own_doings.py`.
 
 **Cost.** The kernel now runs the filter for each `fcntl`. That was not measured.

@@ -10,6 +10,6 @@
 
 **Not chosen.** A `stat` takes no lock, so a resume would have to wait for its answer, and with it for the store.
 
-**Test.** `test_an_owners_first_call_can_change_the_top_directory` in `scenarios/test_top_directories.py`.
+**Test.** `test_an_owners_first_call_can_change_the_top_directory` in `scenarios/mounts/test_top_directories.py`.
 
 **Cost.** One thread start and one request for each mount, which was not timed, and a read of the tree's root that the first program would have made. If the store fails just then, a change to the top directory waits for the lock and cannot be killed.

@@ -10,4 +10,4 @@ Even without that promise, no function of the id could do. A tree can hold any t
 
 A copy of such a file has a small number.
 
-**Test.** `test_the_first_releases_files_have_small_inode_numbers` in `scenarios/test_old_releases.py` is the expected failure.
+**Test.** `test_the_first_releases_files_have_small_inode_numbers` in `scenarios/stores/test_old_releases.py` is the expected failure.

@@ -8,6 +8,6 @@
 
 **Fix.** It says so only if a heartbeat of its was answered in the last 4 s.
 
-**Test.** `test_a_host_that_was_left_behind_silences_no_server` in `scenarios/test_other_stores.py`.
+**Test.** `test_a_host_that_was_left_behind_silences_no_server` in `scenarios/stores/test_other_stores.py`.
 
 **Cost.** A server that starts within 4 s of the old one's end can still refuse clients for up to 14 s.

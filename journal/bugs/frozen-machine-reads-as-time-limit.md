@@ -8,6 +8,6 @@
 
 **Fix.** A clock that wakes over 2 s late has stood still itself, and counts that time as waited.
 
-**Test.** `test_a_paused_machine_stops_the_clock` in `scenarios/test_command_clocks.py`.
+**Test.** `test_a_paused_machine_stops_the_clock` in `scenarios/outcomes/test_command_clocks.py`.
 
 **Cost.** The clock of an `enter` that is stopped by a signal stops too.

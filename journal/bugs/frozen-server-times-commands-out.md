@@ -8,7 +8,7 @@
 
 **Fix.** `Servers::ask` moves a server that gives a definite answer to the front.
 
-**Test.** `test_a_server_that_is_silent_costs_a_command_one_wait` in `scenarios/test_refused_commands.py`.
+**Test.** `test_a_server_that_is_silent_costs_a_command_one_wait` in `scenarios/commands/test_refused_commands.py`.
 
 **Cost.** None.
 

@@ -12,7 +12,7 @@
 
 **Direct writes.** ext4 counts nothing for a failed `O_DIRECT` write, which therefore stayed the command's own `ENOSPC`. The disks now have a journal of 4 MiB and are mounted with `data=journal`, under which ext4 sends direct writes through the cache. Looking at the free space of the host's disk would have cost nothing, but misses a disk that is full only between two looks, or that fails in another way.
 
-**Test.** `scenarios/test_full_layer_disks.py`.
+**Test.** `scenarios/outcomes/test_full_layer_disks.py`.
 
 **Cost.** Three reads of `/sys` at each look. The journal takes a kernel thread for each sandbox, and data now reaches the host's disk as it is written. The table has three runs of each on a bare loop device, with a journal of 16 MiB, on a machine that was compiling. The containers of `exec` have no such disk.
 

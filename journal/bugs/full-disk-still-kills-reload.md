@@ -8,6 +8,6 @@
 
 **Fix.** A socket for which there is no room is bound in the background, as soon as there is. Mounts are served and saved meanwhile.
 
-**Test.** `test_a_disk_that_fills_after_the_trial_ends_no_mount` in `scenarios/test_reloads.py`.
+**Test.** `test_a_disk_that_fills_after_the_trial_ends_no_mount` in `scenarios/nodes/test_reloads.py`.
 
 **Cost.** None. New commands need those sockets, and fail until the disk has room.

@@ -10,6 +10,6 @@
 
 **What is left.** Files in `/dev` and System V segments can still take all of the memory, as under Docker. A container that dies of that has died of its commands' doing.
 
-**Test.** `test_full_shared_memory_leaves_a_small_container_running` in `scenarios/test_command_kills.py`.
+**Test.** `test_full_shared_memory_leaves_a_small_container_running` in `scenarios/commands/test_command_kills.py`.
 
 **Cost.** Below 256 MiB of memory, `/dev/shm` is smaller than Docker's.

@@ -8,6 +8,6 @@
 
 **Fix.** After an `EIO`, it asks the mount whether that has met damage during the call.
 
-**Test.** `test_a_get_of_damaged_data_is_corrupt` in `scenarios/test_python_transfers.py`.
+**Test.** `test_a_get_of_damaged_data_is_corrupt` in `scenarios/clients/test_python_transfers.py`.
 
 **Cost.** None.

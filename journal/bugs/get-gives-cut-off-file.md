@@ -17,6 +17,6 @@
 | Take the size from `fstat` | The kernel learns of a truncation after the host, so the old size could be paired with the new edition. |
 | Take it from `lseek`, which waits for the file's lock | An `fsync` holds that lock for the whole of an outage. |
 
-**Test.** `scenarios/test_get_versions.py`.
+**Test.** `scenarios/transfers/test_get_versions.py`.
 
 **Cost.** One more request to the mount for each `get`, and two more if the file has grown. The last 16 MiB are no longer fetched before the first answer. A file that has grown is now also refused if its old bytes were overwritten with the same ones.

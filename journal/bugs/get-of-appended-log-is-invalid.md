@@ -8,6 +8,6 @@
 
 **Fix.** After a short read, a seek to the end waits for the file's lock, and so for the append. Believing the short read would have brought back [a file that is cut off](get-gives-cut-off-file.md).
 
-**Test.** `test_a_log_can_be_read_in_the_middle_of_an_append` in `scenarios/test_get_versions.py`. The race is not forced: without the fix 15 of its 2,000 reads failed, on a busy machine.
+**Test.** `test_a_log_can_be_read_in_the_middle_of_an_append` in `scenarios/transfers/test_get_versions.py`. The race is not forced: without the fix 15 of its 2,000 reads failed, on a busy machine.
 
 **Cost.** None.

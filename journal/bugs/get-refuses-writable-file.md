@@ -8,6 +8,6 @@
 
 **Fix.** Such a file is written in place, after its room has been reserved.
 
-**Test.** `test_get_writes_a_file_that_is_a_mount_point` in `scenarios/test_transferred_rights.py`.
+**Test.** `test_get_writes_a_file_that_is_a_mount_point` in `scenarios/transfers/test_transferred_rights.py`.
 
 **Cost.** A crash, or a full file system that cannot reserve room, can leave such a file half written.

@@ -16,7 +16,7 @@ A lease reads 16 at once. With only a server's bound, of 128, a host that was ca
 ## Test
 
 `few_gets_reach_the_hosts_at_once_and_every_host_gets_one` in `crates/control/server/src/host_calls/replies.rs`, and `test_a_host_survives_many_gets` in
-`scenarios/test_memory_in_storms.py`.
+`scenarios/overload/test_memory_in_storms.py`.
 
 ## Cost
 

@@ -8,6 +8,6 @@
 
 **Fix.** It copies the ACL too, or removes one that was inherited.
 
-**Test.** `test_get_keeps_its_destinations_acl` in `scenarios/test_transferred_rights.py`.
+**Test.** `test_get_keeps_its_destinations_acl` in `scenarios/transfers/test_transferred_rights.py`.
 
 **Cost.** None.

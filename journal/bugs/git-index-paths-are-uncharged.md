@@ -8,6 +8,6 @@
 
 **Fix.** A merge checks the file first, which copies nothing, and is charged for the paths past the file's size before it copies them. That merge is now refused, having taken 29 MiB. The other readers of an index on a server walk it where it lies.
 
-**Test.** `test_a_merge_is_charged_for_the_paths_in_an_index` in `scenarios/test_uncharged_memory.py`.
+**Test.** `test_a_merge_is_charged_for_the_paths_in_an_index` in `scenarios/overload/test_uncharged_memory.py`.
 
 **Cost.** Merges that meet one new index at once each read and check it, and share only the copying. That was not timed. A merge whose indexes' paths pass half of the budget is `invalid`.

@@ -20,4 +20,4 @@ The refusal is still kept by series too, since calls without a key need that. Th
 
 **A call that is under way when another is `fenced`.** This is no bug. The promise is of calls that arrive afterwards. A server passes on a success only if it confirmed the lease by a commit or a read that began after the call arrived. So the lease was current at some instant within the call, and since no lease comes back, that was before its end and before any `fenced`. The two calls overlap, and the success is ordered first. Only its answer came later, as it can on any network. A `sync` succeeds only for writes that are in the log, where none lands after the end.
 
-**Tests.** `test_a_refused_repeat_stops_the_call_that_was_given_up` in `scenarios/test_replayed_refusals.py`, `test_a_refusal_stops_an_earlier_call_with_its_key` in `scenarios/test_refused_commands.py`, and `a_refusal_stops_the_earlier_calls_with_its_key` in `crates/control/server/tests/sessions/attempts.rs`.
+**Tests.** `test_a_refused_repeat_stops_the_call_that_was_given_up` in `scenarios/sessions/test_replayed_refusals.py`, `test_a_refusal_stops_an_earlier_call_with_its_key` in `scenarios/commands/test_refused_commands.py`, and `a_refusal_stops_the_earlier_calls_with_its_key` in `crates/control/server/tests/sessions/attempts.rs`.

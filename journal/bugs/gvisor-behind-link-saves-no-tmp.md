@@ -8,6 +8,6 @@
 
 **Fix.** It asks the program for its `--version`.
 
-**Test.** `test_gvisor_is_known_under_any_name` in `scenarios/test_command_starts.py`.
+**Test.** `test_gvisor_is_known_under_any_name` in `scenarios/commands/test_command_starts.py`.
 
 **Cost.** One more run of the program at the host's start.

@@ -10,4 +10,4 @@
 
 **Why it is a limit.** With plain `runsc` of December 2022 on ext4, and no forklog, `touch file; mkfifo pipe` exited 0, and the directory had only `file`.
 
-**Test.** `test_a_fifo_is_saved_if_the_runtime_puts_it_on_a_disk` in `scenarios/test_gvisor_gaps.py` makes that comparison.
+**Test.** `test_a_fifo_is_saved_if_the_runtime_puts_it_on_a_disk` in `scenarios/commands/test_gvisor_gaps.py` makes that comparison.

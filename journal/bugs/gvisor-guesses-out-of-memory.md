@@ -10,4 +10,4 @@
 
 **What is left.** That all die together is [gVisor's own doing](gvisor-hog-kills-every-command.md). No field of an outcome tells a container's death from a process's.
 
-**Test.** `scenarios/test_guessed_memory_kills.py`. Its expected failure had demanded that the waiting command exit 0, which plain `runsc` cannot give either. It now asserts each runtime's exact outcome.
+**Test.** `scenarios/outcomes/test_guessed_memory_kills.py`. Its expected failure had demanded that the waiting command exit 0, which plain `runsc` cannot give either. It now asserts each runtime's exact outcome.

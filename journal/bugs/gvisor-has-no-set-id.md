@@ -8,4 +8,4 @@
 
 **Why it is a limit.** With plain `runsc` of December 2022 on ext4, and no forklog, root's set-id copy of `id` printed 1000.
 
-**Test.** `test_a_set_id_program_gains_what_the_runtime_gives` in `scenarios/test_gvisor_gaps.py` makes that comparison.
+**Test.** `test_a_set_id_program_gains_what_the_runtime_gives` in `scenarios/commands/test_gvisor_gaps.py` makes that comparison.

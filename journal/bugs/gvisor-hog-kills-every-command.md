@@ -12,4 +12,4 @@
 
 **Why it is a limit.** With plain `runsc` of December 2022 on ext4, and no forklog, the same hog ended the whole container with 137, and its shell printed nothing more.
 
-**Test.** `test_a_memory_hog_takes_others_with_it_as_under_the_runtime` in `scenarios/test_gvisor_gaps.py` makes that comparison.
+**Test.** `test_a_memory_hog_takes_others_with_it_as_under_the_runtime` in `scenarios/commands/test_gvisor_gaps.py` makes that comparison.

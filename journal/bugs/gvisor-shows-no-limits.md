@@ -8,4 +8,4 @@
 
 **Why it is a limit.** With plain `runsc` of December 2022 on ext4, and no forklog, neither version's file of the limit was there, although the bundle asked for the mount.
 
-**Test.** `test_a_container_finds_the_memory_limit_that_the_runtime_shows` in `scenarios/test_gvisor_gaps.py` makes that comparison.
+**Test.** `test_a_container_finds_the_memory_limit_that_the_runtime_shows` in `scenarios/commands/test_gvisor_gaps.py` makes that comparison.

@@ -16,4 +16,4 @@
 - A killed caller leaves by itself only while its request is unread. The queue is read in order, so leaving one unread stops the mount, and no request can be judged before it is read. `FUSE_NOTIFY_RESEND` makes requests unread again, but a caller that was killed before it is already in the last wait, which no signal ends.
 - `fuse_dev_do_write` refuses errors from 512 up, so no answer can be `ERESTARTSYS`, which would restart a live caller and end a dead one.
 
-**Test.** `test_a_handled_signal_interrupts_no_call` in `scenarios/test_unseen_programs.py`. `test_an_unseen_program_that_is_killed_dies_when_the_outage_ends` shows the cost, which is a limit. The unit test in `connection/waiting.rs` that demanded the `EINTR` now demands that there is none.
+**Test.** `test_a_handled_signal_interrupts_no_call` in `scenarios/mounts/test_unseen_programs.py`. `test_an_unseen_program_that_is_killed_dies_when_the_outage_ends` shows the cost, which is a limit. The unit test in `connection/waiting.rs` that demanded the `EINTR` now demands that there is none.

@@ -14,4 +14,4 @@ An artifact with `exclude` still goes through Harbor's `tar`, as it does under D
 
 **Cost.** Each download waits for a save. This was not measured.
 
-**Test.** `test_an_artifact_is_whole_after_an_absolute_link` and `test_a_download_has_nothing_that_leads_out_or_blocks` in `scenarios/test_harbor_transfers.py`.
+**Test.** `test_an_artifact_is_whole_after_an_absolute_link` and `test_a_download_has_nothing_that_leads_out_or_blocks` in `scenarios/adapters/test_harbor_transfers.py`.

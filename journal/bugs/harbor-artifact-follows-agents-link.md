@@ -10,4 +10,4 @@
 
 **Cost.** Each download waits for a save, and lists the file's directory.
 
-**Test.** `test_an_artifact_is_not_read_through_the_agents_link` in `scenarios/test_harbor_transfers.py`.
+**Test.** `test_an_artifact_is_not_read_through_the_agents_link` in `scenarios/adapters/test_harbor_transfers.py`.

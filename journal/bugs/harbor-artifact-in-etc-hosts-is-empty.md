@@ -8,6 +8,6 @@
 
 **Fix.** Those three are read with `cat` in the container, alone or within a directory.
 
-**Test.** `test_a_file_goes_into_a_directory_and_the_containers_own_come_out` in `scenarios/test_harbor_transfers.py`.
+**Test.** `test_a_file_goes_into_a_directory_and_the_containers_own_come_out` in `scenarios/adapters/test_harbor_transfers.py`.
 
 **Cost.** None.

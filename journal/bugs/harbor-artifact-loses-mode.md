@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_file_artifact_keeps_its_mode` in `scenarios/test_harbor_transfers.py`.
+**Test.** `test_a_file_artifact_keeps_its_mode` in `scenarios/adapters/test_harbor_transfers.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_an_artifact_survives_a_running_server` in `scenarios/test_harbor_transfers.py`.
+**Test.** `test_an_artifact_survives_a_running_server` in `scenarios/adapters/test_harbor_transfers.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_an_artifact_needs_no_tar` in `scenarios/test_harbor_transfers.py`.
+**Test.** `test_an_artifact_needs_no_tar` in `scenarios/adapters/test_harbor_transfers.py`.

@@ -10,6 +10,6 @@
 
 **Options that lost.** A field that has the host spare the other processes would keep its clock, but older servers and shims refuse unknown fields.
 
-**Test.** `test_a_commands_timeout_spares_its_daemon` and `test_an_outage_is_not_a_commands_timeout` in `scenarios/test_harbor_scores.py`.
+**Test.** `test_a_commands_timeout_spares_its_daemon` and `test_an_outage_is_not_a_commands_timeout` in `scenarios/adapters/test_harbor_scores.py`.
 
 **Cost.** Such a command takes three more calls. An outage that carries it past its `timeout_sec` voids the trial, where the host's clock would have stopped for up to 30 s.

@@ -10,4 +10,4 @@
 
 **Cost.** The trainer may hold that much for each command.
 
-**Test.** `test_harbor_gives_all_of_a_commands_output` in `scenarios/test_harbor_transfers.py`.
+**Test.** `test_harbor_gives_all_of_a_commands_output` in `scenarios/adapters/test_harbor_transfers.py`.

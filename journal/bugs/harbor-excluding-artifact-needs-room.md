@@ -8,6 +8,6 @@
 
 **Fix.** The same `tar` writes to its output, which the adapter keeps. Matching the patterns in Python lost: they mean what the image's `tar` says, and all that they exclude would be downloaded.
 
-**Test.** `test_an_artifact_with_exclusions_needs_no_room` in `scenarios/test_harbor_transfers.py`.
+**Test.** `test_an_artifact_with_exclusions_needs_no_room` in `scenarios/adapters/test_harbor_transfers.py`.
 
 **Cost.** None.

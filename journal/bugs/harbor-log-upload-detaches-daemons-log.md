@@ -8,6 +8,6 @@
 
 **Fix.** For a directory that Docker would mount, the adapter notes each entry that a download wrote on this machine. An upload back to the same place sends only what has been made or changed here since. Harbor's filtered download is noted too, although it unpacks by itself. Other directories are uploaded whole, since an agent may download one in order to restore it.
 
-**Test.** `scenarios/test_harbor_logs.py`.
+**Test.** `scenarios/adapters/test_harbor_logs.py`.
 
 **Cost.** Three walks of the local copy, and one more copy of what the trainer wrote.

@@ -10,6 +10,6 @@
 
 **Options that lost.** From reading Harbor, a cancellation is recorded too, but is raised again to the whole job.
 
-**Test.** `test_a_last_steps_verifier_counts_after_a_timeout` in `scenarios/test_harbor_scores.py`.
+**Test.** `test_a_last_steps_verifier_counts_after_a_timeout` in `scenarios/adapters/test_harbor_scores.py`.
 
 **Cost.** It depends on Harbor's private `_record_exception`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_an_expired_token_is_not_scored` in `scenarios/test_harbor_scores.py`.
+**Test.** `test_an_expired_token_is_not_scored` in `scenarios/adapters/test_harbor_scores.py`.

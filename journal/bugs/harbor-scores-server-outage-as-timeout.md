@@ -10,4 +10,4 @@
 
 **Cost.** The whole of a failed attempt counts, even a poll that was only waiting for output. So a server's restart can take the score from an agent that would have timed out anyway.
 
-**Test.** `test_an_outage_of_the_servers_is_not_the_agents_timeout` and `test_an_outage_before_the_agents_timeout_spoils_only_a_trial_that_times_out` in `scenarios/test_harbor_scores.py`.
+**Test.** `test_an_outage_of_the_servers_is_not_the_agents_timeout` and `test_an_outage_before_the_agents_timeout_spoils_only_a_trial_that_times_out` in `scenarios/adapters/test_harbor_scores.py`.

@@ -12,4 +12,4 @@ One case is left, found by reading Harbor and not run. If the agent times out in
 
 **Cost.** Harbor's results say `RuntimeRequestError` where they said `Fenced` and the like. The message begins with the old name.
 
-**Test.** `test_steps_before_a_hosts_death_are_not_scored` in `scenarios/test_harbor_scores.py`.
+**Test.** `test_steps_before_a_hosts_death_are_not_scored` in `scenarios/adapters/test_harbor_scores.py`.

@@ -10,4 +10,4 @@
 
 **What was rejected.** Counting the store's ordinary latency as an outage would have taken the score from every such trial, right or wrong.
 
-**Tests.** `test_a_trials_fsync_waits_for_no_upload` in `scenarios/test_trials_stay_apart.py`. The tests that use an `fsync` to make a task feel an outage now ask for `wait`, since they would otherwise meet none.
+**Tests.** `test_a_trials_fsync_waits_for_no_upload` in `scenarios/adapters/test_trials_stay_apart.py`. The tests that use an `fsync` to make a task feel an outage now ask for `wait`, since they would otherwise meet none.

@@ -10,4 +10,4 @@
 
 **Cost.** A cancellation waits for the outcome: 2 s if a process still has the output open, and up to 30 s in an outage.
 
-**Test.** `test_an_agents_timeout_spares_its_daemon` in `scenarios/test_harbor_scores.py`.
+**Test.** `test_an_agents_timeout_spares_its_daemon` in `scenarios/adapters/test_harbor_scores.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more command for each upload, and the image needs `touch`.
 
-**Test.** `test_an_upload_keeps_the_order_of_times` in `scenarios/test_harbor_transfers.py`.
+**Test.** `test_an_upload_keeps_the_order_of_times` in `scenarios/adapters/test_harbor_transfers.py`.

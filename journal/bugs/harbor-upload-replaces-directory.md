@@ -8,6 +8,6 @@
 
 **Fix.** The adapter looks whether the target is a directory, or ends with a slash.
 
-**Test.** `test_a_file_goes_into_a_directory_and_the_containers_own_come_out` in `scenarios/test_harbor_transfers.py`.
+**Test.** `test_a_file_goes_into_a_directory_and_the_containers_own_come_out` in `scenarios/adapters/test_harbor_transfers.py`.
 
 **Cost.** One more command for each file.

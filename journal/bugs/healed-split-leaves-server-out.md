@@ -8,6 +8,6 @@
 
 **Fix.** Silence now belongs to the connection. It adds up for as long as any call waits there, and any sign of life ends it. Time with no call does not count, since nothing is sent then: counting from the oldest unanswered call, as first proposed, would have failed the first call after any idle spell that followed an abandoned one. Heartbeats, which gave up after 2 s, had the same fault. After a cut of 30 s the server was back in 2.3 s, in one run at a load of 125 on 32 cores.
 
-**Test.** `test_a_dropped_server_comes_back_without_its_old_connections` in `scenarios/test_partial_splits.py` silences the old connections for good, so it needs no long cut and no timing. It fails on 0.5.
+**Test.** `test_a_dropped_server_comes_back_without_its_old_connections` in `scenarios/nodes/test_partial_splits.py` silences the old connections for good, so it needs no long cut and no timing. It fails on 0.5.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **What is left.** A directory needs its room twice if its archive is on the same disk.
 
-**Test.** `test_an_artifact_needs_no_room_among_temporary_files` in `scenarios/test_harbor_transfers.py`.
+**Test.** `test_an_artifact_needs_no_room_among_temporary_files` in `scenarios/adapters/test_harbor_transfers.py`.
 
 **Cost.** One agent's artifact can take more of the disk.

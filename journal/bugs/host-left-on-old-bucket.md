@@ -15,6 +15,6 @@
 - A proof for each connection. A proxy can keep a connection while the process behind it changes.
 - Proofs between hosts. They would cost the square of a cell's size, and shared blocks are checked against their hashes.
 
-**Tests.** `scenarios/test_other_stores.py`.
+**Tests.** `scenarios/stores/test_other_stores.py`.
 
 **Cost.** A PUT, a GET, a DELETE and two more round trips for each pair of processes, which their first call waits for. A node that cannot reach the store cannot begin to work with one that it has not met, although it goes on with those that it has. Hosts' keys must be able to write, read and delete under `cluster/proofs/`.

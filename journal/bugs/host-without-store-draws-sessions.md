@@ -10,6 +10,6 @@
 
 **Not chosen.** Leaving such a host out altogether needs a second rule for an outage that every host shares. Ranking it last needs none. The age of the oldest stalled save would also blame a host for one shard's trouble.
 
-**Test.** `scenarios/test_sick_hosts.py`, which fails on 0.5, and `a_host_without_the_store_gets_sessions_only_if_no_other_can`.
+**Test.** `scenarios/nodes/test_sick_hosts.py`, which fails on 0.5, and `a_host_without_the_store_gets_sessions_only_if_no_other_can`.
 
 **Cost.** An idle host asks the store nothing, so it learns of the loss only from its first sessions. One that is named, or is the only one with room, still gets sessions.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_an_unknown_nested_field_is_refused` in `scenarios/test_client_details.py`.
+**Test.** `test_an_unknown_nested_field_is_refused` in `scenarios/clients/test_client_details.py`.

@@ -13,7 +13,7 @@ it had.
 
 ## Test
 
-`test_imports_on_one_connection_all_arrive` in `scenarios/test_turns.py`, which was an expected failure.
+`test_imports_on_one_connection_all_arrive` in `scenarios/overload/test_turns.py`, which was an expected failure.
 
 ## Cost
 

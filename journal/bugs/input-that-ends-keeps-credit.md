@@ -10,6 +10,6 @@
 
 **What failed.** Finding out whether the end was read. Such a read moves no `atime`, and a write that faults leaves no empty buffer whose removal would show it.
 
-**Test.** `test_an_outage_before_the_inputs_end_gives_no_wrong_outcome` in `scenarios/test_command_clocks.py`. It replaces an expected failure that asked for `timed_out`, which would be wrong for `cat`.
+**Test.** `test_an_outage_before_the_inputs_end_gives_no_wrong_outcome` in `scenarios/outcomes/test_command_clocks.py`. It replaces an expected failure that asked for `timed_out`, which would be wrong for `cat`.
 
 **Cost.** A `cat` that is kept past its limit by nothing but a late end has no score, where it had its own.

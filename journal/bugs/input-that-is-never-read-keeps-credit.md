@@ -10,6 +10,6 @@
 
 **What is left.** A pipe does not show whether its end was read, and `cat` may be waiting for just that. That [has a file of its own](input-that-ends-keeps-credit.md). A terminal's relay reads whatever arrives.
 
-**Tests.** `test_input_that_is_never_read_extends_no_time_limit` and `test_a_command_that_ends_past_its_limit_leaves_no_daemon_under_gvisor`, in `scenarios/test_command_clocks.py`.
+**Tests.** `test_input_that_is_never_read_extends_no_time_limit` and `test_a_command_that_ends_past_its_limit_leaves_no_daemon_under_gvisor`, in `scenarios/outcomes/test_command_clocks.py`.
 
 **Cost.** One more descriptor for each running command.

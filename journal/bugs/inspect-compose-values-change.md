@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_compose_values_stay_as_written` and `test_values_are_those_that_compose_prints` in `scenarios/test_inspect_scores.py`.
+**Test.** `test_compose_values_stay_as_written` and `test_values_are_those_that_compose_prints` in `scenarios/adapters/test_inspect_scores.py`.

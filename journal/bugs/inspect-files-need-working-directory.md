@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_read_file_needs_no_working_directory` in `scenarios/test_inspect_sandboxes.py`.
+**Test.** `test_read_file_needs_no_working_directory` in `scenarios/adapters/test_inspect_sandboxes.py`.

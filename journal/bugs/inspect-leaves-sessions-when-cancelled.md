@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_cancelled_samples_leave_no_sessions` in `scenarios/test_inspect_sandboxes.py`.
+**Test.** `test_cancelled_samples_leave_no_sessions` in `scenarios/adapters/test_inspect_sandboxes.py`.

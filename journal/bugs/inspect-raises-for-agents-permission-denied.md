@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_shells_exit_126_is_its_outcome` and `test_a_program_that_may_not_be_run_raises_as_under_docker` in `scenarios/test_inspect_scores.py`.
+**Test.** `test_a_shells_exit_126_is_its_outcome` and `test_a_program_that_may_not_be_run_raises_as_under_docker` in `scenarios/adapters/test_inspect_scores.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_hosts_death_in_the_scorer_is_not_scored` and `test_a_score_given_after_a_hosts_death_is_in_no_metric` in `scenarios/test_inspect_scores.py`.
+**Test.** `test_a_hosts_death_in_the_scorer_is_not_scored` and `test_a_score_given_after_a_hosts_death_is_in_no_metric` in `scenarios/adapters/test_inspect_scores.py`.

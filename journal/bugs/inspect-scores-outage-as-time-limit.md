@@ -12,4 +12,4 @@ The first version did not raise from the clean-up if it had already told Inspect
 
 **Cost.** None.
 
-**Test.** `test_an_outage_is_not_a_samples_time_limit` and `test_an_outage_is_not_a_time_limit_that_comes_between_commands` in `scenarios/test_inspect_scores.py`.
+**Test.** `test_an_outage_is_not_a_samples_time_limit` and `test_an_outage_is_not_a_time_limit_that_comes_between_commands` in `scenarios/adapters/test_inspect_scores.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_timeout_keeps_the_output_so_far` and `test_a_platform_may_have_the_kernels_spelling` and `test_an_entrypoint_may_split_its_arguments` in `scenarios/test_inspect_sandboxes.py`.
+**Test.** `test_a_timeout_keeps_the_output_so_far` and `test_a_platform_may_have_the_kernels_spelling` and `test_an_entrypoint_may_split_its_arguments` in `scenarios/adapters/test_inspect_sandboxes.py`.

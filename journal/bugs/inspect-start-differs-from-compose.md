@@ -10,6 +10,6 @@
 
 **What was no bug.** The test also expected a check to run under the image's `SHELL`. Docker's `getShell` reads the container's `Shell`, and `merge` does not copy that from the image, so by its source Docker uses `/bin/sh` too. No Docker was run.
 
-**Test.** `scenarios/test_inherited_starts.py`.
+**Test.** `scenarios/adapters/test_inherited_starts.py`.
 
 **Cost.** `command: ["sleep infinity"]` with no entrypoint now fails, as it does under Docker.

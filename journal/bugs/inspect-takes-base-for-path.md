@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_directory_hides_no_base` in `scenarios/test_inspect_sandboxes.py`.
+**Test.** `test_a_directory_hides_no_base` in `scenarios/adapters/test_inspect_sandboxes.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** It sends SIGTERM and SIGCONT to the group, and SIGKILL if the first process is still there after 5 s of the command's clock.
 
-**Test.** `test_a_commands_timeout_lets_it_remove_its_lock` in `scenarios/test_inspect_scores.py`.
+**Test.** `test_a_commands_timeout_lets_it_remove_its_lock` in `scenarios/adapters/test_inspect_scores.py`.
 
 **Cost.** Such a timeout can take 5 s longer.

@@ -10,6 +10,6 @@
 
 **Options that lost.** The adapter's own clock would not stop in an outage, and would run late while a framework blocks its event loop. A wrapper in the image would change the command's variables and messages.
 
-**Test.** `test_a_commands_timeout_spares_a_daemon_of_another_group` and `test_a_commands_timeout_kills_its_own_group` in `scenarios/test_inspect_scores.py`.
+**Test.** `test_a_commands_timeout_spares_a_daemon_of_another_group` and `test_a_commands_timeout_kills_its_own_group` in `scenarios/adapters/test_inspect_scores.py`.
 
 **Cost.** One more field. The group gets SIGKILL at once, where Docker's sends SIGTERM first.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_terminal_keeps_the_images_command` in `scenarios/test_inspect_scores.py`.
+**Test.** `test_a_terminal_keeps_the_images_command` in `scenarios/adapters/test_inspect_scores.py`.

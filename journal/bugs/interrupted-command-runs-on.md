@@ -8,6 +8,6 @@
 
 **Fix.** `exec/kill` answers once the command has ended. Without that answer, `exec` is `unavailable`.
 
-**Test.** `test_a_kill_that_reached_no_server_is_not_reported_as_done` in `scenarios/test_command_streams.py`.
+**Test.** `test_a_kill_that_reached_no_server_is_not_reported_as_done` in `scenarios/commands/test_command_streams.py`.
 
 **Cost.** None.

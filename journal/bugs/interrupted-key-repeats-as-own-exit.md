@@ -8,7 +8,7 @@
 
 **Fix.** The outcome has `killed`. The command line reports that as `interrupted`, and so does Python, except on the handle whose `kill()` it was.
 
-**Test.** `test_an_interrupted_key_stays_interrupted` in `scenarios/test_command_kills.py`.
+**Test.** `test_an_interrupted_key_stays_interrupted` in `scenarios/commands/test_command_kills.py`.
 
 **Cost.** A new optional field.
 

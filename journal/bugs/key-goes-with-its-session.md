@@ -12,6 +12,6 @@
 
 **What is left.** The key of an `import` or a `commit` still goes with its base, since pulls and the connectors import again under a key that is made from the content. Their late copies are stopped [in other ways](../late-and-repeated-calls.md).
 
-**Tests.** `the_key_of_a_create_outlasts_its_session_by_a_day` in `crates/control/server/tests/sessions/names.rs`, and `test_a_key_outlasts_its_session` in `scenarios/test_repeated_keys.py`.
+**Tests.** `the_key_of_a_create_outlasts_its_session_by_a_day` in `crates/control/server/tests/sessions/names.rs`, and `test_a_key_outlasts_its_session` in `scenarios/sessions/test_repeated_keys.py`.
 
 **Cost.** One more row to look up for each `create`, and one that stays for a day after each such delete. A program that used one key again to get a new session must now give a new key.

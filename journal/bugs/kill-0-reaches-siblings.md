@@ -8,7 +8,7 @@
 
 **Fix.** Each command has a group of its own. Its joiner stays in the caller's, and passes on whatever is sent there. The command gets the terminal when it is stopped for using it, or at once if `enter` is a shell's job by itself, and Ctrl-Z is passed back.
 
-**Test.** `test_kill_0_reaches_no_caller` in `scenarios/test_command_jobs.py`. The other tests there hold job control to what it was.
+**Test.** `test_kill_0_reaches_no_caller` in `scenarios/commands/test_command_jobs.py`. The other tests there hold job control to what it was.
 
 **Cost.** One more process for `--in-place`. While a command has the terminal, Ctrl-C does not reach the script that called `enter`. SIGSTOP to the caller's group no longer stops the command.
 

@@ -10,6 +10,6 @@
 
 **What is left.** Nothing shows who handed a job over. So a command that turns the job's 137 into another failure is not marked, and one that passes on some other SIGKILL just as a daemon is killed for memory is.
 
-**Test.** `test_a_job_that_is_handed_to_an_earlier_shell_keeps_its_mark` in `scenarios/test_command_kills.py`.
+**Test.** `test_a_job_that_is_handed_to_an_earlier_shell_keeps_its_mark` in `scenarios/commands/test_command_kills.py`.
 
 **Cost.** Each cgroup's count is read twice at a command's start and end.

@@ -8,6 +8,6 @@
 
 **Fix.** If no command was told, and the death was not its own doing, the next is `interrupted` without running. The one after that gets a new container. A sandbox of `enter` had the same fault, and has the same fix.
 
-**Test.** `test_a_caller_hears_of_a_dead_container` in `scenarios/test_container_helpers.py`, and `one_command_hears_of_a_sandbox_that_was_killed_before_it` in `crates/cli/tests/commands/endings.rs`.
+**Test.** `test_a_caller_hears_of_a_dead_container` in `scenarios/confinement/test_container_helpers.py`, and `one_command_hears_of_a_sandbox_that_was_killed_before_it` in `crates/cli/tests/commands/endings.rs`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It leads [the command's own group](kill-0-reaches-siblings.md).
 
-**Test.** `test_a_kill_of_its_callers_group_leaves_no_process` in `scenarios/test_command_jobs.py`.
+**Test.** `test_a_kill_of_its_callers_group_leaves_no_process` in `scenarios/commands/test_command_jobs.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Options that lost.** To start it again would repeat an entrypoint's setup. An ignored SIGTERM would be inherited by its children.
 
-**Test.** `test_a_service_that_docker_would_have_spared_costs_no_reward` in `scenarios/test_harbor_scores.py`.
+**Test.** `test_a_service_that_docker_would_have_spared_costs_no_reward` in `scenarios/adapters/test_harbor_scores.py`.
 
 **Cost.** An agent that kills that service has no score. One more command at some starts.

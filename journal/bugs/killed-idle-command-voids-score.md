@@ -8,6 +8,6 @@
 
 **Fix.** Once the task has begun, any signal counts as the agent's doing, apart from those of a crash and a kill for memory.
 
-**Test.** `test_an_agent_that_kills_the_idle_command_is_scored` in `scenarios/test_harbor_scores.py`.
+**Test.** `test_an_agent_that_kills_the_idle_command_is_scored` in `scenarios/adapters/test_harbor_scores.py`.
 
 **Cost.** If the first command is a server, it stays dead, where Docker's would have ignored a signal that it does not handle.

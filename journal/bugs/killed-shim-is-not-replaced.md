@@ -10,6 +10,6 @@
 
 **What is left.** A shim of an earlier release, or one whose disk was full, or that has heard of 200,000 keys, leaves no whole file and is not replaced. A successor must be given `--image` again.
 
-**Test.** `test_a_killed_shim_is_replaced` and the two tests after it in `scenarios/test_command_kills.py`.
+**Test.** `test_a_killed_shim_is_replaced` and the two tests after it in `scenarios/commands/test_command_kills.py`.
 
 **Cost.** A write of 16 bytes for each key, with no `fsync`.

@@ -8,7 +8,7 @@
 
 **Fix.** The shim looks for the copy before and after each command. Once it is gone, commands are `interrupted`.
 
-**Test.** `test_a_container_survives_an_emptied_cache` in `scenarios/test_command_surroundings.py`.
+**Test.** `test_a_container_survives_an_emptied_cache` in `scenarios/commands/test_command_surroundings.py`.
 
 **Cost.** Two `stat` calls for each command.
 

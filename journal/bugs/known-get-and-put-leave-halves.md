@@ -8,6 +8,6 @@
 
 **Fix.** A file that replaces another, or takes several calls, is written beside its name and renamed when it is whole. A client ends a key with `+file-goes-on+` to say that the file goes on. Older nodes would have refused a new field.
 
-**Test.** `test_a_failed_put_leaves_the_old_file` in `scenarios/test_command_surroundings.py`.
+**Test.** `test_a_failed_put_leaves_the_old_file` in `scenarios/commands/test_command_surroundings.py`.
 
 **Cost.** Room for both files. A caller that dies half way leaves a `.forklog-put-` file. An older client's file still gets its name with its first piece.

@@ -14,6 +14,6 @@ A second write after the slot would have doubled a commit's time. A small mark b
 
 **What cannot be fixed.** A store that loses a slot, its spare and the record of it is, byte for byte, a store to which they were never written. So is a whole store that goes back to one instant. No reader can tell the two apart.
 
-**Tests.** `a_log_that_has_lost_its_newest_slot_stays_closed_until_that_is_back` in `crates/control/server/tests/damage.rs`, and `slots_that_nothing_else_records_come_back_from_their_spares` beside it, with `test_a_log_that_lost_its_newest_slots_is_refused` and `test_a_slot_that_is_lost_just_after_a_crash_loses_no_commit` in `scenarios/test_restores.py`.
+**Tests.** `a_log_that_has_lost_its_newest_slot_stays_closed_until_that_is_back` in `crates/control/server/tests/damage.rs`, and `slots_that_nothing_else_records_come_back_from_their_spares` beside it, with `test_a_log_that_lost_its_newest_slots_is_refused` and `test_a_slot_that_is_lost_just_after_a_crash_loses_no_commit` in `scenarios/stores/test_restores.py`.
 
 **Cost.** Each slot is stored twice until the next checkpoint, and a commit waits for the slower of two PUTs: 46 ms in the simulation, where one PUT averages 33. A takeover first reads the head and makes two listings. Four tests of cost now allow for the spare. The record of the end takes up to one PUT a second for each shard that commits, and none for an idle one. No commit waits for it. A takeover makes one or two more round trips. Older releases ignore the object.

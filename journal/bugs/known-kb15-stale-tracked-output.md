@@ -27,7 +27,7 @@ inputs cannot all be lifted too, since an ignored file may as well be an output.
 instead does not work either, since it may be an input of the target's ignored outputs.
 
 It is no fault of the merge, though. The source's own steps leave that output stale in a plain directory, with no merge
-at all. `test_a_restored_output_is_as_stale_as_in_a_plain_directory` in `scenarios/test_merge_limits.py` runs both.
+at all. `test_a_restored_output_is_as_stale_as_in_a_plain_directory` in `scenarios/merges/test_merge_limits.py` runs both.
 
 The manual's other cases need to know which file is built from which, and times cannot say it:
 
@@ -55,7 +55,7 @@ In general no times can serve this. Let git track `x` and not `y`, let the targe
 the rule `y: x`, the source's `y` is from the old `x`, so `x` must be newer. Under `x: y`, the target's `x` is from the
 old `y`, so `y` must be newer. The merge sees the same trees and times in both, and the rule may be in no file at all.
 It serves the first, which is the usual one. `test_a_tracked_edit_comes_after_the_other_sides_untracked_one` in
-`scenarios/test_merged_builds.py` asserts that.
+`scenarios/merges/test_merged_builds.py` asserts that.
 
 We took this for a proof that `test_a_tracked_output_is_redone_for_an_untracked_input` could not pass, and that was
 wrong. There the target makes `x` again with the same bytes, so `y` has seen `x` as it is, and only one order is at

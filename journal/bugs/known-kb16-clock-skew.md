@@ -22,7 +22,7 @@ hand now counts for nothing, as with `git merge`, and the test sets a real clock
 
 ## Test
 
-`test_an_edit_comes_after_an_output_from_a_clock_that_is_ahead` in `scenarios/test_merge_limits.py` runs the
+`test_an_edit_comes_after_an_output_from_a_clock_that_is_ahead` in `scenarios/merges/test_merge_limits.py` runs the
 server five minutes behind. `a_file_that_is_dated_ahead_takes_no_other_into_the_future` in
 `crates/cli/tests/merge_code/builds.rs` shows the first fix's fault.
 
@@ -39,5 +39,5 @@ to a heartbeat has the server's time, the host carries it forward on its monoton
 than 15 minutes past that. It goes by the fastest server that it has heard, since one server whose clock fell back
 would otherwise date the edits of many healthy hosts before their outputs. Times at the limit still rise.
 
-`test_an_edit_comes_after_an_output_from_a_clock_far_ahead` in `scenarios/test_merged_builds.py` was the expected
+`test_an_edit_comes_after_an_output_from_a_clock_far_ahead` in `scenarios/merges/test_merged_builds.py` was the expected
 failure, and passes.

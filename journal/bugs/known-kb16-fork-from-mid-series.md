@@ -26,5 +26,5 @@ A review merged winners of 300 untracked files each into one target at once, wit
 machine and one run of each. 32 winners went from 0.8 s and 2.0 MB stored to 2.5 s and 5.7 MB, and 96 from 2.9 s
 and 6.4 MB to 20.3 s and 48 MB.
 
-`test_a_merge_leaves_alone_what_earlier_ones_brought` in `scenarios/test_merged_builds.py` is the expected failure
+`test_a_merge_leaves_alone_what_earlier_ones_brought` in `scenarios/merges/test_merged_builds.py` is the expected failure
 for that cost. It counts the files that each merge dates again.

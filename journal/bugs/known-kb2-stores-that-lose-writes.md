@@ -12,7 +12,7 @@
 
 **What is left.** What was stored before the rule is saved only by removing the rule in time. One save can still be confirmed if the reply to its write is lost. A node cannot see a rule that the store does not announce, a whole store that went back to one instant, or writes that two regions both accept.
 
-**Tests.** `test_a_bucket_that_expires_objects_is_refused` in `scenarios/test_other_stores.py`, and `test_no_save_is_confirmed_that_the_store_will_expire` in `scenarios/test_unseen_mistakes.py`, both with a proxy that adds the header. No real store with such a rule was tried.
+**Tests.** `test_a_bucket_that_expires_objects_is_refused` in `scenarios/stores/test_other_stores.py`, and `test_no_save_is_confirmed_that_the_store_will_expire` in `scenarios/stores/test_unseen_mistakes.py`, both with a proxy that adds the header. No real store with such a rule was tried.
 
 **Cost.** A cluster whose bucket has such a rule no longer starts, or stops saving, until the rule is kept off its prefix, however distant the date.
 
@@ -20,4 +20,4 @@
 
 A witness would have to lie outside the store. A local cluster's directory could keep a mark of its last stop, and that would have passed the old test, but it does nothing for a deployed cluster. Hosts cannot serve as witnesses, since their disks may be wiped at any time. Neither was built.
 
-`test_a_store_that_went_back_whole_is_a_restored_backup` in `scenarios/test_unseen_mistakes.py` asserts what does hold. The cluster serves exactly the earlier state, through a host that still has its cache too, and passes `check`.
+`test_a_store_that_went_back_whole_is_a_restored_backup` in `scenarios/stores/test_unseen_mistakes.py` asserts what does hold. The cluster serves exactly the earlier state, through a host that still has its cache too, and passes `check`.

@@ -10,6 +10,6 @@
 
 **What was rejected.** The host can see the eviction, as a `FORGET` that leaves a reference. But it cannot tell when the listing has been used, and a notice that comes before then finds no inode.
 
-**Test.** `test_a_listing_brings_back_no_old_size` in `scenarios/test_stale_listings.py`, which runs Debian's kernel in QEMU.
+**Test.** `test_a_listing_brings_back_no_old_size` in `scenarios/mounts/test_stale_listings.py`, which runs Debian's kernel in QEMU.
 
 **Cost.** On those kernels, one more round trip for each listed file that is then looked at. It was not timed.

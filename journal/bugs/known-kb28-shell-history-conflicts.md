@@ -21,7 +21,7 @@ None.
 
 ## What is left
 
-The false conflict after criss-cross merges stays, with an expected failure in `scenarios/test_merge_limits.py`.
+The false conflict after criss-cross merges stays, with an expected failure in `scenarios/merges/test_merge_limits.py`.
 Git merges the ancestors against their own ancestor, but the collector does not keep that one, so the result
 would depend on collection. Taking the side that differs from every ancestor needs no third tree, but silently
 drops a revert.

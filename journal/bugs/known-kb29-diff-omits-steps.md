@@ -10,4 +10,4 @@
 
 **Cost.** A caller that has trimmed both must `spawn` the checkpoint itself.
 
-**Test.** `test_a_diff_has_the_steps_before_a_roll_back` in `scenarios/test_trainer_recovery.py`.
+**Test.** `test_a_diff_has_the_steps_before_a_roll_back` in `scenarios/clients/test_trainer_recovery.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** An agent that kills the task's main service has no score.
 
-**Test.** `test_a_task_whose_entrypoint_fails_is_not_scored` and `test_an_agent_that_kills_the_idle_command_is_scored` in `scenarios/test_harbor_scores.py`.
+**Test.** `test_a_task_whose_entrypoint_fails_is_not_scored` and `test_an_agent_that_kills_the_idle_command_is_scored` in `scenarios/adapters/test_harbor_scores.py`.

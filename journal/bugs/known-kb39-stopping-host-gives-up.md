@@ -10,6 +10,6 @@
 
 **What is left.** Whoever kills the host in the end loses its unsaved writes, as in a crash. In an outage, saves, cold reads and commands with no time limit still wait without bound, since any other answer would be wrong.
 
-**Tests.** `shutdown_outlasts_an_outage_only_for_writes_that_are_unsaved` in `crates/hosting/host/tests/host/leases.rs`, and `test_a_stopping_host_saves_once_a_server_is_back` in `scenarios/test_node_settings.py`.
+**Tests.** `shutdown_outlasts_an_outage_only_for_writes_that_are_unsaved` in `crates/hosting/host/tests/host/leases.rs`, and `test_a_stopping_host_saves_once_a_server_is_back` in `scenarios/nodes/test_node_settings.py`.
 
 **Cost.** A machine with unsaved writes and no server takes up to 15 minutes to shut down.

@@ -10,6 +10,6 @@
 
 **What is left.** A setting that is made while a host runs goes unnoticed until its next start.
 
-**Test.** `test_a_host_refuses_a_kernel_that_would_abort_its_mounts` in `scenarios/test_node_settings.py`, which shows the host a `/proc/sys/fs` of its own.
+**Test.** `test_a_host_refuses_a_kernel_that_would_abort_its_mounts` in `scenarios/nodes/test_node_settings.py`, which shows the host a `/proc/sys/fs` of its own.
 
 **Cost.** A machine that needs such a timeout cannot run a host.

@@ -12,6 +12,6 @@
 
 **A wrong guess.** Reads were first counted as they began. A merge asks for all its files at once, so the count then stood still for half a minute.
 
-**Tests.** `test_a_slow_merge_outlasts_the_timeout` and `test_a_merge_that_cannot_read_ends_soon_after_its_timeout` in `scenarios/test_merge_limits.py`, each for both clients.
+**Tests.** `test_a_slow_merge_outlasts_the_timeout` and `test_a_merge_that_cannot_read_ends_soon_after_its_timeout` in `scenarios/merges/test_merge_limits.py`, each for both clients.
 
 **Cost.** The first try's work is lost, but for what it cached. A merge that gets stuck can take three timeouts to fail, since its first reads count as progress. The last upload of a merge is not counted.

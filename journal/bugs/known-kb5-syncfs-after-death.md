@@ -21,4 +21,4 @@ So each failed call needs a page that was dirtied since the call before. With th
 
 **ext4 does the same on those kernels.** With an unsaved write, on a loop device whose backing file system was full, repeated calls on one descriptor gave −1, 0, 0, 0 on Linux 6.1. On 7.3 they gave −1 three times.
 
-**Test.** `test_a_dead_host_fails_the_first_syncfs_and_every_fsync` in `scenarios/test_old_kernels.py` has what is promised. It forces the doorbell, so it runs on any kernel.
+**Test.** `test_a_dead_host_fails_the_first_syncfs_and_every_fsync` in `scenarios/mounts/test_old_kernels.py` has what is promised. It forces the doorbell, so it runs on any kernel.

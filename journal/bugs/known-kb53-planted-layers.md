@@ -14,7 +14,7 @@ The review of this fix found that `commit` could still take a pull's key, and so
 
 **Cost.** A pull shares nothing with imported images, nor with those that earlier releases pulled, so it stores such a layer once more.
 
-**Three more ways** were left at first. They are shown in `scenarios/test_trusting_tokens.py`, whose controls give each token a namespace of its own. The first forged list was sent there: a tree of one node, which says that a layer holds other bytes, and a later `import --oci` of the true image had those. A second token that sends the key of an import which is still arriving finishes first, and the first caller is given its base.
+**Three more ways** were left at first. They are shown in `scenarios/confinement/test_trusting_tokens.py`, whose controls give each token a namespace of its own. The first forged list was sent there: a tree of one node, which says that a layer holds other bytes, and a later `import --oci` of the true image had those. A second token that sends the key of an import which is still arriving finishes first, and the first caller is given its base.
 
 **What failed.** A first fix for each was built, run and dropped.
 

@@ -8,6 +8,6 @@
 
 **Fix.** After an error no deletion begins, and those in flight are awaited. If any succeeded, the error is `unavailable` and says how many. A repeat then gives the plain refusal. The same holds for `delete` with several names, and for Python's `delete_labelled`.
 
-**Test.** `scenarios/test_delete_by_label.py`.
+**Test.** `scenarios/sessions/test_delete_by_label.py`.
 
 **Cost.** None. No commit spans shards, so the deletion is still not all or nothing.

@@ -18,6 +18,6 @@ An `unlink`, a `link` or a `rename` locks a file that is not its request's node.
 
 **What is left.** It cannot make the direct read of a file that it may not read, and gives that lock up after 5 s as before. A mount that it made before an upgrade is as it was.
 
-**Test.** `a_save_has_the_stores_that_a_truncation_holds_back` in `crates/hosting/fuse/tests/kernel/old_kernels.rs`, which `scenarios/test_old_kernels.py` runs under Debian's kernel. Beside it, `a_rename_of_another_file_does_not_hurry_a_save_past_a_truncation` failed in 3 of 3 runs on 6.12 with the 250 ms, and in none of 3 on 6.1, so it needs `scripts/on-kernel` with the later kernel. So does `a_save_outwaits_a_truncation_however_long_it_is_starved`, which failed there without the direct read. With one rival thread it had passed, since the scheduler gives the truncation a turn whenever no rival is owed one, so these tests now have three. The scenario also runs as an ordinary user. The long test runs only in the virtual machine: its rivals made a neighbouring test up to four times slower, and that failed once on its limit beside two copies of it.
+**Test.** `a_save_has_the_stores_that_a_truncation_holds_back` in `crates/hosting/fuse/tests/kernel/old_kernels.rs`, which `scenarios/mounts/test_old_kernels.py` runs under Debian's kernel. Beside it, `a_rename_of_another_file_does_not_hurry_a_save_past_a_truncation` failed in 3 of 3 runs on 6.12 with the 250 ms, and in none of 3 on 6.1, so it needs `scripts/on-kernel` with the later kernel. So does `a_save_outwaits_a_truncation_however_long_it_is_starved`, which failed there without the direct read. With one rival thread it had passed, since the scheduler gives the truncation a turn whenever no rival is owed one, so these tests now have three. The scenario also runs as an ordinary user. The long test runs only in the virtual machine: its rivals made a neighbouring test up to four times slower, and that failed once on its limit beside two copies of it.
 
 **Cost.** Before Linux 6.18, two more calls into the mount for each save that finds a file open for reading and writing, and up to that wait. It was not timed. Later kernels pay nothing.

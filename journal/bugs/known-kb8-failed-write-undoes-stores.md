@@ -24,6 +24,6 @@ That fails for a file that it may not read, and the `READ` was then answered unc
 
 **What is left.** The error cannot be spared: the kernel has no answer that makes it repeat a read.
 
-**Test.** `test_a_failed_write_undoes_no_store` in `scenarios/test_old_kernels.py`, for both endings. Both failed on 6.1 and 6.12, and now pass on both. The refusal also runs as an ordinary user. `test_a_failed_write_undoes_no_store_to_an_unreadable_file` has the modes 0200 and 0, and `test_a_save_outwaits_the_starved_truncation_of_an_unreadable_file` has the save.
+**Test.** `test_a_failed_write_undoes_no_store` in `scenarios/mounts/test_old_kernels.py`, for both endings. Both failed on 6.1 and 6.12, and now pass on both. The refusal also runs as an ordinary user. `test_a_failed_write_undoes_no_store_to_an_unreadable_file` has the modes 0200 and 0, and `test_a_save_outwaits_the_starved_truncation_of_an_unreadable_file` has the save.
 
 **Cost.** Before Linux 6.18, each read of a file that is stale and open for writing makes a call into the mount, or waits for an upgrade that is under way. It was not timed.

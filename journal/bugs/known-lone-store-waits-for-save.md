@@ -13,6 +13,6 @@
 | Hear `OPEN` in every mount, and flush only those with such a file | Idle mounts would stay free, but every `open` and `close` of a busy one would be a request, and would wait for a host that stands still. A mount that an upgrade has adopted cannot begin to hear it. It was [done later](../hearing-every-open.md), for other bugs. |
 | A dirty limit of one page for the mount | The kernel looks at it only after a program has dirtied many. |
 
-**Test.** `test_a_lone_mapped_store_is_saved_within_seconds` in `scenarios/test_lone_mapped_stores.py`.
+**Test.** `test_a_lone_mapped_store_is_saved_within_seconds` in `scenarios/mounts/test_lone_mapped_stores.py`.
 
 **Cost.** A host with 100 idle mounts, each with one file read, used 0.037 cores where it had used 0.0025. That is one run of 40 s with a development build, on a virtual machine of 32 cores at a load of about 30.

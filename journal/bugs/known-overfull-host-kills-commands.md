@@ -8,7 +8,7 @@
 
 **Fix.** A kill is the container's own only if its own limit has refused it memory meanwhile. Otherwise the running commands, or else the next, are `interrupted`.
 
-**Test.** `test_an_overfull_host_is_not_the_commands_doing` in `scenarios/test_command_kills.py`.
+**Test.** `test_an_overfull_host_is_not_the_commands_doing` in `scenarios/commands/test_command_kills.py`.
 
 **Cost.** None.
 

@@ -26,4 +26,4 @@ A third attempt, which was not kept, had the host hold a descriptor of each file
 
 **What is left.** A command that stores, keeps the mapping, and runs `make` within 4 s with no save between, still sees the old time. POSIX allows that, since it asks for the new time only by the next `msync`, but ext4 moves it at the first store.
 
-**Test.** `test_a_command_sees_the_time_of_an_earlier_store` in `scenarios/test_lone_mapped_stores.py`. `test_a_mapped_store_moves_mtime` there is the expected failure.
+**Test.** `test_a_command_sees_the_time_of_an_earlier_store` in `scenarios/mounts/test_lone_mapped_stores.py`. `test_a_mapped_store_moves_mtime` there is the expected failure.

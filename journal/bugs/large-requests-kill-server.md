@@ -14,7 +14,7 @@ have room of their own.
 ## Test
 
 `large_requests_are_bounded_and_leave_room_for_saves_and_renewals` in `crates/control/web/src/buffers.rs`, and
-`test_a_server_survives_large_requests` in `scenarios/test_memory_in_storms.py`.
+`test_a_server_survives_large_requests` in `scenarios/overload/test_memory_in_storms.py`.
 
 ## Cost
 

@@ -10,6 +10,6 @@
 
 **What is left.** If it becomes idle and is killed with no look between the two, as within one long command, the task still has no score.
 
-**Test.** `test_a_first_command_that_becomes_idle_late_may_be_killed` in `scenarios/test_harbor_scores.py`.
+**Test.** `test_a_first_command_that_becomes_idle_late_may_be_killed` in `scenarios/adapters/test_harbor_scores.py`.
 
 **Cost.** A task whose first command is a service runs one more command before each of its own, at most once a second.

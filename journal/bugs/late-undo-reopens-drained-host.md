@@ -8,6 +8,6 @@
 
 **Fix.** Clients number the copies of `cluster/drain`, and the host carries out only the first of each series. It remembers 1,024 of each kind apart, since `drain --wait` sends five requests a second, and it hands them over in an upgrade.
 
-**Test.** `a_late_undo_ends_no_later_drain_even_after_an_upgrade` in `crates/hosting/host/tests/host/leases.rs`, and `test_a_late_copy_of_an_undo_ends_no_later_drain` in `scenarios/test_mistaken_identities.py`.
+**Test.** `a_late_undo_ends_no_later_drain_even_after_an_upgrade` in `crates/hosting/host/tests/host/leases.rs`, and `test_a_late_copy_of_an_undo_ends_no_later_drain` in `scenarios/nodes/test_mistaken_identities.py`.
 
 **Cost.** At most 16 KiB in a host. A restart forgets them, as it does the draining.

@@ -8,6 +8,6 @@
 
 **Fix.** The caller's save begins at the latest when the one under way ends, which moves the session's position. So the caller measures the backlog once more at the first look that shows a new position. That happens only once, so a busy writer still cannot hold it.
 
-**Test.** `test_later_writes_fail_no_sync` in `scenarios/test_slow_stores.py`.
+**Test.** `test_later_writes_fail_no_sync` in `scenarios/outcomes/test_slow_stores.py`.
 
 **Cost.** One more call at each look, which only a slow save causes.

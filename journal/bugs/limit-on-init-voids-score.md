@@ -10,6 +10,6 @@
 
 **Options that lost.** The review proposed a seccomp rule. That cannot name supervisors, gVisor applies no profile by default, and the kernel ignores the upper half of the process id, so an exact rule would take one clause for each bit. It was not built.
 
-**Test.** `test_no_command_lowers_a_limit_of_the_init` in `scenarios/test_own_doings.py`. `test_a_signal_with_no_record_is_not_taken_for_a_stop` had used this same hole for its set-up, and now starts its host with no room for signals.
+**Test.** `test_no_command_lowers_a_limit_of_the_init` in `scenarios/outcomes/test_own_doings.py`. `test_a_signal_with_no_record_is_not_taken_for_a_stop` had used this same hole for its set-up, and now starts its host with no room for signals.
 
 **Cost.** `prlimit` cannot read the init's limits either. `/proc/1/limits` still can.

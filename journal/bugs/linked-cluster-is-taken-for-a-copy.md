@@ -8,6 +8,6 @@
 
 **Fix.** A directory that its recorded place leads to is no copy, and keeps its address.
 
-**Test.** `test_a_cluster_starts_through_a_link_at_its_old_place` in `scenarios/test_moved_clusters.py`.
+**Test.** `test_a_cluster_starts_through_a_link_at_its_old_place` in `scenarios/nodes/test_moved_clusters.py`.
 
 **Cost.** None.

@@ -12,6 +12,6 @@
 
 **What is left.** When the two are on different servers, the leader's copy counts against the budget of the one that asks.
 
-**Test.** `test_a_merge_is_charged_for_the_links_of_its_source` in `scenarios/test_uncharged_memory.py`.
+**Test.** `test_a_merge_is_charged_for_the_links_of_its_source` in `scenarios/overload/test_uncharged_memory.py`.
 
 **Cost.** Over 512 KiB of links take a second call, and a merge whose links pass an eighteenth of the budget is `invalid`. The leader makes one scan for each row, where it made one for each session. Neither was timed.

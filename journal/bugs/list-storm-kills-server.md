@@ -14,7 +14,7 @@ A server gathers 16 lists at once. The pages of `list`, `graph`, `log` and `list
 
 ## Test
 
-`test_a_server_survives_many_listings` in `scenarios/test_memory_in_storms.py`, which was an expected failure.
+`test_a_server_survives_many_listings` in `scenarios/overload/test_memory_in_storms.py`, which was an expected failure.
 
 ## Cost
 

@@ -8,6 +8,6 @@
 
 **Fix.** An attempt that has moved no bytes for twice the client's timeout is made again, and each gets four times as long as the last.
 
-**Test.** `test_long_calls_outlast_a_silent_server_behind_a_balancer` in `scenarios/test_python_waits.py`.
+**Test.** `test_long_calls_outlast_a_silent_server_behind_a_balancer` in `scenarios/clients/test_python_waits.py`.
 
 **Cost.** A `check` or `du` of over a minute starts again, and can take up to 2.4 times as long in all. An archive that waits that long for its turn goes to the back of the line.

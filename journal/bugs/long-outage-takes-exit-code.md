@@ -10,4 +10,4 @@
 
 **Fix.** With [the price of waiting](../price-of-waiting.md), a command is `interrupted` only after no progress for the longer of `--timeout` and its time limit.
 
-**Test.** `test_a_long_outage_takes_no_exit_code_away` in `scenarios/test_long_outages.py`.
+**Test.** `test_a_long_outage_takes_no_exit_code_away` in `scenarios/outcomes/test_long_outages.py`.

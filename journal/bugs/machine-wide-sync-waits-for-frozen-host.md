@@ -8,4 +8,4 @@
 
 **ext4 does the same.** `sync` and `syncfs` both call `ext4_sync_fs`, which flushes the device even if nothing is dirty. We put a clean ext4 on a loop device and froze what was under it, on Linux 7.3. `sync -f` waited in `blkdev_issue_flush`, outlived `SIGKILL`, and ended when the device answered. So a stalled disk holds up a machine's `sync`, and keeps its caller from being killed, just as a frozen host does.
 
-**Test.** `test_a_machine_wide_sync_waits_until_a_frozen_host_is_thawed` in `scenarios/test_frozen_syncs.py`. It runs in a virtual machine, since on a shared one it would wait for other tests' hosts, and hold up theirs.
+**Test.** `test_a_machine_wide_sync_waits_until_a_frozen_host_is_thawed` in `scenarios/mounts/test_frozen_syncs.py`. It runs in a virtual machine, since on a shared one it would wait for other tests' hosts, and hold up theirs.

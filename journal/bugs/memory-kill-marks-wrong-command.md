@@ -10,6 +10,6 @@
 
 **Options that lost, and what is left.** Version 1 first had no such namespace, and its cgroups for commands were undone: an independent review found that the JVM then saw no memory limit, since it gives up unless its cgroup is the mounted one or the mount's root is `/`. With the namespace, OpenJDK 17 under runc and crun reported the 512 MiB and 2 cores that it was given. No JVM was run on version 2. The kernel's log names the victim only by an id that is gone by then, and its line with the cgroup is limited in rate. Under gVisor, and past 256 commands that still have processes, the old guess remains.
 
-**Test.** In `scenarios/test_command_kills.py`: the three with `memory_kill` in their names, `test_cached_files_earn_no_blame_for_the_hosts_kill` and `test_a_command_finds_its_memory_limit_as_the_jvm_does`. The twin's check of the JVM's condition compared the count of matching lines, and now compares only whether it holds, since Docker meets it in the other way.
+**Test.** In `scenarios/commands/test_command_kills.py`: the three with `memory_kill` in their names, `test_cached_files_earn_no_blame_for_the_hosts_kill` and `test_a_command_finds_its_memory_limit_as_the_jvm_does`. The twin's check of the JVM's condition compared the count of matching lines, and now compares only whether it holds, since Docker meets it in the other way.
 
 **Cost.** A command's `/proc/self/cgroup` ends in `cell-N`, and no longer names its container. Each start moves a process between cgroups, which was not timed.

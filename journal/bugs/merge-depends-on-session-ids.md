@@ -8,6 +8,6 @@
 
 **Fix.** The conflict is chosen by what it says: by a fixed rank of kinds, in which renames come first, and then by the new names. The other users of the ancestors ask whether any or all of them agree. The stamp's ancestor is still the first, which changes only a time that comes from the clock anyway.
 
-**Test.** `test_a_conflict_after_a_crossing_does_not_depend_on_ids` in `scenarios/test_merge_limits.py`.
+**Test.** `test_a_conflict_after_a_crossing_does_not_depend_on_ids` in `scenarios/merges/test_merge_limits.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It was cured with [the damaged replies in a failover](damaged-replies-in-failover-end-leases.md): a closed shard answers hosts with `unavailable`. A host now also [waits out `corrupt`](seed-without-scheme-ends-leases.md) from a server that does not.
 
-**Test.** `test_a_lease_outlasts_a_closed_shard` in `scenarios/test_missing_objects.py`, which fails on 9e01e68.
+**Test.** `test_a_lease_outlasts_a_closed_shard` in `scenarios/stores/test_missing_objects.py`, which fails on 9e01e68.
 
 **Cost.** `fsync` waits for the shard.

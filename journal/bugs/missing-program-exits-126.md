@@ -8,6 +8,6 @@
 
 **Fix.** In a search of `PATH`, it counts only if the file can be seen.
 
-**Test.** `test_a_directory_that_cannot_be_searched_has_no_program` in `scenarios/test_command_starts.py`.
+**Test.** `test_a_directory_that_cannot_be_searched_has_no_program` in `scenarios/commands/test_command_starts.py`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@
 
 **What is left.** The notice remains for a mount that was made before an upgrade, for a file that an ordinary user's host may not read, and for the end of a lease, when opening every known file would take seconds. There the files that can be dirty go first by `open`, and reads fail at once, so a notice has nothing to wait long for. A kill in that instant could not be forced.
 
-**Test.** `test_a_mount_fails_once_its_host_and_helpers_are_killed` in `scenarios/test_killed_writes.py`. The test in `cli/saving` that kills only the host now waits for that thread, where it waited for a child process. `test_an_earlier_releases_mount_fails_once_its_host_is_killed` is the expected failure for the notice, and the test before it kills only the host during one.
+**Test.** `test_a_mount_fails_once_its_host_and_helpers_are_killed` in `scenarios/mounts/test_killed_writes.py`. The test in `cli/saving` that kills only the host now waits for that thread, where it waited for a child process. `test_an_earlier_releases_mount_fails_once_its_host_is_killed` is the expected failure for the notice, and the test before it kills only the host during one.
 
 **Cost.** None was measured. An eviction no longer starts two processes.
 

@@ -14,4 +14,4 @@
 
 **What is left.** The command line's rare longer delays are still unexplained. By reading, a peer drops an unfit server only after 1.5 s with no slow read of the store, which a busy machine can put off.
 
-**Test.** `scenarios/test_mute_servers.py`.
+**Test.** `scenarios/nodes/test_mute_servers.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** It records that they are missing.
 
-**Test.** The `certificate` case of `test_an_edit_just_before_a_reloads_start_ends_no_mount` in `scenarios/test_late_edits.py`.
+**Test.** The `certificate` case of `test_an_edit_just_before_a_reloads_start_ends_no_mount` in `scenarios/nodes/test_late_edits.py`.
 
 **Cost.** None.

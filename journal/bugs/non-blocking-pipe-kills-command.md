@@ -8,6 +8,6 @@
 
 **Fix.** It waits until the stream is ready.
 
-**Test.** `test_non_blocking_pipes_kill_no_command` in `scenarios/test_command_streams.py`.
+**Test.** `test_non_blocking_pipes_kill_no_command` in `scenarios/commands/test_command_streams.py`.
 
 **Cost.** None.

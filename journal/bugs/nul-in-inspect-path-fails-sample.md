@@ -8,7 +8,7 @@
 
 **Fix.** The provider raises that.
 
-**Test.** `test_a_nul_in_a_path_is_a_tools_error` in `scenarios/test_inspect_scores.py`.
+**Test.** `test_a_nul_in_a_path_is_a_tools_error` in `scenarios/adapters/test_inspect_scores.py`.
 
 **Cost.** None.
 

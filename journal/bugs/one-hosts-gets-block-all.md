@@ -8,6 +8,6 @@
 
 **Fix.** The turns are now where the host is known. Each host has one of its own, and may take 32 of the 64 that are shared.
 
-**Test.** `test_gets_from_one_host_hold_up_none_from_another` in `scenarios/test_shared_turns.py`, and the tests in `crates/control/server/src/host_calls/replies.rs`.
+**Test.** `test_gets_from_one_host_hold_up_none_from_another` in `scenarios/overload/test_shared_turns.py`, and the tests in `crates/control/server/src/host_calls/replies.rs`.
 
 **Cost.** One host gets 33 calls at once from a server, and not 64. Each further host can add one reply to a server's memory.

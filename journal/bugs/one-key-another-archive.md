@@ -16,4 +16,4 @@
 
 **What stays.** `forklog import DIR --key K` still answers its own token's repeat without reading `DIR`: its request is the path. A base from before format 4 has no digest, so its key takes any archive.
 
-**Tests.** `test_a_key_stands_for_the_files_of_one_archive` and `test_no_other_token_finishes_an_import` in `scenarios/test_trusting_tokens.py`.
+**Tests.** `test_a_key_stands_for_the_files_of_one_archive` and `test_no_other_token_finishes_an_import` in `scenarios/confinement/test_trusting_tokens.py`.

@@ -1,6 +1,6 @@
 # Five faults of the adapters that reached beyond one trial
 
-**Found by** trying real jobs as a new user would. Each has a test in `scenarios/test_trials_stay_apart.py`.
+**Found by** trying real jobs as a new user would. Each has a test in `scenarios/adapters/test_trials_stay_apart.py`.
 
 | how it showed | cause | fix |
 |---|---|---|

@@ -8,4 +8,4 @@
 
 **Fix.** An idle command pays [a fixed price for waiting](../price-of-waiting.md), which needs no cause. Busy commands and the adapters still need one, so a wait for a block's owner and the check after a refused write are now watched as services of their own.
 
-**Tests.** `an_outage_that_only_peers_meet_is_counted` in `crates/common/cache/tests/sharing.rs`, and `test_a_store_that_refuses_packs_as_conflicts_stops_the_clock` in `scenarios/test_command_clocks.py`.
+**Tests.** `an_outage_that_only_peers_meet_is_counted` in `crates/common/cache/tests/sharing.rs`, and `test_a_store_that_refuses_packs_as_conflicts_stops_the_clock` in `scenarios/outcomes/test_command_clocks.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** The wait begins once the entrypoint has started. The probe begins before that, so [an outage that holds it up](outage-under-tasks-own-timeout-is-scored.md) takes the score away.
 
-**Test.** `test_an_outage_starts_no_task_before_its_entrypoint_is_done` in `scenarios/test_harbor_scores.py`.
+**Test.** `test_an_outage_starts_no_task_before_its_entrypoint_is_done` in `scenarios/adapters/test_harbor_scores.py`.
 
 **Cost.** Such a trial has to be run again.

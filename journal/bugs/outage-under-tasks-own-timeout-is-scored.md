@@ -10,6 +10,6 @@
 
 **What is left.** Shorter waits count as latency.
 
-**Test.** `test_an_outage_is_not_the_tasks_own_timeout` in `scenarios/test_harbor_scores.py`. The test of an outage of the host alone now expects this rule's message, which comes first.
+**Test.** `test_an_outage_is_not_the_tasks_own_timeout` in `scenarios/adapters/test_harbor_scores.py`. The test of an outage of the host alone now expects this rule's message, which comes first.
 
 **Cost.** Such a trial has no score even if it would have passed. A host asks itself about each probed lease four times a second.

@@ -8,4 +8,4 @@
 
 **Fix.** An idle command pays [a fixed price for waiting](../price-of-waiting.md), so such reads bring it to its limit whatever the silence is taken for. They still count as an outage for a busy command, and for the adapters. Excusing nothing while the link has a queue would let a sibling's traffic turn a real outage into a timeout, and a host does not know which lease its traffic is for.
 
-**Test.** `test_a_commands_own_reads_do_not_pass_for_an_outage` in `scenarios/test_command_clocks.py` asserts the outcome, since `waited_seconds` is now rightly positive. That outcome held before the fix too, because the test's timeout is long. `test_reads_that_advance_between_silences_are_timed_out` is the one that fails without the fix.
+**Test.** `test_a_commands_own_reads_do_not_pass_for_an_outage` in `scenarios/outcomes/test_command_clocks.py` asserts the outcome, since `waited_seconds` is now rightly positive. That outcome held before the fix too, because the test's timeout is long. `test_reads_that_advance_between_silences_are_timed_out` is the one that fails without the fix.

@@ -12,6 +12,6 @@
 
 **What is left.** A proxy on the host's side of the queue hides the link, and a command whose reads overload the store itself is excused. Neither was run. Also, [an older rule](own-reads-pass-for-outage.md) still excuses a few seconds on such links.
 
-**Test.** `test_a_commands_own_reads_do_not_pass_for_a_slow_store` in `scenarios/test_command_clocks.py`.
+**Test.** `test_a_commands_own_reads_do_not_pass_for_a_slow_store` in `scenarios/outcomes/test_command_clocks.py`.
 
 **Cost.** Up to three bare connections a second to the store, while a command waits and the store takes over 100 ms. A delay of under 2 s in the network counts towards a limit again, whoever causes it.

@@ -12,6 +12,6 @@ Doubts alone would have kept [a dead host's leases](split-keeps-dead-hosts-lease
 
 **What is left.** A server that reaches neither the store nor any member cannot be told from a dead one, and nor can a host that reaches only that server.
 
-**Tests.** `test_a_partial_split_ends_no_lease_of_a_host_that_is_heard` in `scenarios/test_partial_splits.py`. Its first draft cut the dropped server from the member that did not lead the shard, and the lease lasted. `an_outsider_that_reaches_only_some_members_keeps_the_leases_of_a_host_that_it_hears` in `crates/testbed/sim/tests/lost_hosts.rs` also takes the store away, and fails without the detour.
+**Tests.** `test_a_partial_split_ends_no_lease_of_a_host_that_is_heard` in `scenarios/nodes/test_partial_splits.py`. Its first draft cut the dropped server from the member that did not lead the shard, and the lease lasted. `an_outsider_that_reaches_only_some_members_keeps_the_leases_of_a_host_that_it_hears` in `crates/testbed/sim/tests/lost_hosts.rs` also takes the store away, and fails without the detour.
 
 **Cost.** The roster is written a few times a second during a partial split, as it was during a whole one.

@@ -19,7 +19,7 @@ their entries or attributes differ.
 ## Test
 
 `a_patch_has_the_line_ends_that_git_records` in `crates/cli/tests/patches.rs`, and
-`scenarios/test_patch_conversions.py`, whose tests were expected failures.
+`scenarios/merges/test_patch_conversions.py`, whose tests were expected failures.
 
 ## Cost
 

@@ -12,6 +12,6 @@
 
 **What is left.** gVisor's own buffers die with it, so its open connections are reset. No test covers the reset.
 
-**Test.** `test_a_pause_delivers_what_a_container_sent` in `scenarios/test_sent_data.py`.
+**Test.** `test_a_pause_delivers_what_a_container_sent` in `scenarios/commands/test_sent_data.py`.
 
 **Cost.** The end of a lease with a connection that does not close takes 2 s longer.

@@ -8,6 +8,6 @@
 
 **Fix.** It reads what the handler itself has stored. If the command's status is that of SIGTERM or SIGHUP, it also waits 250 ms for its own, since a scheduler may signal processes in turn.
 
-**Test.** `test_a_preempted_run_is_not_the_commands_doing` in `scenarios/test_command_kills.py`.
+**Test.** `test_a_preempted_run_is_not_the_commands_doing` in `scenarios/commands/test_command_kills.py`.
 
 **Cost.** Those 250 ms, for a command of `run` that ends with 143 or 129.

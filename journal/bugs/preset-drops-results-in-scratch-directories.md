@@ -8,4 +8,4 @@
 
 **Cost.** A merge now brings the source's new logs and caches. It is thus more often one that brings untracked files, and dates the rest again. `--exclude` leaves them out.
 
-**Test.** `test_the_preset_drops_no_file_of_an_image_for_its_name` in `scenarios/test_merged_builds.py` was the expected failure. `in_an_image_the_target_wins_conflicts_in_logs_and_caches` in `cli/merge_code` has each kind of conflict.
+**Test.** `test_the_preset_drops_no_file_of_an_image_for_its_name` in `scenarios/merges/test_merged_builds.py` was the expected failure. `in_an_image_the_target_wins_conflicts_in_logs_and_caches` in `cli/merge_code` has each kind of conflict.

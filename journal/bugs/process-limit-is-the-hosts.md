@@ -12,6 +12,6 @@
 
 **What is left.** A family whose defaults an earlier release recorded, or whose row such a server has written again, has no number and gets its host's.
 
-**Tests.** `test_a_session_has_one_limit_on_processes` and `test_a_fork_keeps_its_familys_small_limit_on_processes` in `scenarios/test_command_surroundings.py`.
+**Tests.** `test_a_session_has_one_limit_on_processes` and `test_a_fork_keeps_its_familys_small_limit_on_processes` in `scenarios/commands/test_command_surroundings.py`.
 
 **Cost.** About two bytes in each of those. A host's flag no longer bounds a session that was made with a larger number.

@@ -8,6 +8,6 @@
 
 **Fix.** A probe needs no proof. It changes nothing on the host, and a lease lapses only if its host does not claim it when probed. Every call that saves, ends or starts a lease still needs the proof.
 
-**Test.** `test_a_host_without_the_store_keeps_its_leases_under_a_new_server` in `scenarios/test_other_stores.py`.
+**Test.** `test_a_host_without_the_store_keeps_its_leases_under_a_new_server` in `scenarios/stores/test_other_stores.py`.
 
 **Cost.** In a restore drill, a session that the original still has mounted stays `held` until it is taken over.

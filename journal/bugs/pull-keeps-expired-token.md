@@ -8,6 +8,6 @@
 
 **Fix.** A 403 from the registry itself also gets one fresh login.
 
-**Test.** `scenarios/test_registry_logins.py`.
+**Test.** `scenarios/transfers/test_registry_logins.py`.
 
 **Cost.** A true refusal takes three more requests.

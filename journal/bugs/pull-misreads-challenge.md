@@ -6,6 +6,6 @@
 
 **Fix.** Every line is read, and the token is asked for with the scopes that the challenge names. The exception is the reply to `/v2/`, which knows of no repository. If a scope there were followed, a token service could refuse it and so fail a pull that works today.
 
-**Test.** `test_a_pull_follows_the_whole_challenge` in `scenarios/test_registry_logins.py`.
+**Test.** `test_a_pull_follows_the_whole_challenge` in `scenarios/transfers/test_registry_logins.py`.
 
 **Cost.** None.

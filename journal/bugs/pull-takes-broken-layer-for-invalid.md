@@ -8,6 +8,6 @@
 
 **Fix.** The end of a body with no length counts only if a second request, from the last byte, brings nothing more.
 
-**Test.** `scenarios/test_unmeasured_layers.py`.
+**Test.** `scenarios/transfers/test_unmeasured_layers.py`.
 
 **Cost.** One more request for each blob of such a registry, and the whole blob again if it ignores ranges too.

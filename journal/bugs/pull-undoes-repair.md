@@ -22,6 +22,6 @@
 
 **What is left.** Until then, a pull under a name that no repair has still gives the damaged base.
 
-**Test.** `scenarios/test_repaired_pulls.py`, in which an import stands in for the old repair. The tester's case, with the real 9e01e68, passes too.
+**Test.** `scenarios/transfers/test_repaired_pulls.py`, in which an import stands in for the old repair. The tester's case, with the real 9e01e68, passes too.
 
 **Cost.** Such a pull reads the whole base once, also when a name goes back from a base with refreshed git indexes to the plain one.

@@ -19,7 +19,7 @@ when it shared those layers. The charge now drops to what its members take.
 
 ## Test
 
-`test_pulls_that_share_a_layer_all_end` in `scenarios/test_turns.py`, which was an expected failure, and
+`test_pulls_that_share_a_layer_all_end` in `scenarios/overload/test_turns.py`, which was an expected failure, and
 `test_pulls_that_wait_leave_room_for_others` in `python/tests/test_pull.py`.
 
 ## Cost

@@ -10,6 +10,6 @@
 
 A layout of an older release has no such record. Its directory is inferred from the path of its mounts. Where those are under `/run`, mounts are cleared only under the lock that their host holds; an older copy that was taken while its cluster ran can then still stop the original's processes.
 
-**Tests.** `test_a_copied_directory_is_another_cluster` and `test_a_purge_enters_no_mount` in `scenarios/test_restores.py`.
+**Tests.** `test_a_copied_directory_is_another_cluster` and `test_a_purge_enters_no_mount` in `scenarios/stores/test_restores.py`.
 
 **Cost.** None. Older releases ignore the new field.

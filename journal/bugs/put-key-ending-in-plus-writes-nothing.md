@@ -8,6 +8,6 @@
 
 **Fix.** The mark is `+file-goes-on+`, which no key ends with by chance.
 
-**Test.** `test_a_key_that_merely_ends_with_a_plus_holds_no_file_back` in `scenarios/test_refused_commands.py`.
+**Test.** `test_a_key_that_merely_ends_with_a_plus_holds_no_file_back` in `scenarios/commands/test_refused_commands.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Options that lost.** A mode that applies only to a new directory is simpler, but older servers and shims refuse unknown fields.
 
-**Test.** `scenarios/test_put_over_links.py`.
+**Test.** `scenarios/transfers/test_put_over_links.py`.
 
 **Cost.** None. A lease whose shim is of an earlier release gives no hint, and behaves as before.

@@ -10,6 +10,6 @@
 
 **A wrong guess.** At first the refusal of `K/top` counted as breaking off the first request, whose own repeat then failed. The test caught that.
 
-**Test.** `scenarios/test_put_keys.py`.
+**Test.** `scenarios/sessions/test_put_keys.py`.
 
 **Cost.** None. A `put` that an older client began cannot be repeated by a newer one: it is `key_reused`.

@@ -8,6 +8,6 @@
 
 **Fix.** The destination's ACLs are removed before anything is made in it. A file's own ACL is set after its other xattrs.
 
-**Test.** `test_an_export_inherits_no_acl` in `scenarios/test_python_transfers.py`.
+**Test.** `test_an_export_inherits_no_acl` in `scenarios/clients/test_python_transfers.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** An attempt succeeds only if the archive's last member is followed by the end blocks, and is otherwise made again.
 
-**Test.** `test_an_export_that_is_cut_short_is_made_again` in `scenarios/test_python_transfers.py`.
+**Test.** `test_an_export_that_is_cut_short_is_made_again` in `scenarios/clients/test_python_transfers.py`.
 
 **Cost.** The headers are read twice.

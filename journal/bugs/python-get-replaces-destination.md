@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_get_keeps_its_destinations_mode_and_links` in `scenarios/test_python_transfers.py`.
+**Test.** `test_get_keeps_its_destinations_mode_and_links` in `scenarios/clients/test_python_transfers.py`.

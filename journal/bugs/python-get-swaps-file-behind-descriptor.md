@@ -8,6 +8,6 @@
 
 **Fix.** A name whose links lead through `/proc` is written in place.
 
-**Test.** `test_get_writes_to_a_descriptor_in_place` in `scenarios/test_python_transfers.py`.
+**Test.** `test_get_writes_to_a_descriptor_in_place` in `scenarios/clients/test_python_transfers.py`.
 
 **Cost.** As with a pipe, such a destination has the earlier pieces if the `get` fails.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_an_odd_attribute_is_no_outage` in `scenarios/test_python_transfers.py`.
+**Test.** `test_an_odd_attribute_is_no_outage` in `scenarios/clients/test_python_transfers.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** Each directory is listed again before the archive's end is sent, and other names fail the import.
 
-**Test.** `test_an_import_does_not_miss_a_file_that_moves` in `scenarios/test_python_transfers.py`.
+**Test.** `test_an_import_does_not_miss_a_file_that_moves` in `scenarios/clients/test_python_transfers.py`.
 
 **Cost.** A second listing.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_import_dir_keeps_every_hard_link` in `scenarios/test_client_details.py`.
+**Test.** `test_import_dir_keeps_every_hard_link` in `scenarios/clients/test_client_details.py`.

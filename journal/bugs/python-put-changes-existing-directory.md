@@ -10,4 +10,4 @@
 
 **Cost.** Two more calls for each directory that is put.
 
-**Test.** `test_put_keeps_the_mode_of_an_existing_directory` in `scenarios/test_python_transfers.py`.
+**Test.** `test_put_keeps_the_mode_of_an_existing_directory` in `scenarios/clients/test_python_transfers.py`.

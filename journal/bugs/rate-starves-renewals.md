@@ -10,4 +10,4 @@
 
 **Cost.** A token may make twice its rate in calls, if half are renewals.
 
-**Test.** `test_a_rate_limit_spares_renewals` in `scenarios/test_trainer_recovery.py`.
+**Test.** `test_a_rate_limit_spares_renewals` in `scenarios/clients/test_trainer_recovery.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_read_with_no_wait_gives_what_has_arrived` in `scenarios/test_python_waits.py`.
+**Test.** `test_a_read_with_no_wait_gives_what_has_arrived` in `scenarios/clients/test_python_waits.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** All four first make a bare session an exact position, by a call that waits only while the save advances.
 
-**Test.** `test_readers_give_up_a_save_that_is_stuck` in `scenarios/test_slow_stores.py`.
+**Test.** `test_readers_give_up_a_save_that_is_stuck` in `scenarios/outcomes/test_slow_stores.py`.
 
 **Cost.** One more call for each of those commands on a bare session.

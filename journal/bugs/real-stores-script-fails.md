@@ -8,6 +8,6 @@
 
 **Fix.** The file is read past a byte order mark, as the others are, and the six tests ask for the stand-in.
 
-**Test.** `scenarios/test_edited_store_keys.py`. The script itself has not been run since.
+**Test.** `scenarios/stores/test_edited_store_keys.py`. The script itself has not been run since.
 
 **Cost.** None.

@@ -15,7 +15,7 @@ convert, so git compares that one itself.
 ## Test
 
 `a_refreshed_index_vouches_for_no_file_that_git_would_convert` in `crates/files/disk/tests/disk/git_index.rs`, and the
-last test of `scenarios/test_patch_conversions.py`.
+last test of `scenarios/merges/test_patch_conversions.py`.
 
 ## Cost
 

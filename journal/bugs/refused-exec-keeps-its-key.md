@@ -8,6 +8,6 @@
 
 **Fix.** An entry whose outcome is `invalid` gives way to a call of another series, and its own series is then recorded as refused. Forgetting the entry at once would not do: with open input, the caller hears of the refusal from `exec/read`, which must be safe to repeat.
 
-**Test.** `test_the_key_of_a_command_that_never_started_can_be_used_again` in `scenarios/test_refused_commands.py`.
+**Test.** `test_the_key_of_a_command_that_never_started_can_be_used_again` in `scenarios/commands/test_refused_commands.py`.
 
 **Cost.** None.

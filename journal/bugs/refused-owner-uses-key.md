@@ -8,6 +8,6 @@
 
 **Fix.** The leader refuses before it changes anything. It looks at the family's base, which it usually has cached. The host still checks the session's own files.
 
-**Test.** `test_an_owner_that_is_refused_for_an_image_leaves_the_key_free` in `scenarios/test_repeated_keys.py`.
+**Test.** `test_an_owner_that_is_refused_for_an_image_leaves_the_key_free` in `scenarios/sessions/test_repeated_keys.py`.
 
 **Cost.** The first call with an owner for a base reads that base's root on the server.

@@ -8,7 +8,7 @@
 
 **Fix.** Both clients number the copies, with one series for all the repeats of an `exec` that waits for its image. Before a leader passes on any refusal, be it its own, the host's or the shim's, it sends it to the shim (`refuse-exec`, `refuse-put`). The shim records it under the series, behind the lock that lets a copy apply. If some copy has taken the key meanwhile, the shim says so and the leader asks again for the true answer. A lease has room for 32 MiB of refusals of each call, and past that refuses every new call, which keeps them all final.
 
-**Test.** `scenarios/test_refused_commands.py`: the slow link, and a late copy after a refusal by the server, the shim and the supervisor. All fail on the previous release.
+**Test.** `scenarios/commands/test_refused_commands.py`: the slow link, and a late copy after a refusal by the server, the shim and the supervisor. All fail on the previous release.
 
 **Cost.** A refusal takes one more round trip to the host. The two calls gain an optional field, and shims speak version 3. A client that meets an older server sends the call again without the field, and then has the old guarantee. With a shim from before an upgrade, the refusal of a resent copy is `unavailable`, since nothing can make it final.
 

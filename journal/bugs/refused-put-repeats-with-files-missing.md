@@ -8,7 +8,7 @@
 
 **Fix.** A refusal marks the earlier calls of its series, and their repeat is `key_reused`.
 
-**Test.** `test_the_key_of_a_put_that_was_refused_part_way_never_passes_for_done` in `scenarios/test_refused_commands.py`.
+**Test.** `test_the_key_of_a_put_that_was_refused_part_way_never_passes_for_done` in `scenarios/commands/test_refused_commands.py`.
 
 **Cost.** Four bytes for each key.
 

@@ -10,6 +10,6 @@
 
 **What is left.** They are kept in that call's memory. If its server dies first, the resume ends as `unavailable` and its owner stays until the next one.
 
-**Tests.** `a_resume_that_mounts_nothing_leaves_the_owner_that_forks_inherit` in `crates/control/server/tests/sessions/endings.rs`, and `test_a_refused_resume_changes_no_owner` in `scenarios/test_mistaken_identities.py`.
+**Tests.** `a_resume_that_mounts_nothing_leaves_the_owner_that_forks_inherit` in `crates/control/server/tests/sessions/endings.rs`, and `test_a_refused_resume_changes_no_owner` in `scenarios/nodes/test_mistaken_identities.py`.
 
 **Cost.** None.

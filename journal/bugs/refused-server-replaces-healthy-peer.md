@@ -8,6 +8,6 @@
 
 **Fix.** It counts as silence, so that server gives way to the other's doubt.
 
-**Test.** `scenarios/test_refused_servers.py`.
+**Test.** `scenarios/nodes/test_refused_servers.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A host gives the servers that it knows to the trial and to its successor. An earlier release gives none, so its trial is refused unless one of the seeds answers.
 
-**Test.** `test_a_reload_keeps_the_servers_that_the_host_has_learned` in `scenarios/test_reloads.py`.
+**Test.** `test_a_reload_keeps_the_servers_that_the_host_has_learned` in `scenarios/nodes/test_reloads.py`.
 
 **Cost.** A host of an earlier release cannot be upgraded in place while none of its `--servers` answers.

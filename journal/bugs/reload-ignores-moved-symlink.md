@@ -8,6 +8,6 @@
 
 **Fix.** It remembers the path that was executed.
 
-**Test.** `test_a_reload_follows_a_symlink_that_was_moved` in `scenarios/test_reloads.py`.
+**Test.** `test_a_reload_follows_a_symlink_that_was_moved` in `scenarios/nodes/test_reloads.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **What it does not change.** A running host follows its credentials directory, with or without a reload, so the review's script still ends `denied`. With foreign credentials for 45 s and then its own again, a host kept its lease and saved what was written meanwhile. Keeping the old credentials when the new share no key with them was rejected: a node would go on trusting a leaked key that was replaced in one step.
 
-**Tests.** `scenarios/test_reloaded_credentials.py`.
+**Tests.** `scenarios/nodes/test_reloaded_credentials.py`.
 
 **Cost.** After any of those files has changed, also by a rotation, a reload is refused while the store or every server of this release is away.

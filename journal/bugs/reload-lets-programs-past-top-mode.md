@@ -8,4 +8,4 @@
 
 **Fix.** A host hands its successor a descriptor inside each mount. The false answer remained for mounts of 0.4, and went when nodes began to [refuse earlier releases](../one-release-at-a-time.md).
 
-**Test.** `test_a_reload_of_a_users_host_lets_nobody_into_a_private_mount` in `scenarios/test_reloads.py`.
+**Test.** `test_a_reload_of_a_users_host_lets_nobody_into_a_private_mount` in `scenarios/nodes/test_reloads.py`.

@@ -14,7 +14,7 @@
 
 **What is left.** 9e01e68 hands over no such descriptor, and the kernel has no way into a mount but through its top. So that one upgrade still uses the false answer, which is milder than a lost lease. `test_an_upgrade_from_an_earlier_release_lets_nobody_in` is its expected failure.
 
-**Test.** `test_a_reload_of_a_users_host_keeps_a_private_mount` and `test_a_reload_of_a_users_host_lets_nobody_into_a_private_mount` in `scenarios/test_reloads.py`. A host of 9e01e68 with two such mounts was also upgraded, once by script: both leases ended without this fix, and with it both saved and showed their real modes.
+**Test.** `test_a_reload_of_a_users_host_keeps_a_private_mount` and `test_a_reload_of_a_users_host_lets_nobody_into_a_private_mount` in `scenarios/nodes/test_reloads.py`. A host of 9e01e68 with two such mounts was also upgraded, once by script: both leases ended without this fix, and with it both saved and showed their real modes.
 
 **Cost.** One more descriptor for each mount during an upgrade.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A program that has inherited mounts ignores `check`, and the trial checks the hidden paths.
 
-**Test.** `test_no_setting_passes_a_trial_and_then_stops_the_host` in `scenarios/test_late_edits.py`.
+**Test.** `test_no_setting_passes_a_trial_and_then_stops_the_host` in `scenarios/nodes/test_late_edits.py`.
 
 **Cost.** None.

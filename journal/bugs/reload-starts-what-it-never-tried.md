@@ -10,7 +10,7 @@
 
 **A second fix.** An edit between that comparison and the new program's reading of the files still ended every mount. A second trial was rejected, since every mount would be frozen for it. The running program now reads the files once, and gives those bytes to both the trial and the new program, which looks at the files again only once it serves.
 
-**Tests.** `test_a_reload_starts_nothing_that_it_has_not_tried` in `scenarios/test_reloads.py`, and `test_an_edit_just_before_a_reloads_start_ends_no_mount` in `scenarios/test_late_edits.py`, where a script in the place of the program makes the edit.
+**Tests.** `test_a_reload_starts_nothing_that_it_has_not_tried` in `scenarios/nodes/test_reloads.py`, and `test_an_edit_just_before_a_reloads_start_ends_no_mount` in `scenarios/nodes/test_late_edits.py`, where a script in the place of the program makes the edit.
 
 **Cost.** None.
 

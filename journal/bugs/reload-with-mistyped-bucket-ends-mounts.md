@@ -10,6 +10,6 @@
 
 An outage, or servers of an older release, decide nothing, and the upgrade goes ahead [if the settings are unchanged](reload-with-no-proof-takes-wrong-prefix.md). After an outage the successor has to pass the proof before anything of its is committed.
 
-**Test.** `test_a_reload_onto_another_store_is_refused` in `scenarios/test_other_stores.py`, for a wrong bucket and a wrong prefix.
+**Test.** `test_a_reload_onto_another_store_is_refused` in `scenarios/stores/test_other_stores.py`, for a wrong bucket and a wrong prefix.
 
 **Cost.** The trial takes one proof longer, or up to 5 s if no server answers.

@@ -8,6 +8,6 @@
 
 **Fix.** If the settings of the store have changed, or the running program is of an earlier release and does not say, the trial must complete a write. With the same settings an outage still decides nothing.
 
-**Test.** The third case of `test_a_reload_onto_another_store_is_refused` in `scenarios/test_other_stores.py`.
+**Test.** The third case of `test_a_reload_onto_another_store_is_refused` in `scenarios/stores/test_other_stores.py`.
 
 **Cost.** Such a reload is refused during an outage of the store, and has to be asked for again.

@@ -19,7 +19,7 @@
 
 **What is left.** The file's age is misjudged if the clock was set back by more than the time from the host's start to the edit, or if a whole directory with an older file is renamed into the path. It matters only in an upgrade from 9e01e68 before any server, to a prefix that holds a cluster. That release also does not notice an edit between the trial and the start.
 
-**Tests.** `test_an_upgrade_before_the_servers_keeps_its_store` and `test_a_reload_with_no_server_keeps_its_store` in `scenarios/test_other_stores.py`.
+**Tests.** `test_an_upgrade_before_the_servers_keeps_its_store` and `test_a_reload_with_no_server_keeps_its_store` in `scenarios/stores/test_other_stores.py`.
 
 **Cost.** A reload that changes the store's settings is refused while no server answers. A host of 9e01e68 whose configuration file has changed in any way since its start or last reload can be upgraded only after one of its servers.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The directory of the credentials is one of the settings that may change only if a server accepts the trial.
 
-**Test.** `scenarios/test_reloaded_credentials.py`.
+**Test.** `scenarios/nodes/test_reloaded_credentials.py`.
 
 **Cost.** A reload that changes `credentials` is refused while no server of this release answers.

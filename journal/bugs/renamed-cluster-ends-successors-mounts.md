@@ -8,6 +8,6 @@
 
 **Fix.** A moved directory keeps nothing outside itself. If none of its nodes runs it is treated as a copy, and mounts that were inside it are looked for where it now is. Always taking the host's lock, which the finder suggested, would have left the moved cluster unable to start or stop beside its successor.
 
-**Test.** `scenarios/test_moved_clusters.py`, with a new cluster and with a backup as the successor, and the mounts in both of their places.
+**Test.** `scenarios/nodes/test_moved_clusters.py`, with a new cluster and with a backup as the successor, and the mounts in both of their places.
 
 **Cost.** A stopped cluster that is moved gets a new address at its next `cluster up`.

@@ -14,7 +14,7 @@ It makes one call to each shard's leader, which waits for the store once.
 
 ## Test
 
-`test_a_server_survives_renewals_in_an_outage` in `scenarios/test_memory_in_storms.py`, which was an expected
+`test_a_server_survives_renewals_in_an_outage` in `scenarios/overload/test_memory_in_storms.py`, which was an expected
 failure.
 
 ## Cost

@@ -10,4 +10,4 @@
 
 **Cost.** In an outage, a client tries more often.
 
-**Test.** `test_renewals_pass_over_dead_servers` in `scenarios/test_python_waits.py`.
+**Test.** `test_renewals_pass_over_dead_servers` in `scenarios/clients/test_python_waits.py`.

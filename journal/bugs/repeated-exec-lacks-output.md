@@ -4,4 +4,4 @@
 
 **Why it stays.** A command can print without end, so a host cannot keep all that it has sent. The answer is not wrong, since it says exactly what it lacks. `docker exec` replays nothing: in an early version of moby's `daemon/exec.go`, output goes to the writers that are attached at the time and is stored nowhere. That was read, and not run.
 
-**Test.** `test_a_repeated_key_says_what_output_it_lacks` in `scenarios/test_kept_output.py` checks that the start, the count and the end add up to the first answer.
+**Test.** `test_a_repeated_key_says_what_output_it_lacks` in `scenarios/commands/test_kept_output.py` checks that the start, the count and the end add up to the first answer.

@@ -8,6 +8,6 @@
 
 **Fix.** Every call that is passed on to a mount looks the position up.
 
-**Test.** `scenarios/test_fenced_positions.py`.
+**Test.** `scenarios/sessions/test_fenced_positions.py`.
 
 **Cost.** None.

@@ -12,6 +12,6 @@
 
 **What is left.** A first copy that is sent again over a day later can apply.
 
-**Tests.** `test_a_replayed_first_copy_is_refused_again` in `scenarios/test_replayed_refusals.py`, and `a_first_copy_that_is_sent_again_is_refused_for_a_day` in `crates/control/server/tests/sessions/attempts.rs`. A test in `crates/testbed/sim/tests/failover.rs` demanded that a first refusal is not recorded, and now demands that it is.
+**Tests.** `test_a_replayed_first_copy_is_refused_again` in `scenarios/sessions/test_replayed_refusals.py`, and `a_first_copy_that_is_sent_again_is_refused_for_a_day` in `crates/control/server/tests/sessions/attempts.rs`. A test in `crates/testbed/sim/tests/failover.rs` demanded that a first refusal is not recorded, and now demands that it is.
 
 **Cost.** Each numbered call looks up one more row. Each refusal is a write to the store, where it was a read, and leaves a row for a day. A `resume --wait` makes up to ten a second.

@@ -18,4 +18,4 @@ Nothing is lost, and `--takeover` gets the session.
 
 **Fix.** None was tried. Storing each renewal would mend the `--ttl`, at a commit for each. A new leader could count a host's silence from what its server heard before, but a server that was itself cut off would then end live leases.
 
-**Test.** `scenarios/test_crash_loops.py` has the expected failure, for the `--ttl`.
+**Test.** `scenarios/nodes/test_crash_loops.py` has the expected failure, for the `--ttl`.

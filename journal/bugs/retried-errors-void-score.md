@@ -10,4 +10,4 @@
 
 **What is left.** A store that fails often, but answers every request within 1 s with its retries, is taken for a slow one. It could trip a test's own limit and be scored.
 
-**Test.** `test_lone_errors_of_the_store_take_no_score_away` in `scenarios/test_harbor_scores.py`.
+**Test.** `test_lone_errors_of_the_store_take_no_score_away` in `scenarios/adapters/test_harbor_scores.py`.

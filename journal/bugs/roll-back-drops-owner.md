@@ -10,4 +10,4 @@
 
 **Cost.** An optional field in that answer. The servers must be upgraded too.
 
-**Test.** `test_a_recovered_child_keeps_its_owner` in `scenarios/test_trainer_recovery.py`.
+**Test.** `test_a_recovered_child_keeps_its_owner` in `scenarios/clients/test_trainer_recovery.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** The children remember the key of a call whose outcome is unknown, and the same call uses it again.
 
-**Test.** `test_a_repeated_roll_back_leaves_nothing_mounted` in `scenarios/test_trainer_recovery.py`.
+**Test.** `test_a_repeated_roll_back_leaves_nothing_mounted` in `scenarios/clients/test_trainer_recovery.py`.
 
 **Cost.** None. A caller that does not repeat the call still needs a `ttl`.

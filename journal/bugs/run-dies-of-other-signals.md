@@ -8,6 +8,6 @@
 
 **Fix.** Both take no notice of the other signals that would end them and that tell of no fault of their own.
 
-**Test.** `test_run_outlasts_a_signal_that_its_command_handles` in `scenarios/test_command_jobs.py`.
+**Test.** `test_run_outlasts_a_signal_that_its_command_handles` in `scenarios/commands/test_command_jobs.py`.
 
 **Cost.** Such a signal does nothing if it is sent to `run` alone. Passing it on would deliver one that was sent to the job twice.

@@ -10,6 +10,6 @@
 
 **Options that lost.** Waiting in `run` would hold up the pause, and would not cover `enter`.
 
-**Test.** `test_run_delivers_what_its_command_sent` in `scenarios/test_sent_data.py`. The reset after 120 s has none.
+**Test.** `test_run_delivers_what_its_command_sent` in `scenarios/commands/test_sent_data.py`. The reset after 120 s has none.
 
 **Cost.** One more small process for a sandbox that uses the network. Both can outlast the lease by 120 s. Where the kernel lets no parent take its child's descriptors, the helper ends at once as before.

@@ -8,4 +8,4 @@
 
 **Status.** It was fixed in 0.5. Two simpler cures were ruled out first. By reading, waiting for the sandbox's send queues is not enough, since the helper acknowledges what it still buffers. Waiting for the peer to close would hold `run` behind peers that never do.
 
-**Test.** `test_run_delivers_what_its_command_sent` in `scenarios/test_sent_data.py`.
+**Test.** `test_run_delivers_what_its_command_sent` in `scenarios/commands/test_sent_data.py`.

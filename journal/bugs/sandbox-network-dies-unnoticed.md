@@ -8,6 +8,6 @@
 
 **Fix.** The sandbox's init watches the pipe that it holds to the helper, and exits when that closes. So a command is `interrupted`, and the next gets a new sandbox. The helper starts with its hard limit.
 
-**Test.** `test_a_sandboxs_dead_helper_is_not_the_commands_doing` in `scenarios/test_container_helpers.py`.
+**Test.** `test_a_sandboxs_dead_helper_is_not_the_commands_doing` in `scenarios/confinement/test_container_helpers.py`.
 
 **Cost.** A helper that is installed but cannot start now ends the sandbox at its first packet.

@@ -10,6 +10,6 @@
 
 **What is left.** A sparse mapping makes that bound as large as itself. A host still repeats the `syncfs` beside a file that it may not read, and a mount that was made before an upgrade is as it was.
 
-**Test.** `test_a_save_ends_beside_many_dirty_ranges` in `scenarios/test_busy_mappings.py`. `test_a_save_ends_beside_dirty_ranges_of_unreadable_files` is the expected failure for the rest.
+**Test.** `test_a_save_ends_beside_many_dirty_ranges` in `scenarios/mounts/test_busy_mappings.py`. `test_a_save_ends_beside_dirty_ranges_of_unreadable_files` is the expected failure for the rest.
 
 **Cost.** [That of hearing `OPEN`](../hearing-every-open.md).

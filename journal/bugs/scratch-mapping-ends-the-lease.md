@@ -14,6 +14,6 @@
 | Compare what the session holds with its share | The share shrinks as neighbours take theirs. A session that had stored nothing would then fail to read its temporary files. Only what was added while there was no room counts. |
 | Keep the end of the lease as a last resort | A command could still reach it with a large file that is all cached. Without it the memory is bounded all the same: a page must be cached to be stored to, and adds at most two extents, which are charged 1 KiB together. |
 
-**Test.** `test_a_scratch_mapping_leaves_the_lease` in `scenarios/test_scratch_mappings.py`. `stores_to_a_file_with_no_name_are_kept_and_later_ones_fail_until_there_is_room` in `fuse/kernel/mapped_pages` covers holes, written data and the second descriptor.
+**Test.** `test_a_scratch_mapping_leaves_the_lease` in `scenarios/outcomes/test_scratch_mappings.py`. `stores_to_a_file_with_no_name_are_kept_and_later_ones_fail_until_there_is_room` in `fuse/kernel/mapped_pages` covers holes, written data and the second descriptor.
 
 **Cost.** Past the overdraft, a `read` of an uncached page of any of the session's unnamed files can fail with `ENOSPC`, until the large one is closed.

@@ -8,6 +8,6 @@
 
 **Fix.** A handle asks for the count before each `write`. Comparing the bytes on the host would not do, since two handles may well send the same ones.
 
-**Test.** `scenarios/test_command_handles.py`.
+**Test.** `scenarios/clients/test_command_handles.py`.
 
 **Cost.** One more call for each `write` of a started command. Handles that write at the same moment still need their own lock.

@@ -8,6 +8,6 @@
 
 **Fix.** The check uses their room, and is not charged again.
 
-**Test.** `scenarios/test_repeated_imports.py`.
+**Test.** `scenarios/transfers/test_repeated_imports.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It is made with the source's mode, and the owner's bits.
 
-**Test.** `test_a_put_after_a_refused_one_gives_the_sources_mode` in `scenarios/test_python_transfers.py`.
+**Test.** `test_a_put_after_a_refused_one_gives_the_sources_mode` in `scenarios/clients/test_python_transfers.py`.
 
 **Cost.** None. A read-only top stays writable by its owner if the second `put` has another key.

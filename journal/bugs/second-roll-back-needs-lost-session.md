@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_second_roll_back_needs_no_lost_session` in `scenarios/test_trainer_recovery.py`.
+**Test.** `test_a_second_roll_back_needs_no_lost_session` in `scenarios/clients/test_trainer_recovery.py`.

@@ -12,6 +12,6 @@ The same mistake was one layer up. A save also gave up when its leader answered 
 
 **What was rejected.** Repeating `invalid` and `not_found` from the leader too would hang `fsync` for ever on a save that can never be accepted.
 
-**Tests.** `an_address_that_a_node_cannot_use_is_no_answer_to_its_call` in `crates/common/net/tests/peers.rs`, `a_save_outlasts_damage_that_its_leader_meets` in `crates/hosting/host/tests/host/endings.rs`, and `test_a_host_refuses_a_server_address_with_no_scheme` in `scenarios/test_node_settings.py`.
+**Tests.** `an_address_that_a_node_cannot_use_is_no_answer_to_its_call` in `crates/common/net/tests/peers.rs`, `a_save_outlasts_damage_that_its_leader_meets` in `crates/hosting/host/tests/host/endings.rs`, and `test_a_host_refuses_a_server_address_with_no_scheme` in `scenarios/nodes/test_node_settings.py`.
 
 **Cost.** A host that runs with such an address is refused its upgrade until the address is corrected.

@@ -10,6 +10,6 @@
 
 That made another mistake worse. A drill on a copy of the main bucket had to name the live `--log-store`, and would now take every shard of the live log for itself. So a log in its own bucket records the main bucket's name in `log/owner`, and a server with another name does not start. A copy under the same bucket and prefix on another service is not caught, since servers may reach one store by different routes.
 
-**Tests.** `test_a_server_on_a_copy_of_the_bucket_leaves_the_original_alone` in `scenarios/test_other_stores.py`, and `a_copy_of_the_main_bucket_cannot_take_the_originals_log` in `crates/control/server/tests/damage.rs`.
+**Tests.** `test_a_server_on_a_copy_of_the_bucket_leaves_the_original_alone` in `scenarios/stores/test_other_stores.py`, and `a_copy_of_the_main_bucket_cannot_take_the_originals_log` in `crates/control/server/tests/damage.rs`.
 
 **Cost.** That of the proof. Moving the main bucket of a cluster with `--log-store` now takes deleting `log/owner`.

@@ -12,12 +12,12 @@
 
 **What that left.** Until a host has called it, which takes up to 2 s, such a server answers clients for its empty cluster. It goes on doing so if no running host names it in `--servers`. No lease ends in either case.
 
-**Test.** `test_a_server_on_the_wrong_prefix_ends_no_lease_and_misleads_no_client` in `scenarios/test_other_stores.py`.
+**Test.** `test_a_server_on_the_wrong_prefix_ends_no_lease_and_misleads_no_client` in `scenarios/stores/test_other_stores.py`.
 
 **Cost.** One small call every 2 s from each host to each seed that is no member, such as a load balancer's address.
 
 **What failed.** A server that answers no client, and is not ready, until it has heard a host was built. `cluster up` then never finished, since it waits for servers before it starts hosts, and such a rule also forbids importing into a cluster that has no host yet. It was dropped. No rule within the server can do better: on an empty prefix it has the same flags, files and calls as the first server of a new cluster, which must answer.
 
-**The fix in 0.6.** That argument shows that the difference must come from outside, so the option that was first rejected was built. Only `forklog init` makes a cluster, and a server on an empty prefix exits with `invalid` and writes nothing. It is a command and no flag of the server's, because a flag would stay in the configuration and protect nothing. For the same reason `cluster up` runs it only for a new directory, and the job for Kubernetes is in a file of its own. Existing clusters need no step. A new one checks its store once more. The test is `test_a_server_on_a_wrong_prefix_denies_no_session` in `scenarios/test_unseen_mistakes.py`.
+**The fix in 0.6.** That argument shows that the difference must come from outside, so the option that was first rejected was built. Only `forklog init` makes a cluster, and a server on an empty prefix exits with `invalid` and writes nothing. It is a command and no flag of the server's, because a flag would stay in the configuration and protect nothing. For the same reason `cluster up` runs it only for a new directory, and the job for Kubernetes is in a file of its own. Existing clusters need no step. A new one checks its store once more. The test is `test_a_server_on_a_wrong_prefix_denies_no_session` in `scenarios/stores/test_unseen_mistakes.py`.
 
 **What is left.** A prefix that holds another real cluster, or a copy, is no mistake that a server can see: it is also how a backup is restored. Recording the authority's keys in the roster was considered and not built. It would not tell a copy apart, it would have to follow each rotation of the keys, and a local cluster that is reopened from a new directory has new keys. The first fix still covers that case, so it stays.

@@ -8,7 +8,7 @@
 
 **Fix.** A refusal of a server's own token is `unavailable` to its caller. So is its own refusal of a token, while its peers deny it and none accepts it. Asking every server before believing a `denied` would have needed a change in every client.
 
-**Test.** `test_a_server_that_missed_a_rotation_denies_no_good_token` in `scenarios/test_rotated_keys.py`.
+**Test.** `test_a_server_that_missed_a_rotation_denies_no_good_token` in `scenarios/confinement/test_rotated_keys.py`.
 
 **Cost.** For 10 s after a server's only peer has denied it, a bad token is retried before it is `denied`.
 

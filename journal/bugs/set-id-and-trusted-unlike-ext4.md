@@ -12,6 +12,6 @@
 
 **What is left.** A stranger's `chown(-1, -1)` succeeds, where ext4 refuses it, and drops only a set-group-id bit that a write of theirs would. Root's keeps the bits of a file that has capabilities. A caller that the host cannot see is taken to be in the group. An outsider's `fallocate` was not compared.
 
-**Test.** `scenarios/test_set_id_bits.py` has all three, and compares `chown`, `truncate` and `write` by five kinds of caller with the local disk.
+**Test.** `scenarios/mounts/test_set_id_bits.py` has all three, and compares `chown`, `truncate` and `write` by five kinds of caller with the local disk.
 
 **Cost.** One more look at the inode, in memory, for a `chown` or an ordinary user's truncation. It was not timed.

@@ -10,6 +10,6 @@
 
 **Options that lost.** A stand-in for every such directory would refuse new files in it with `EROFS`, which a trainer would score as the command's failure. A watch in the init would only shorten the race.
 
-**Test.** `scenarios/test_shared_parents.py`, which now takes the refusal for a kept promise, and `a_path_in_the_workspace_cannot_be_shared_or_private`. Three tests that shared such a directory in passing no longer do, and the one of the watch on secrets replaces the token's directory.
+**Test.** `scenarios/confinement/test_shared_parents.py`, which now takes the refusal for a kept promise, and `a_path_in_the_workspace_cannot_be_shared_or_private`. Three tests that shared such a directory in passing no longer do, and the one of the watch on secrets replaces the token's directory.
 
 **Cost.** `--share ~` exits 2 if the fixed path or the token's file is below the home. Under `--share /` no name can be made directly in the root.

@@ -8,6 +8,6 @@
 
 **Fix.** It ignores a failed write. No other code of a node uses that macro.
 
-**Test.** `test_a_shim_that_nobody_waits_for_does_not_panic` in `scenarios/test_command_starts.py`.
+**Test.** `test_a_shim_that_nobody_waits_for_does_not_panic` in `scenarios/commands/test_command_starts.py`.
 
 **Cost.** None.

@@ -6,4 +6,4 @@
 
 **Fix.** `show` looks for a base of that name if the caller has no such lease. Refusing such names would not help the bases that have one already.
 
-**Test.** `test_a_base_that_is_named_like_a_lease_is_shown` in `scenarios/test_lease_causes.py`.
+**Test.** `test_a_base_that_is_named_like_a_lease_is_shown` in `scenarios/sessions/test_lease_causes.py`.

@@ -12,4 +12,4 @@
 
 **Why it is a limit.** Two plain mount namespaces with a read-only bind of one directory share both in the same way, with no forklog. Docker's read-only volumes are such binds. `--private` separates a path.
 
-**Test.** `test_siblings_share_locks_and_fifos_as_any_read_only_binds_do` in `scenarios/test_command_surroundings.py` runs all three.
+**Test.** `test_siblings_share_locks_and_fifos_as_any_read_only_binds_do` in `scenarios/commands/test_command_surroundings.py` runs all three.

@@ -8,7 +8,7 @@
 
 **Fix.** The filter that guards the terminal also refuses `add_key`, `request_key` and `keyctl`, as Docker's does.
 
-**Test.** `test_it_cannot_read_its_callers_keys` in `scenarios/test_sandbox_confinement.py`.
+**Test.** `test_it_cannot_read_its_callers_keys` in `scenarios/confinement/test_sandbox_confinement.py`.
 
 **Cost.** Programs in a sandbox cannot use the kernel's keyrings, as Kerberos may for its tickets. `--in-place` still can.
 

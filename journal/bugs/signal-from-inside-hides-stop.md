@@ -12,6 +12,6 @@
 
 **What is left.** A SIGTERM from outside that spares the shim is still hidden if it comes between one from inside and the shim's look at that.
 
-**Tests.** `test_a_signal_from_inside_hides_none_from_outside` and `test_a_signal_to_the_shim_counts_as_a_stop` in `scenarios/test_stopped_units.py`.
+**Tests.** `test_a_signal_from_inside_hides_none_from_outside` and `test_a_signal_to_the_shim_counts_as_a_stop` in `scenarios/outcomes/test_stopped_units.py`.
 
 **Cost.** One trace for each such signal, and at most 50 a second.

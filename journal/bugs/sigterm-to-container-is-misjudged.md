@@ -12,6 +12,6 @@
 
 **What is left.** A SIGTERM from inside that is already pending in the init [hides a later one](signal-from-inside-hides-stop.md), and so does a machine that forbids all tracing.
 
-**Test.** The last two tests of `scenarios/test_stopped_units.py`.
+**Test.** The last two tests of `scenarios/outcomes/test_stopped_units.py`.
 
 **Cost.** Two reads of the init's status for each command.

@@ -16,4 +16,4 @@
 
 **What is left.** Where the kernel's stack cannot be read, as by an ordinary user's `enter`, a 64-bit program that makes the 32-bit call on purpose still passes. That is by reading.
 
-**Tests.** `test_a_daemon_does_not_pass_for_one_that_waits_in_sync` in `scenarios/test_own_doings.py`, and `the_number_of_sync_is_not_enough` in `crates/hosting/exec/src/threads.rs`.
+**Tests.** `test_a_daemon_does_not_pass_for_one_that_waits_in_sync` in `scenarios/outcomes/test_own_doings.py`, and `the_number_of_sync_is_not_enough` in `crates/hosting/exec/src/threads.rs`.

@@ -14,7 +14,7 @@ layer again, so five pulls over one slow link would never end.
 
 ## Test
 
-`test_slow_pulls_leave_room_for_an_export` in `scenarios/test_turns.py`, which was an expected failure.
+`test_slow_pulls_leave_room_for_an_export` in `scenarios/overload/test_turns.py`, which was an expected failure.
 
 ## Cost
 

@@ -14,6 +14,6 @@
 
 Since 0.6 this rule serves only busy commands and streams. An idle command pays [a fixed price for waiting](../price-of-waiting.md).
 
-**Tests.** `test_a_slow_store_stops_the_clock` and `test_a_command_that_fills_the_link_to_the_store_is_timed_out` in `scenarios/test_command_clocks.py`, and one in `crates/hosting/exec/src/pace.rs`.
+**Tests.** `test_a_slow_store_stops_the_clock` and `test_a_command_that_fills_the_link_to_the_store_is_timed_out` in `scenarios/outcomes/test_command_clocks.py`, and one in `crates/hosting/exec/src/pace.rs`.
 
 **Cost.** Three reads as a host starts, and up to four a second for each host while a command waits. If a store becomes slower for good, commands that wait for it for `--timeout` in all are `interrupted` until the host is reloaded.

@@ -8,6 +8,6 @@
 
 **Fix.** It is excused for the same waits as an outage: in the mount, for a full output, and on credit for an empty input.
 
-**Test.** `test_a_slow_store_that_holds_up_a_stream_stops_the_clock` in `scenarios/test_command_clocks.py`.
+**Test.** `test_a_slow_store_that_holds_up_a_stream_stops_the_clock` in `scenarios/outcomes/test_command_clocks.py`.
 
 **Cost.** A host also times the store while a command with a time limit has an open, empty input, or any has a full output.

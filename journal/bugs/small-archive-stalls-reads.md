@@ -13,7 +13,7 @@ It parses each file once, and gives way between files.
 ## Test
 
 `records_of_many_lines_are_each_read_once` in `crates/files/disk/tests/disk/venvs.rs`, and
-`test_an_odd_archive_holds_up_no_listing` in `scenarios/test_turns.py`.
+`test_an_odd_archive_holds_up_no_listing` in `scenarios/overload/test_turns.py`.
 
 ## Cost
 

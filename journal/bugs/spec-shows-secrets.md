@@ -8,7 +8,7 @@
 
 **Fix.** It has a cover for each secret that a named path would show, found by the same rules.
 
-**Test.** `test_a_spec_hides_a_token_below_a_shared_path` in `scenarios/test_sandbox_specs.py`.
+**Test.** `test_a_spec_hides_a_token_below_a_shared_path` in `scenarios/confinement/test_sandbox_specs.py`.
 
 **Cost.** One call to the host, if a path is named.
 

@@ -12,6 +12,6 @@
 
 **What is left.** By reading, a thread that waits for the mutex cannot be killed. So a shim that is itself sent SIGKILL while a pipe is locked finishes dying only when the splice returns. The end of a lease is not affected, since the shim kills its container first.
 
-**Tests.** `scenarios/test_locked_pipes.py`.
+**Tests.** `scenarios/outcomes/test_locked_pipes.py`.
 
 **Cost.** Each piece of input or output passes to another thread and back. That was not measured.

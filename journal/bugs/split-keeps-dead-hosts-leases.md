@@ -16,4 +16,4 @@ Whatever is unclear keeps the lease, as before: an object that cannot be read, n
 
 **Test.** `a_dead_hosts_leases_lapse_while_an_outsider_speaks_for_a_live_one` in `crates/testbed/sim/tests/lost_hosts.rs`.
 
-**Cost.** Servers need to write one more key. In the first 40 s or so of a split, a dead host's leases still wait. The fourth independent test of the core measured 12 to 47 s. `test_a_killed_hosts_leases_lapse_soon_in_a_split` in `scenarios/test_partial_splits.py` is expected to fail for that. No shorter wait was tried, since each hole in this one has lost writes.
+**Cost.** Servers need to write one more key. In the first 40 s or so of a split, a dead host's leases still wait. The fourth independent test of the core measured 12 to 47 s. `test_a_killed_hosts_leases_lapse_soon_in_a_split` in `scenarios/nodes/test_partial_splits.py` is expected to fail for that. No shorter wait was tried, since each hole in this one has lost writes.

@@ -6,4 +6,4 @@
 
 **Why no fix is possible.** It would break another promise: the lease of a host that is silent lapses within 8.5 s, and a `sync` is then `fenced` with the last saved position. Until then a machine that will wake and one that was preempted send the same, which is nothing. Taking the writes later would move a position that the caller was told is the last. No code was written.
 
-**Test.** `test_a_stalled_host_loses_only_what_was_not_synced` in `scenarios/test_ended_leases.py` asserts the limit: the call is `fenced` for good, and every synced write is there.
+**Test.** `test_a_stalled_host_loses_only_what_was_not_synced` in `scenarios/sessions/test_ended_leases.py` asserts the limit: the call is `fenced` for good, and every synced write is there.

@@ -10,6 +10,6 @@
 
 **Not tried.** Keeping them, and giving `interrupted` if the limit runs out while such an upload is unanswered. A loop of saves on a narrow link would mostly end that way too.
 
-**Test.** `test_a_store_that_stalls_only_large_uploads_stops_the_clock` in `scenarios/test_command_clocks.py`.
+**Test.** `test_a_store_that_stalls_only_large_uploads_stops_the_clock` in `scenarios/outcomes/test_command_clocks.py`.
 
 **Cost.** The bug on a very narrow link is open again.

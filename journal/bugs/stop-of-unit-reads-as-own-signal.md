@@ -12,6 +12,6 @@ For other supervisors, a host that is about to pass an outcome on first looks wh
 
 **What is left.** A command that is signalled well before its host, or that handles the signal and exits otherwise before the host has it, was still taken to have ended by itself, until [a later fix](early-sigterm-reads-as-own-end.md).
 
-**Test.** `scenarios/test_stopped_units.py` sends the signals itself.
+**Test.** `scenarios/outcomes/test_stopped_units.py` sends the signals itself.
 
 **Cost.** An exit of 143 is reported half a second later. The host scans each answer of `exec` for an outcome.

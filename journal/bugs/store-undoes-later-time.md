@@ -8,6 +8,6 @@
 
 **Fix.** Before it sets the `mtime` of a file that is open for reading and writing, the host has all stores written back. A mount that 9e01e68 made knows no open files, and is as it was.
 
-**Test.** `test_a_store_does_not_undo_a_time_that_is_set_later` in `scenarios/test_lone_mapped_stores.py`.
+**Test.** `test_a_store_does_not_undo_a_time_that_is_set_later` in `scenarios/mounts/test_lone_mapped_stores.py`.
 
 **Cost.** A flush of the mount for each such call. It was not timed.

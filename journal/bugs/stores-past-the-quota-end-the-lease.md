@@ -23,6 +23,6 @@ The independent test of operators' tools found a second way in: a reload that lo
 
 The other 3 GiB are for stores that were made already. That is meant to be more than the kernel lets one mount have dirty, which by default is 1% of a fifth of the memory.
 
-**Test.** `test_stores_past_the_quota_leave_the_lease` in `scenarios/test_ended_leases.py`, and `stores_past_the_overdraft_are_kept_and_later_ones_fail_until_there_is_room` in `mount/kernel/mapped_pages`. The way round has `no_way_of_caching_holes_lets_stores_end_the_lease` beside it. The reload has `a_store_is_kept_after_an_upgrade_to_a_far_lower_quota` in `workspace/behaviour/mapped_pages`.
+**Test.** `test_stores_past_the_quota_leave_the_lease` in `scenarios/sessions/test_ended_leases.py`, and `stores_past_the_overdraft_are_kept_and_later_ones_fail_until_there_is_room` in `mount/kernel/mapped_pages`. The way round has `no_way_of_caching_holes_lets_stores_end_the_lease` beside it. The reload has `a_store_is_kept_after_an_upgrade_to_a_far_lower_quota` in `workspace/behaviour/mapped_pages`.
 
 **Cost.** A session can pass its quota by up to 4 GiB more than before. Past the overdraft, a `read` of a hole through a descriptor that can also write fails with `EDQUOT`.

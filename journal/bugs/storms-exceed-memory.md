@@ -12,6 +12,6 @@
 
 **What is left.** [Links between shards](links-of-another-shard-are-uncharged.md) and [imports](zstd-windows-are-uncharged.md) still take more than they are charged. [Git indexes](git-index-paths-are-uncharged.md) were fixed later.
 
-**Test.** `scenarios/test_storm_of_every_call.py`, which fails if a call is added to the API and not to it. Each storm repeats one key, and `spawn` asks for 20 children.
+**Test.** `scenarios/overload/test_storm_of_every_call.py`, which fails if a call is added to the API and not to it. Each storm repeats one key, and `spawn` asks for 20 children.
 
 **Cost.** An HTTP/1 request's head has at most 32 KiB. More page faults and smaller reads, neither of them timed.

@@ -10,6 +10,6 @@
 
 **What failed.** One bound of 100 ms for both cases served neither: that test took 150 s, and saves took up to 9.7 s.
 
-**Test.** `test_a_store_that_limits_requests_lets_a_large_collection_end` in `scenarios/test_damaged_deletes.py` has its first trigger back.
+**Test.** `test_a_store_that_limits_requests_lets_a_large_collection_end` in `scenarios/stores/test_damaged_deletes.py` has its first trigger back.
 
 **Cost.** None.

@@ -10,4 +10,4 @@
 
 **What is left.** About the first second is charged. The first version [took other threads for such ones](sleeper-passes-for-sync.md). No test has another lease of the same host in an outage of the store.
 
-**Test.** `test_a_sync_that_waits_for_another_host_is_not_timed_out` in `scenarios/test_frozen_syncs.py`. It runs in a virtual machine.
+**Test.** `test_a_sync_that_waits_for_another_host_is_not_timed_out` in `scenarios/mounts/test_frozen_syncs.py`. It runs in a virtual machine.

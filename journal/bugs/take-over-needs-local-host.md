@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_take_over_works_from_another_machine` in `scenarios/test_trainer_recovery.py`.
+**Test.** `test_take_over_works_from_another_machine` in `scenarios/clients/test_trainer_recovery.py`.

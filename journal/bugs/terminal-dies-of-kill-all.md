@@ -8,6 +8,6 @@
 
 **Fix.** The container's init relays every terminal.
 
-**Test.** `test_a_terminal_survives_kill_all` in `scenarios/test_command_kills.py`.
+**Test.** `test_a_terminal_survives_kill_all` in `scenarios/commands/test_command_kills.py`.
 
 **Cost.** None.

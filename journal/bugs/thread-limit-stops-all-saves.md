@@ -15,7 +15,7 @@ start eight more threads, which it finds out by trying, since it cannot read the
 
 ## Test
 
-`test_a_host_keeps_threads_for_saving` in `scenarios/test_turns.py`, which was an expected failure.
+`test_a_host_keeps_threads_for_saving` in `scenarios/overload/test_turns.py`, which was an expected failure.
 
 ## Cost
 

@@ -8,6 +8,6 @@
 
 **Fix.** It detaches, and passes the signal on. So does the init.
 
-**Test.** `test_a_command_that_has_its_parent_trace_it_has_its_own_outcome` in `scenarios/test_command_kills.py`.
+**Test.** `test_a_command_that_has_its_parent_trace_it_has_its_own_outcome` in `scenarios/commands/test_command_kills.py`.
 
 **Cost.** None.

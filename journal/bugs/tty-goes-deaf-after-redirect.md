@@ -8,6 +8,6 @@
 
 **Fix.** The init keeps it open until the command has ended.
 
-**Test.** `test_a_terminal_outlasts_its_commands_streams` in `scenarios/test_command_streams.py`.
+**Test.** `test_a_terminal_outlasts_its_commands_streams` in `scenarios/commands/test_command_streams.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It is typed again whenever the terminal has left that mode and is quiet. A first try typed it as soon as the mode changed, and it was lost again while the shell ran its line.
 
-**Test.** `test_a_shell_that_edits_lines_sees_the_end_of_its_input` in `scenarios/test_command_streams.py`.
+**Test.** `test_a_shell_that_edits_lines_sees_the_end_of_its_input` in `scenarios/commands/test_command_streams.py`.
 
 **Cost.** The init reads the terminal's mode eight times a second meanwhile.

@@ -10,7 +10,7 @@
 
 **What failed.** The first probe's failed attempts counted as retries, by the wall clock. The review of the fix found that an agent which blocked the event loop for 27 s then lost its 0. Now only ticks count, and only those that come on time (`test_an_agent_that_blocks_the_event_loop_is_not_held_up`).
 
-**Test.** `test_an_outage_that_fails_no_call_is_not_the_agents_timeout` in `scenarios/test_harbor_scores.py`.
+**Test.** `test_an_outage_that_fails_no_call_is_not_the_agents_timeout` in `scenarios/adapters/test_harbor_scores.py`.
 
 **Cost.** One call a second for each trial. A trial that runs out of time has no score even if it did not feel the outage.
 

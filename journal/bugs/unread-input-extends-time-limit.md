@@ -10,6 +10,6 @@
 
 **Options that lost, and what is left.** The caller cannot say what it is holding until the outage is over, and a pipe does not show a reader that polls. So the command still runs on during the outage, and only its outcome is put right. Two gaps were left for [a later fix](input-that-is-never-read-keeps-credit.md).
 
-**Test.** `test_input_that_never_comes_extends_no_time_limit` in `scenarios/test_command_clocks.py`, and two in `crates/hosting/exec/src/clock.rs`.
+**Test.** `test_input_that_never_comes_extends_no_time_limit` in `scenarios/outcomes/test_command_clocks.py`, and two in `crates/hosting/exec/src/clock.rs`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The shim keeps one piece for each command, and answers at once. A piece that finds no room waits 100 ms and is answered with `full`. Clients then wait with calls that carry no input.
 
-**Test.** `test_unread_input_holds_up_no_other_lease` in `scenarios/test_command_clocks.py`.
+**Test.** `test_unread_input_holds_up_no_other_lease` in `scenarios/outcomes/test_command_clocks.py`.
 
 **Cost.** Up to one request's worth of the shim's memory for each running command. An older client ignores `full`, and sends its piece up to ten times a second.

@@ -8,6 +8,6 @@
 
 **Fix.** The shim ends a wait when the host hangs up, which that does when its own caller goes.
 
-**Test.** `test_output_that_nobody_was_sent_is_kept` in `scenarios/test_kept_output.py`.
+**Test.** `test_output_that_nobody_was_sent_is_kept` in `scenarios/commands/test_kept_output.py`.
 
 **Cost.** A descriptor for each waiting call.

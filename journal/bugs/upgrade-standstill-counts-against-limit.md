@@ -8,6 +8,6 @@
 
 **Fix.** The host counts its standstills with its outages, and says that every lease waits during one.
 
-**Test.** `test_an_upgrade_stops_the_clock` in `scenarios/test_command_clocks.py`.
+**Test.** `test_an_upgrade_stops_the_clock` in `scenarios/outcomes/test_command_clocks.py`.
 
 **Cost.** None.

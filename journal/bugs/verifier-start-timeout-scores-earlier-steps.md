@@ -8,6 +8,6 @@
 
 **Fix.** Any cancellation of a verifier's start takes the score away. The agent's own start is left alone, since Harbor records that timeout itself.
 
-**Test.** `test_a_last_verifier_that_an_outage_keeps_from_starting_counts` in `scenarios/test_harbor_scores.py`.
+**Test.** `test_a_last_verifier_that_an_outage_keeps_from_starting_counts` in `scenarios/adapters/test_harbor_scores.py`.
 
 **Cost.** None.

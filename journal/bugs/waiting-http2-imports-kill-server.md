@@ -13,7 +13,7 @@ Such an import counts its window, or its length if that is less, until it has a 
 
 ## Test
 
-`test_a_server_survives_waiting_imports` in `scenarios/test_memory_in_storms.py`, which was an expected failure.
+`test_a_server_survives_waiting_imports` in `scenarios/overload/test_memory_in_storms.py`, which was an expected failure.
 
 ## Cost
 

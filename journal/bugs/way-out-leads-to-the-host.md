@@ -8,6 +8,6 @@
 
 **Options that lost.** A new kind of network for `out` with a list would have changed the stored format. `out` in a list is stored as `0.0.0.0/0`, which every release can read. The kernel's local routes would show more addresses than its interfaces do, but a transparent proxy's local default route would then close the whole way out.
 
-**What is left.** An address that the host gains after the container's start can be reached, and so can one that a router or a cloud translates to the host's. Other nodes of the cluster are not the host. A sandbox still reaches the machine. That and the gained address have expected failures in `scenarios/test_host_addresses.py`.
+**What is left.** An address that the host gains after the container's start can be reached, and so can one that a router or a cloud translates to the host's. Other nodes of the cluster are not the host. A sandbox still reaches the machine. That and the gained address have expected failures in `scenarios/confinement/test_host_addresses.py`.
 
-**Tests.** `test_the_way_out_does_not_lead_to_the_host` in `scenarios/test_host_addresses.py`, and `crates/cli/tests/remote/network.rs`. Several tests had used the host's own address to stand for the outside, and now name it or use a second namespace.
+**Tests.** `test_the_way_out_does_not_lead_to_the_host` in `scenarios/confinement/test_host_addresses.py`, and `crates/cli/tests/remote/network.rs`. Several tests had used the host's own address to stand for the outside, and now name it or use a second namespace.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_replaced_hard_link_gives_its_mode` in `scenarios/test_python_transfers.py`.
+**Test.** `test_a_replaced_hard_link_gives_its_mode` in `scenarios/clients/test_python_transfers.py`.

@@ -10,6 +10,6 @@
 
 **What was rejected.** A notice for every such write would make the kernel fetch the attributes and capabilities again each time.
 
-**Test.** `test_stat_shows_that_a_write_dropped_set_id_bits` in `scenarios/test_set_id_bits.py`.
+**Test.** `test_stat_shows_that_a_write_dropped_set_id_bits` in `scenarios/mounts/test_set_id_bits.py`.
 
 **Cost.** One more look at the inode, in memory, for each write of an ordinary user. It was not timed.

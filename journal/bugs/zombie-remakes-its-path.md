@@ -33,6 +33,6 @@ Whoever knows only a lease's id finds its batch by a link in `<mounts>/.batched`
 tombstone for a directory that it cannot remove, and stops. So the hand-over's format has a suffix that makes its trial fail, and
 going back needs a restart with an empty mount directory. Tests that wanted the directory empty now allow tombstones and nothing else.
 
-**Test.** `failures::the_path_of_a_mount_that_has_gone_cannot_be_made_again` in `fuse/kernel`, `scenarios/test_mount_paths.py`, and `every_path_stays_covered_by_few_inodes` beside the batches.
+**Test.** `failures::the_path_of_a_mount_that_has_gone_cannot_be_made_again` in `fuse/kernel`, `scenarios/mounts/test_mount_paths.py`, and `every_path_stays_covered_by_few_inodes` beside the batches.
 
 **Leases that ended before an upgrade.** 0.4 laid no tombstones, so 0.5 laid one for each ended lease that it was told of in a hand-over. That went, with its test, when hand-overs from earlier releases were refused.

@@ -10,6 +10,6 @@
 
 **Fix.** Charging for the first frame's window is not enough, since a later frame can ask for more. So the import drives the decoder itself, and after each step of 128 KiB is charged for what the decoder has allocated since. A new window is mostly untouched at that point.
 
-**Tests.** `test_an_import_is_charged_for_its_decompression` in `scenarios/test_uncharged_memory.py`, and those in `crates/files/disk/src/image/zstd_frames.rs`.
+**Tests.** `test_an_import_is_charged_for_its_decompression` in `scenarios/overload/test_uncharged_memory.py`, and those in `crates/files/disk/src/image/zstd_frames.rs`.
 
 **Cost.** With the least work memory, 256 MiB, a server refuses an image whose windows come to 32 MiB. With the default it has room for the largest. Each byte is copied once more, which was not timed.

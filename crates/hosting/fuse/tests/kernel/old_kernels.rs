@@ -1,4 +1,4 @@
-//! Races that recent kernels settle by themselves. `scenarios/test_old_kernels.py` runs them on an older one.
+//! Races that recent kernels settle by themselves. `scenarios/mounts/test_old_kernels.py` runs them on an older one.
 
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, PermissionsExt};
@@ -118,14 +118,14 @@ fn a_rename_of_another_file_does_not_hurry_a_save_past_a_truncation() {
 }
 
 #[test]
-#[ignore = "it slows the whole machine, so scenarios/test_old_kernels.py runs it in a virtual one"]
+#[ignore = "it slows the whole machine, so scenarios/mounts/test_old_kernels.py runs it in a virtual one"]
 fn a_save_outwaits_a_truncation_however_long_it_is_starved() {
     // Beside a call that waits, a save doubts after five seconds that a lock will ever come.
     save_beside_a_starved_truncation(20, 0o644, rename_and_back);
 }
 
 #[test]
-#[ignore = "it slows the whole machine, so scenarios/test_old_kernels.py runs it in a virtual one"]
+#[ignore = "it slows the whole machine, so scenarios/mounts/test_old_kernels.py runs it in a virtual one"]
 fn a_save_outwaits_the_starved_truncation_of_an_unreadable_file() {
     save_beside_a_starved_truncation(20, 0, rename_and_back);
 }

@@ -5,8 +5,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+from confinement.test_container_helpers import ANSWERER, NEAR, apart  # noqa: F401
 from harness import Cluster, Scene, promise
-from test_container_helpers import ANSWERER, NEAR, apart  # noqa: F401
 
 # It asks once, and then prints the first datagram that a packet socket sees arrive.
 LISTENER = f"""#include <arpa/inet.h>

@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
+from confinement.test_container_helpers import apart  # noqa: F401
 from harness import TRIGGER, Cluster, Scene, promise, sh
-from test_container_helpers import apart  # noqa: F401
 
 
 @pytest.mark.parametrize("probe", ["flock -n 3", "! read -t 0 <&4"], ids=["lock", "fifo"])

@@ -12,7 +12,7 @@ import pytest
 
 from harness import TRIGGER, Scene, eventually, promise, sh
 
-CLONE = Path(__file__).parents[1]
+CLONE = Path(__file__).parents[2]
 KERNEL = "/opt/forklog-labs/kernel.deb"
 
 

@@ -3,9 +3,9 @@
 import threading
 import time
 
+from adapters.test_harbor_scores import TASK, WAITING, add_task
 from harness import TRIGGER, Request, Scene, eventually, known_issue, promise
 from harness.labs import harbor_trial
-from test_harbor_scores import TASK, WAITING, add_task
 
 SAVE = "dd if=/dev/urandom of=/tmp/data bs=1M count=1 conv=fsync"
 

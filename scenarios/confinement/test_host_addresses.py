@@ -3,8 +3,8 @@
 import subprocess
 from pathlib import Path
 
+from confinement.test_container_helpers import FAR, NEAR, apart  # noqa: F401
 from harness import TRIGGER, Cluster, Scene, eventually, known_issue, promise
-from test_container_helpers import FAR, NEAR, apart  # noqa: F401
 
 GAINED = "198.51.100.3"
 

@@ -4,9 +4,9 @@ import subprocess
 import sys
 from collections.abc import Callable
 
+from confinement.test_container_helpers import NEAR, apart  # noqa: F401
 from harness import TRIGGER, Cluster, Scene, promise
 from harness.labs import with_programs
-from test_container_helpers import NEAR, apart  # noqa: F401
 
 SIZE = 20_000_000
 # It reads 4 MB a second, and says how much came before a clean end.

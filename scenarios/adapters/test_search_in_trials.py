@@ -6,7 +6,7 @@ from pathlib import Path
 from harness import Cluster, promise, sh
 from harness.labs import INSPECT, harbor_trial, in_lab, reward_of, verifier, with_programs
 
-EXAMPLE = Path(__file__).parents[1] / "python/examples/tree_search.py"
+EXAMPLE = Path(__file__).parents[2] / "python/examples/tree_search.py"
 TASK = '[environment]\ndocker_image = "task"\nnetwork_mode = "no-network"\nenv = {BEST = "11"}\n'
 SERVICE = "services:\n default:\n  image: task\n  command: sleep infinity\n  network_mode: none\n"
 # Each change goes through a service, which alone writes to the data.

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness import TRIGGER, Cluster, Scene, known_issue, promise, sh
-from test_merge_limits import work
+from merges.test_merge_limits import work
 
 PROJECT = r"printf 'out: in\n\tcp in out\n' > Makefile; echo old > in; git init -q"
 COMMIT = "git add .; git -c user.name=a -c user.email=a commit -qm a"

@@ -9,7 +9,7 @@ import pytest
 
 from harness import BINARY, TRIGGER, Scene, promise
 from images import busybox_layer, write_image
-from test_old_kernels import CLONE, KERNEL
+from mounts.test_old_kernels import CLONE, KERNEL
 
 GUEST = """
 forklog() { "$0" --timeout=120 "$@"; }

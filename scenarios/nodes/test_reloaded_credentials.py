@@ -9,7 +9,7 @@ import pytest
 
 from buckets import Bucket, Node
 from harness import BINARY, Scene, eventually, promise
-from test_other_stores import reloads
+from stores.test_other_stores import reloads
 
 
 @pytest.mark.parametrize("directory", ["new", "used"])

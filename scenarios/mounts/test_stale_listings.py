@@ -4,7 +4,7 @@ import subprocess
 from pathlib import Path
 
 from harness import BINARY, TRIGGER, Scene, promise, sh
-from test_old_kernels import CLONE, KERNEL
+from mounts.test_old_kernels import CLONE, KERNEL
 
 # The listing's buffer is a missing page, so the kernel stops between the host's answer and its use.
 # The file grows meanwhile, and the kernel may forget its inode.

@@ -7,7 +7,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from harness import TRIGGER, Scene, eventually, promise
-from test_partial_splits import GROUPS, in_own_network, roster
+from nodes.test_partial_splits import GROUPS, in_own_network, roster
 
 # Each client chooses its first server at random, so of this many one chooses each.
 CALLERS = """
