@@ -30,8 +30,6 @@ GOES_ON = "+file-goes-on+"
 LAST_CALL = "+last-call+"
 # The kernel follows no more.
 LINKS_MAX = 40
-# The hint with which `get` refuses a symlink or a special file, and not a directory.
-NO_DIRECTORY = "this name is a symlink's or a special file's"
 ACL = "system.posix_acl_access"
 
 
@@ -141,14 +139,14 @@ async def _found_directory(
     except NotFound:
         exists = False
     except Invalid as error:
-        exists = error.hint != NO_DIRECTORY  # A directory is no file to get.
+        exists = error.code != "link_or_special_file"  # A directory is no file to get.
     # The host keeps the finding, as the request of a key.
     made = [] if exists else [{**path_fields(path), "kind": "directory", "mode": mode}]
     body = {"lease": lease, "owner": owner_field(owner), "files": made, "key": f"{key}/top"}
     try:
         await servers.call("put", body)
     except KeyReused as error:
-        if "refused part way" in error.message:
+        if error.code == "partly_put":
             raise
         return not exists
     return exists

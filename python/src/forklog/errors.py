@@ -8,6 +8,8 @@ class ForklogError(Exception):
     """Any failure of a call."""
 
     kind: ClassVar[str] = "internal"
+    code: str | None = None
+    """Tells apart some errors of one kind. Unlike the message, it is never reworded."""
     _last_refusal: int | None = None
 
     def __init__(self, message: str, hint: str | None = None) -> None:
@@ -121,6 +123,7 @@ BY_KIND = {error.kind: error for error in ForklogError.__subclasses__()}
 def from_json(error: Mapping[str, Any]) -> ForklogError:
     """Makes an exception of the `error` object that servers and the command line give."""
     failure = BY_KIND.get(error["kind"], Internal)(error["message"], error.get("hint"))
+    failure.code = error.get("code")
     failure._last_refusal = error.get("last_refusal")
     if isinstance(failure, Fenced):
         failure.position = error.get("position")

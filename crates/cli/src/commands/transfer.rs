@@ -8,10 +8,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use forklog_client::Client;
-use forklog_core::{Error, ErrorKind, LeaseId, Result};
+use forklog_core::{Error, ErrorCode, ErrorKind, LeaseId, Result};
 use forklog_protocol::api::{
-    Base64, FilePath, GOES_ON, Get, LAST_CALL, NO_DIRECTORY, Owner, PIECE_BYTES_MAX, Put, PutFile,
-    PutKind, TOP_PART,
+    Base64, FilePath, GOES_ON, Get, LAST_CALL, Owner, PIECE_BYTES_MAX, Put, PutFile, PutKind,
+    TOP_PART,
 };
 use serde_json::json;
 use tempfile::spooled_tempfile;
@@ -139,7 +139,7 @@ impl Upload {
         let is_new = match self.client.call_long(&look).await {
             // A directory is no file to get.
             Err(error) if error.kind == ErrorKind::Invalid => {
-                error.hint.as_deref() == Some(NO_DIRECTORY)
+                error.is(ErrorCode::LinkOrSpecialFile)
             }
             Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
             _ => true,

@@ -1,5 +1,6 @@
 //! One error type, sorted by what the caller should do next.
 
+use serde::de::value::StringDeserializer;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
@@ -8,7 +9,6 @@ use crate::{LeaseId, Position};
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 const UPGRADE: &str = "upgrade forklog";
-const NOT_LISTENING: &str = "check that the node is running";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -35,6 +35,31 @@ pub enum ErrorKind {
     Unavailable,
     /// An outage or a fault of the host cut a command short. Do not score it. Its key is used up.
     Interrupted,
+}
+
+/// Tells apart errors of one kind that a program must handle differently, since messages and hints
+/// may be reworded. Refusals are stored with it, so a new code goes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    /// Only a later release understands the data or the request.
+    TooOld,
+    /// Two nodes are of releases that do not work together.
+    VersionMismatch,
+    /// Two nodes could not prove that they use the same store.
+    OtherStore,
+    /// The machine is up, and nothing listens on the port.
+    NotListening,
+    /// `get` met a symlink or a special file, and not a directory.
+    LinkOrSpecialFile,
+    /// A `put` with this key was refused after it had written some of its files.
+    PartlyPut,
+}
+
+/// A later server may have more codes, and its errors must still reach this client.
+fn known_code<'de, D: Deserializer<'de>>(from: D) -> Result<Option<ErrorCode>, D::Error> {
+    let name = Option::<String>::deserialize(from)?;
+    Ok(name.and_then(|it| ErrorCode::deserialize(StringDeserializer::<D::Error>::new(it)).ok()))
 }
 
 /// Why a lease ended. After the first three, all of its writes are saved.
@@ -73,6 +98,8 @@ pub struct Error {
     /// afresh, send it again with this number as `attempt.last_refusal`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_refusal: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "known_code")]
+    pub code: Option<ErrorCode>,
 }
 
 /// What follows the message in a binary encoding, which cannot leave a field out. Without a
@@ -83,6 +110,7 @@ enum Details {
     Hint(String),
     Position(Position, Option<String>),
     All(Option<String>, Option<Position>, Option<u32>, Option<EndCause>),
+    Coded(Option<String>, Option<Position>, Option<u32>, Option<EndCause>, ErrorCode),
 }
 
 impl Serialize for Error {
@@ -91,12 +119,13 @@ impl Serialize for Error {
             return Self::serialize(self, serializer);
         }
         let Self { position, last_refusal, cause, .. } = *self;
-        let details = match (position, self.hint.clone()) {
-            (_, hint) if last_refusal.is_some() || cause.is_some() => {
+        let details = match (self.code, position, self.hint.clone()) {
+            (Some(code), _, hint) => Details::Coded(hint, position, last_refusal, cause, code),
+            (_, _, hint) if last_refusal.is_some() || cause.is_some() => {
                 Details::All(hint, position, last_refusal, cause)
             }
-            (Some(position), hint) => Details::Position(position, hint),
-            (None, hint) => hint.map_or(Details::None, Details::Hint),
+            (_, Some(position), hint) => Details::Position(position, hint),
+            (_, None, hint) => hint.map_or(Details::None, Details::Hint),
         };
         (self.kind, &self.message, details).serialize(serializer)
     }
@@ -115,6 +144,9 @@ impl<'de> Deserialize<'de> for Error {
             Details::Position(position, hint) => Self { position: Some(position), hint, ..bare },
             Details::All(hint, position, last_refusal, cause) => {
                 Self { hint, position, last_refusal, cause, ..bare }
+            }
+            Details::Coded(hint, position, last_refusal, cause, code) => {
+                Self { hint, position, last_refusal, cause, code: Some(code), ..bare }
             }
         })
     }
@@ -137,6 +169,7 @@ impl Error {
             position: None,
             cause: None,
             last_refusal: None,
+            code: None,
         }
     }
 
@@ -160,32 +193,35 @@ impl Error {
             "{what} has format version {version}, which this release cannot read"
         ))
         .with_hint(UPGRADE)
+        .with_code(ErrorCode::TooOld)
     }
 
     /// From a server that meets what only a later release understands. During a rolling upgrade,
     /// another server or a later try will do.
     pub fn too_old(message: impl Into<String>) -> Self {
-        Self::unavailable(message).with_hint(UPGRADE)
+        Self::unavailable(message).with_hint(UPGRADE).with_code(ErrorCode::TooOld)
     }
 
     /// What a server makes of [`Self::unknown_version`], since a newer server could read the bytes.
     #[must_use]
     pub fn on_a_server(self) -> Self {
-        if self.hint.as_deref() == Some(UPGRADE) { Self::too_old(self.message) } else { self }
+        if self.is(ErrorCode::TooOld) { Self::too_old(self.message) } else { self }
     }
 
     pub fn is_too_old(&self) -> bool {
-        self.is_retryable() && self.hint.as_deref() == Some(UPGRADE)
+        self.is_retryable() && self.is(ErrorCode::TooOld)
     }
 
     /// For a connection that the other machine refused, which shows that it is up and that nothing
     /// listens on the port.
     pub fn refused(message: impl Into<String>) -> Self {
-        Self::unavailable(message).with_hint(NOT_LISTENING)
+        Self::unavailable(message)
+            .with_hint("check that the node is running")
+            .with_code(ErrorCode::NotListening)
     }
 
     pub fn is_refused(&self) -> bool {
-        self.is_retryable() && self.hint.as_deref() == Some(NOT_LISTENING)
+        self.is_retryable() && self.is(ErrorCode::NotListening)
     }
 
     /// For a command, or a call about its files, that met the end of its lease.
@@ -197,6 +233,15 @@ impl Error {
     #[must_use]
     pub fn with_hint(self, hint: impl Into<String>) -> Self {
         Self { hint: Some(hint.into()), ..self }
+    }
+
+    #[must_use]
+    pub fn with_code(self, code: ErrorCode) -> Self {
+        Self { code: Some(code), ..self }
+    }
+
+    pub fn is(&self, code: ErrorCode) -> bool {
+        self.code == Some(code)
     }
 
     /// Whether it ends its call, so that no copy of that may apply afterwards.

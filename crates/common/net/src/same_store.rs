@@ -24,7 +24,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use forklog_core::flow::Budget;
 use forklog_core::retry::{hedge, hedge_within, retry};
-use forklog_core::{Condition, Error, Result, Store, membership_thread, overdue_after};
+use forklog_core::{Condition, Error, ErrorCode, Result, Store, membership_thread, overdue_after};
 use forklog_protocol::node::{Heartbeat, Probe};
 use forklog_protocol::same_store::{ConfirmStranger, Greet, ListStrangers, Partner, ProveStore};
 use forklog_protocol::{Address, Call, Net, Router};
@@ -157,11 +157,11 @@ impl SameStore {
     /// The error for a proof that no repeat can pass until a setting is changed. It is `Unavailable`,
     /// so that whatever waits to be saved goes on waiting.
     pub fn failure(message: String) -> Error {
-        Error::unavailable(message).with_hint(HINT)
+        Error::unavailable(message).with_hint(HINT).with_code(ErrorCode::OtherStore)
     }
 
     pub fn is_failure(error: &Error) -> bool {
-        error.hint.as_deref() == Some(HINT)
+        error.is(ErrorCode::OtherStore)
     }
 
     /// Waits until the objects of its proofs are deleted, for a process that is about to exit.

@@ -4,7 +4,7 @@
 //! something else. The version is in the path because a node of any age refuses a path that it does
 //! not serve, whereas an old node would ignore a header.
 
-use forklog_core::Error;
+use forklog_core::{Error, ErrorCode};
 
 /// The version of the calls that clients make. They change only in ways that old clients allow.
 pub const API_VERSION: u8 = 1;
@@ -39,6 +39,7 @@ pub fn refuse_older_caller(name: &str, version: u8) -> Error {
     let (message, current) = (format!("`{name}` came from an older forklog"), version_of(name));
     Error::unavailable(format!("{message}, which speaks version {version} and not {current}"))
         .with_hint(UPGRADE_STEPS)
+        .with_code(ErrorCode::VersionMismatch)
 }
 
 /// What a caller makes of a refusal. It makes only calls that its own release has, so a node that
@@ -49,9 +50,10 @@ pub fn explain_refusal(node: &crate::Address, name: &str, refusal: Error) -> Err
     }
     Error::unavailable(format!("{node} does not answer `{name}` in version {}", version_of(name)))
         .with_hint(UPGRADE_STEPS)
+        .with_code(ErrorCode::VersionMismatch)
 }
 
 /// Whether a call failed because the two nodes speak different versions.
 pub fn is_mismatch(error: &Error) -> bool {
-    error.hint.as_deref() == Some(UPGRADE_STEPS)
+    error.is(ErrorCode::VersionMismatch)
 }

@@ -40,10 +40,6 @@ pub fn unmarked(key: &str) -> &str {
 /// The part of a key for the call that makes a `put`'s top directory, which comes before `K/0`.
 pub const TOP_PART: &str = "top";
 
-/// The hint with which `get` refuses a name that is no directory's. A `put` of a directory keeps the
-/// mode of one that it finds, and so must tell it from a link to one.
-pub const NO_DIRECTORY: &str = "this name is a symlink's or a special file's";
-
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PutFile {

@@ -17,8 +17,8 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use blake3::{Hash, hash};
-use forklog_core::{Error, Result};
-use forklog_protocol::api::{Base64, FilePath, Get, Got, NO_DIRECTORY, PIECE_BYTES_MAX};
+use forklog_core::{Error, ErrorCode, Result};
+use forklog_protocol::api::{Base64, FilePath, Get, Got, PIECE_BYTES_MAX};
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use tokio::sync::Semaphore;
@@ -92,7 +92,10 @@ impl Gets {
                         .with_hint("`forklog check` finds the damage")
                 }
                 false if self.is_link_or_special(&call.path) => {
-                    refusal("read", &call.path, &cause).with_hint(NO_DIRECTORY)
+                    // The clients of 0.5 recognise this hint, so it cannot be reworded.
+                    refusal("read", &call.path, &cause)
+                        .with_hint("this name is a symlink's or a special file's")
+                        .with_code(ErrorCode::LinkOrSpecialFile)
                 }
                 false => refusal("read", &call.path, &cause),
             })

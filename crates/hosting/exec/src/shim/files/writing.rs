@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use blake3::Hash;
-use forklog_core::{Error, ErrorKind, Result};
+use forklog_core::{Error, ErrorCode, ErrorKind, Result};
 use forklog_protocol::api::{
     Done, FilePath, GOES_ON, Owner, PIECE_BYTES_MAX, Put, PutFile, PutKind, TOP_PART, unmarked,
 };
@@ -120,7 +120,9 @@ impl DonePuts {
             Some((first, _)) if *first != request => return Err(key_reused(&call.key)),
             Some((_, then)) if *then < breaks => {
                 let message = format!("the put with the key {:?} was refused part way", call.key);
-                return Err(Error::new(ErrorKind::KeyReused, message).with_hint("use a new key"));
+                return Err(Error::new(ErrorKind::KeyReused, message)
+                    .with_hint("use a new key")
+                    .with_code(ErrorCode::PartlyPut));
             }
             Some(_) => return Ok(()),
             None if self.is_out_of_turn(&call.key) => return Err(key_reused(&call.key)),
