@@ -38,7 +38,8 @@ pub fn of(
     for path in above {
         mounts.extend(named(path)?);
     }
-    mounts.push(bind(source, root, &["bind", "private", "nosuid", "nodev"])?);
+    // gVisor's `sync` would save nothing. Of all options, only `shared` makes each of its releases refuse.
+    mounts.push(bind(source, root, &["bind", "shared", "nosuid", "nodev"])?);
     for path in others {
         mounts.extend(named(path)?);
     }

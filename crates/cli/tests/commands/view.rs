@@ -201,7 +201,7 @@ fn enter_needs_no_token_and_leaves_the_mount() {
 
     let spec = cluster.json(&format!("enter {} --spec", mount.lease));
     assert_eq!(spec["cwd"], "/workspace");
-    let options = ["bind", "private", "nosuid", "nodev"];
+    let options = ["bind", "shared", "nosuid", "nodev"];
     let bind = json!({ "destination": "/workspace", "type": "bind", "source": mount.path, "options": options });
     assert_eq!(spec["mounts"], json!([bind]));
     let inside = cluster.ok(&format!("enter {path} -- env"));
