@@ -15,3 +15,9 @@
 **Test.** `test_endless_output_does_not_void_an_agents_zero`, `test_a_file_that_would_fill_the_disk_does_not_void_an_agents_zero`, `test_a_spoilt_container_does_not_void_an_agents_zero` and `test_a_long_path_does_not_void_an_agents_zero` in `scenarios/adapters/test_harbor_transfers.py`.
 
 **Cost.** One more command at a trial's start. An artifact of over a quarter of the free disk is left out. Several large downloads at once can still fill it together.
+
+## Several downloads, and Inspect's output
+
+Each download was allowed 64 MiB however full the disk was, so four artifacts of 50 MiB filled one of 150. That allowance is now for a whole trial. A larger download takes a third of the spare room, since Harbor packs and copies an artifact again for a separate verifier. Many trials can still fill a disk together, as they can under Docker.
+
+The Inspect provider raised `OutputLimitExceededError` for long output, which failed any scorer that ran the agent's program. Inspect's Docker provider keeps the end, and now this one does too. Both are tested in `scenarios/adapters/test_harbor_zeroes.py`.

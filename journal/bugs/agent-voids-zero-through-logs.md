@@ -14,6 +14,6 @@ An independent test then moved `/logs` to `/dev/shm` and left a link, which pass
 
 **Test.** `test_an_agent_that_damages_its_logs_keeps_its_zero` in `scenarios/adapters/test_trials_stay_apart.py`.
 
-**What is left.** A daemon that the agent leaves behind can remove the reward as the verifier writes it. It can under Docker too, by Harbor's source, since a mount protects only the directory and not its files. A directory named `reward.txt` also takes the score away, because Harbor's own `rm` fails, and so does a root agent that leaves `/logs/verifier` closed to a verifier that is not root. Both were run here, and a mount would stop neither `mkdir` nor `chmod`. A separate verifier avoids all of these.
+**What that left.** A daemon that the agent leaves behind can remove the reward as the verifier writes it. It can under Docker too, by Harbor's source, since a mount protects only the directory and not its files. A directory named `reward.txt` also takes the score away, because Harbor's own `rm` fails, and so does a root agent that leaves `/logs/verifier` closed to a verifier that is not root. Both were run here, and a mount would stop neither `mkdir` nor `chmod`. All of these now get 0, through [a control run](../control-runs.md).
 
 **Cost.** One more command after each phase.

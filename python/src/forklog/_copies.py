@@ -15,6 +15,7 @@ import shutil
 import stat
 import tarfile
 import tempfile
+import weakref
 from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Iterator, Sequence
 from decimal import Decimal
@@ -41,12 +42,20 @@ CONTAINERS_OWN = ("etc/hosts", "etc/hostname", "etc/resolv.conf")
 # Harbor's own limit.
 TAR_TIME_LIMIT = 600
 TAR_MESSAGES_BYTES_MAX = 1 << 20
-# If there is no room for a download of this size, the fault is the machine's and not the agent's.
+# If there is no room for this much of a trial's downloads, the fault is the machine's.
 SMALL_BYTES = 64 << 20
+# Past that, each download still gets enough for a reward.
+LEAST_BYTES = 1 << 20
 # A large download leaves this much of a disk to other trials.
 RESERVE_BYTES = 2 * SMALL_BYTES
+# Harbor packs and copies an artifact for a separate verifier. A download that leaves room for that
+# also leaves some for each that follows, however many the agent has made large.
+COPIES = 3
 BLOCK_BYTES = 4096
 MEMBER_TYPES = {"file": tarfile.REGTYPE, "directory": tarfile.DIRTYPE, "symlink": tarfile.SYMTYPE}
+
+
+_DOWNLOADED_BYTES = weakref.WeakKeyDictionary[DisposableSession, int]()
 
 
 class TooLarge(OSError):
@@ -56,21 +65,29 @@ class TooLarge(OSError):
 class Room:
     """How much may be written to `target`, and first to an archive in `staging`, if any."""
 
-    def __init__(self, target: Path, staging: Path | None = None) -> None:
-        places = [_existing(it) for it in (target, staging) if it is not None]
-        sharers = len(places) // len({it.stat().st_dev for it in places})
-        spare = min(shutil.disk_usage(it).free for it in places) - RESERVE_BYTES
-        self.size, self._staging = max(spare // sharers, SMALL_BYTES), staging
+    def __init__(
+        self, session: DisposableSession, target: Path, staging: Path | None = None
+    ) -> None:
+        places = (
+            (_existing(it), n) for it, n in ((target, COPIES), (staging, 1)) if it is not None
+        )
+        size = min((shutil.disk_usage(it).free - RESERVE_BYTES) // n for it, n in places)
+        self._session, self._staging = session, staging
+        self._earlier = _DOWNLOADED_BYTES.get(session, 0)
+        self.size = max(size, SMALL_BYTES - self._earlier, LEAST_BYTES)
 
     @classmethod
-    def with_best_staging(cls, target: Path) -> "Room":
-        rooms = (cls(target, it) for it in (Path(tempfile.gettempdir()), _existing(target)))
+    def with_best_staging(cls, session: DisposableSession, target: Path) -> "Room":
+        rooms = (
+            cls(session, target, it) for it in (Path(tempfile.gettempdir()), _existing(target))
+        )
         return max(rooms, key=lambda it: it.size)
 
     def new_archive(self) -> IO[bytes]:
         return tempfile.TemporaryFile(dir=self._staging)
 
     def require(self, size: int) -> None:
+        _DOWNLOADED_BYTES[self._session] = self._earlier + min(size, self.size)
         if size > self.size:
             raise TooLarge(errno.EFBIG, f"there is room for a download of {self.size} bytes")
 
@@ -175,7 +192,7 @@ def _below(top: Path) -> Iterator[Path]:
 async def download_directory(session: DisposableSession, source: str, target: Path) -> None:
     at, real = await _saved(session, source)
     with session.watching(Invalid):
-        room = Room(target, Path(tempfile.gettempdir()))
+        room = Room(session, target, Path(tempfile.gettempdir()))
         try:
             exported = session.client._exported(at, real, privileged=False, on_size=room.require)
             async with exported as (archive, _):
@@ -184,7 +201,7 @@ async def download_directory(session: DisposableSession, source: str, target: Pa
         except (TooLarge, Invalid):
             # A server refuses a whole export for one long path. The directory may hold the reward,
             # so the rest of it must still come.
-            room = Room.with_best_staging(target)
+            room = Room.with_best_staging(session, target)
             with room.new_archive() as smaller:
                 async for part in _smallest_as_archive(session, at, real, room.size):
                     await asyncio.to_thread(smaller.write, part)
@@ -329,7 +346,7 @@ async def download_file(session: DisposableSession, source: str, target: Path) -
 async def _fetch(
     session: DisposableSession, at: Point, path: str, info: FileInfo, target: Path
 ) -> None:
-    Room(target).require(info.size)
+    Room(session, target).require(info.size)
     await asyncio.to_thread(target.parent.mkdir, parents=True, exist_ok=True)
     with _files.replacing(target) as file:
         async for piece in _pieces(session, at, path, info.size):

@@ -9,7 +9,7 @@ import copy
 import tarfile
 import traceback
 import weakref
-from collections.abc import Generator, Iterator
+from collections.abc import AsyncIterator, Generator, Iterator
 from pathlib import Path, PurePosixPath
 from typing import IO, Any, Self
 from uuid import UUID
@@ -27,7 +27,7 @@ from harbor.models.trial.config import ResourceMode
 from harbor.trial.trial import Trial
 from pydantic import Field
 
-from . import _copies
+from . import _copies, _harbor_verifiers
 from ._disposable import TTL, CannotStart, Container, DisposableSession
 from ._disturbance import Disturbance
 from .client import LimitOptions
@@ -202,6 +202,8 @@ class ForklogEnvironment(BaseEnvironment):
         if self.context_id is not None:
             disturbance = _DISTURBANCES.setdefault(self.context_id, disturbance)
         self._disturbance, self._trial, self._mirrors = disturbance, _calling_trial(), {}
+        if self._trial is not None and getattr(self._trial, "agent_environment", None) is self:
+            _harbor_verifiers.guard(self._trial, disturbance, self._untouched)
         with self._reporting(), disturbance.watching():
             try:
                 await self._start(disturbance)
@@ -227,6 +229,19 @@ class ForklogEnvironment(BaseEnvironment):
         made = await self.ensure_dirs(self._mount_targets(writable_only=True))
         if made is not None and made.return_code != 0:
             raise CannotStart(f"cannot make the directories for logs: {made.stderr}")
+
+    @contextlib.asynccontextmanager
+    async def _untouched(self) -> AsyncIterator[Self]:
+        """Another environment of this trial, as this one was at its start."""
+        other, disturbance = copy.copy(self), self._running.disturbance
+        other._is_running, other._trial, other._mirrors = False, None, {}
+        try:
+            with self._reporting(), disturbance.watching():
+                await other._start(disturbance)
+            await other.run_healthcheck()
+            yield other
+        finally:
+            await other.stop(delete=True)
 
     async def stop(self, delete: bool) -> None:
         """A disturbance goes into the trial's record, since Harbor would average earlier steps.
@@ -354,7 +369,7 @@ class ForklogEnvironment(BaseEnvironment):
     async def download_dir_with_exclusions(
         self, *, source_dir: str, target_dir: Path | str, exclude: list[str]
     ) -> None:
-        room = _copies.Room.with_best_staging(Path(target_dir))
+        room = _copies.Room.with_best_staging(self._running, Path(target_dir))
         with self._reporting(), room.new_archive() as archive:
             session = self._running
             done = await _copies.download_excluding(session, source_dir, archive, exclude, room)
@@ -387,8 +402,15 @@ class ForklogEnvironment(BaseEnvironment):
                 raise CannotStart(f"{message}: raise the host's --quota-mib")
 
     async def _check_user(self) -> None:
-        """Harbor names the agent's user and the verifier's only as their turns come."""
-        if (user := self.default_user) not in self._checked_users:
+        """Harbor names the agent's user and the verifier's only as their turns come.
+
+        An agent can remove the verifier's, so that one is checked only in a control run.
+        """
+        results = (
+            [self._trial.result, *(self._trial.result.step_results or ())] if self._trial else []
+        )
+        is_verifying = any(it.verifier and not it.verifier.finished_at for it in results)
+        if (user := self.default_user) not in self._checked_users and not is_verifying:
             await self._running.require("bash", "-c", ":", user=user, cwd="/")
             self._checked_users.add(user)
 

@@ -153,6 +153,7 @@ class ForklogSandbox(SandboxEnvironment):
         """A failure of forklog's passes through and fails the sample, which must not be scored."""
         if len(json.dumps(cmd)) > COMMAND_JSON_BYTES_MAX:
             cmd = await self._as_script(cmd, user)
+        limit = SandboxEnvironmentLimits.MAX_EXEC_OUTPUT_SIZE
         try:
             done = await self._exec(
                 *cmd,
@@ -163,7 +164,8 @@ class ForklogSandbox(SandboxEnvironment):
                 time_limit=timeout,
                 # Docker's provider runs the command under `timeout`, which ends a process group.
                 spares_daemons=timeout is not None,
-                output_limit=SandboxEnvironmentLimits.MAX_EXEC_OUTPUT_SIZE,
+                # Half of it is for the start of a stream, and half for the end.
+                output_limit=2 * limit,
             )
         except Invalid as refusal:
             # The sandbox ran a command at its start, so the fault is in these arguments.
@@ -172,10 +174,8 @@ class ForklogSandbox(SandboxEnvironment):
             so_far = (cause.stdout + cause.stderr).decode(errors="replace") or None
             message = f"Command timed out after {timeout} seconds"
             raise SandboxTimeoutError(message, so_far, reason="command") from cause
-        stdout, stderr = (it.decode(errors="replace") for it in (done.stdout, done.stderr))
-        if done.truncated:
-            limit = SandboxEnvironmentLimits.MAX_EXEC_OUTPUT_SIZE_STR
-            raise OutputLimitExceededError(limit, stdout + stderr)
+        # Docker's provider keeps the end too. To raise instead would let an agent fail its scorer.
+        stdout, stderr = (_last_text(it, limit) for it in (done.stdout, done.stderr))
         if done.returncode == CANNOT_RUN and not stdout and NOT_ALLOWED.fullmatch(stderr):
             raise PermissionError(errno.EACCES, stderr.strip(), cmd[0])
         return ExecResult(done.returncode == 0, done.returncode, stdout, stderr)
@@ -285,6 +285,11 @@ def _as_written(base: str) -> str:
         return base
     places = (it for it in path.parents if it == Path.cwd() or any(it.glob("*.py")))
     return str(path.relative_to(next(places, path.parent)))
+
+
+def _last_text(output: bytes, limit: int) -> str:
+    """Inspect measures the text, in which a byte that is not UTF-8 becomes three."""
+    return output[-limit:].decode(errors="replace").encode()[-limit:].decode(errors="ignore")
 
 
 def _as_bytes(data: str | bytes) -> bytes:

@@ -1,0 +1,80 @@
+"""Whatever an agent does to its verifier, it keeps its 0. A broken task still has no score."""
+
+from pathlib import Path
+
+from harness import Cluster, Scene, promise, sh
+from harness.labs import INSPECT, harbor_job, in_lab, reward_of, verifier, with_programs
+
+TOOLS = with_programs("bash", "tar", "find")
+TASK = '[environment]\ndocker_image = "task"\nnetwork_mode = "no-network"\n'
+SEPARATE = """[verifier]\nenvironment_mode = "separate"
+[verifier.environment]\ndocker_image = "verifier"\nnetwork_mode = "no-network"\n"""
+# Most verifiers run the agent's program.
+CHECK = "source /work/program; false"
+
+
+def rewards_of(cluster: Cluster, tasks: dict[str, tuple[str, str, str]]) -> dict[str, float | None]:
+    """Each task has its settings, its solution and its verifier's check."""
+    for name, (settings, solution, check) in tasks.items():
+        task = Path("task", name)
+        parts = task / "steps/one" if "steps" in settings else task
+        sh(f"mkdir -p {task}/environment {parts}/solution", Path())
+        (task / "task.toml").write_text(settings + TASK)
+        (parts / "solution/solve.sh").write_text(f"#!/bin/bash\n{solution}\n:\n")
+        sh(f"chmod +x solution/*; echo Solve. > instruction.md; {verifier(check)}", parts)
+    trials = harbor_job(cluster, "oracle")
+    return {it["task_name"]: reward_of(it) if it["reward_valid"] else None for it in trials}
+
+
+def test_an_agent_that_breaks_its_verifier_keeps_its_zero(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runc", "--host-arg=--quota-mib=16")
+    cluster.image(TOOLS, "--name=task")
+    cluster.image(TOOLS + verifier(CHECK), "--name=verifier")
+    as_ann = '[verifier]\nuser = "ann"\n'
+    harms = {
+        "blocked": ("", "mkdir /logs/verifier/reward.txt"),
+        "closed": (as_ann, "chmod 0 /logs/verifier"),
+        "no-user": (as_ann, "sed -i /ann/d /etc/passwd"),
+        "no-shell": ("", "rm /bin/bash /bin/sh"),
+        "no-tests": ("", "touch /tests"),
+        "full": ("", "cat /dev/urandom > /work/big"),
+        "unnamed": ("", "echo 'echo {} > /logs/verifier/reward.json' > /work/program"),
+        "step": ('[[steps]]\nname = "one"\n', "echo exit > /work/program"),
+        "separate": (f'artifacts = ["/work/program"]\n{SEPARATE}', "echo exit > /work/program"),
+    }
+    rewards = rewards_of(cluster, {name: (*harm, CHECK) for name, harm in harms.items()})
+    promise(rewards == dict.fromkeys(harms, 0), rewards)
+    with cluster.client() as client:
+        promise(not list(client.sessions()))
+
+
+def test_a_verifiers_own_failure_is_not_the_agents(cluster: Cluster) -> None:
+    cluster.image(TOOLS, "--name=task")
+    tasks = {
+        "broken": ("", "", "exit"),
+        "unknown-user": ('[verifier]\nuser = "bob"\n', "", "true"),
+        "flaky": ("", "touch /tmp/unlucky", "rm /tmp/unlucky && exit; true"),
+    }
+    rewards = rewards_of(cluster, tasks)
+    promise(rewards == {"broken": None, "unknown-user": None, "flaky": 1}, rewards)
+
+
+def test_artifacts_that_each_fit_do_not_fill_the_disk_together(cluster: Cluster) -> None:
+    cluster.image(TOOLS, "--name=task")
+    sh("mkdir jobs; mount -t tmpfs -o size=150m jobs jobs", Path())
+    paths = [f"/work/{number}" for number in range(4)]
+    task = f"artifacts = {paths}\n", f"truncate -s 50M {' '.join(paths)}", "false"
+    promise(rewards_of(cluster, {"large": task}) == {"large": 0})
+
+
+def test_endless_output_fails_no_scorer_of_inspect(cluster: Cluster) -> None:
+    cluster.image("", "--name=task")
+    cluster.environment["INSPECT_SANDBOX_MAX_EXEC_OUTPUT_SIZE"] = "1000"
+    program = """
+        answer = None
+        async def work(state):
+            global answer
+            done = await sandbox().exec(["sh", "-c", "head -c 9000 /dev/urandom; echo end; exit 3"])
+            answer = [done.returncode, done.stdout[-4:]]
+        evaluate("task", work)"""
+    promise(in_lab(cluster, INSPECT, program) == [3, "end\n"])
