@@ -12,8 +12,6 @@
 
 **Fix.** A stopped thread never counts, nor does one whose stack is in the lowest 4 GiB. Where the kernel's stack can be read, as by a container's shim, that must name `sync` too.
 
-**Options that lost.** `wchan` needs no root, but names only the innermost function, and `sync` sleeps in many. It was not tried.
+That left an `enter` that cannot read the kernel's stack, as an ordinary user's cannot. A 64-bit program that made the 32-bit call on purpose ran for 60 s under a limit of 4, and was then `interrupted`. `wchan` needs no root. It cannot confirm `sync`, which sleeps in many functions, but it rules out `nanosleep`, which is the only other call with that number. A kernel that is built without symbols has neither file.
 
-**What is left.** Where the kernel's stack cannot be read, as by an ordinary user's `enter`, a 64-bit program that makes the 32-bit call on purpose still passes. That is by reading.
-
-**Tests.** `test_a_daemon_does_not_pass_for_one_that_waits_in_sync` in `scenarios/outcomes/test_own_doings.py`, and `the_number_of_sync_is_not_enough` in `crates/hosting/exec/src/threads.rs`.
+**Tests.** `test_a_sleeper_stops_no_clock_that_cannot_read_the_kernels_stack` and `test_a_daemon_does_not_pass_for_one_that_waits_in_sync` in `scenarios/outcomes/test_own_doings.py`, and `the_number_of_sync_is_not_enough` in `crates/hosting/exec/src/threads.rs`.

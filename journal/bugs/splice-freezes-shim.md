@@ -10,7 +10,7 @@
 
 **Options that lost.** A socket has no such lock, but cannot be opened as `/dev/stdout`. Refusing `splice` by seccomp would break programs that work under Docker. Neither was built.
 
-**What is left.** By reading, a thread that waits for the mutex cannot be killed. So a shim that is itself sent SIGKILL while a pipe is locked finishes dying only when the splice returns. The end of a lease is not affected, since the shim kills its container first.
+**A killed shim.** A thread that waits for the mutex cannot be killed, so a shim that was sent SIGKILL finished dying only when the splice returned. Its container ran on meanwhile, since a PID namespace ends only with its first process's last thread. The container's init now asks for SIGKILL at the death of its parent, which is the shim's main thread alone. That ends the splice.
 
 **Tests.** `scenarios/outcomes/test_locked_pipes.py`.
 

@@ -1,12 +1,15 @@
 """A process that waits in `splice` holds its pipe's lock, and must hold up nothing else."""
 
 import asyncio
+import os
+import signal
 from pathlib import Path
 
 import pytest
 
 import forklog
-from harness import BINARY, Cluster, eventually, promise, sh
+from harness import BINARY, PATIENCE, Cluster, eventually, promise, sh, within
+from harness.processes import shim_of
 
 # It locks a pipe for ever, with more in it than one read takes.
 LOCKER = r"""
@@ -56,6 +59,21 @@ def test_a_daemon_that_locks_a_pipe_holds_up_no_command_and_ends_with_its_lease(
     promise(cluster.exec(mount, "echo next").out == "next\n")
     cluster.call("pause", mount.lease)
     eventually(lambda: not sh(is_running, Path()))
+
+
+def test_a_killed_shim_dies_although_a_pipe_is_locked(cluster: Cluster, locker: Path) -> None:
+    mount = cluster.container(f"cp {locker} bin")
+    shim = shim_of(cluster, mount)
+    is_locked = "until grep -q unix /proc/$!/wchan; do usleep 10000; done"
+    cluster.exec(mount, f"locker /dev/stdout {locker} & {is_locked}").ok()
+    eventually(lambda: b"D" in sh(f"ps -Lo state= -p {shim}", Path()))
+    os.kill(shim, signal.SIGKILL)
+    find = f"pgrep -f '^locker /dev/stdout {locker}' || :"
+    has_died = within(PATIENCE, lambda: not sh(find, Path()))
+    for pid in sh(find, Path()).split():
+        os.kill(int(pid), signal.SIGKILL)
+    promise(has_died)
+    promise(within(PATIENCE, lambda: cluster.exec(mount, "true").code == 0))
 
 
 def test_a_locked_pipe_under_run_blocks_no_event_loop(

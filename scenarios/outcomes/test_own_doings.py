@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TRIGGER, Scene, promise
+from harness import TRIGGER, Cluster, Scene, promise
 
 LIMITER = """#define _GNU_SOURCE
 #include <sys/resource.h>
@@ -103,4 +103,12 @@ def test_a_daemon_does_not_pass_for_one_that_waits_in_sync(
     mount = cluster.container(compiled(source))
     cluster.exec(mount, script if TRIGGER else ":").ok()
     done = cluster.exec(mount, "sleep 60", "--json", "--time-limit=4")
+    promise(done.json.get("timed_out"), done)
+
+
+def test_a_sleeper_stops_no_clock_that_cannot_read_the_kernels_stack(cluster: Cluster) -> None:
+    mount = cluster.resume(cluster.create(cluster.base(f"mkdir bin; {compiled(SLEEPER)}")))
+    cluster.inside = ["setpriv", "--bounding-set=-sys_admin"] * TRIGGER
+    flags = "--json", "--in-place", "--time-limit=4", "--timeout=60"
+    done = cluster.enter(mount, "bin/program", *flags)
     promise(done.json.get("timed_out"), done)

@@ -61,21 +61,22 @@ fn sleepers(root: Pid) -> Option<Vec<(PathBuf, u64)>> {
 
 fn is_in_sync(thread: &Path) -> bool {
     let read = |name| fs::read_to_string(thread.join(name)).unwrap_or_default();
-    shows_sync(&read("syscall"), || read("stack"))
+    shows_sync(&read("syscall"), || (read("stack"), read("wchan")))
 }
 
 /// A `call` is its number, six arguments and the stack pointer. The number alone proves nothing: it is
 /// `nanosleep` to a 32-bit program, and it stays while a signal is handled. Only root can read the
-/// kernel's stack, which settles it.
-fn shows_sync(call: &str, kernel_stack: impl FnOnce() -> String) -> bool {
+/// kernel's stack, which settles it. Any user can read the wait channel, which is the function at the top
+/// of that stack, and that rules out `nanosleep`.
+fn shows_sync(call: &str, stack_and_channel: impl FnOnce() -> (String, String)) -> bool {
     let mut fields = call.split(' ');
     let number = fields.next().and_then(|it| it.parse().ok());
     let pointer = fields.nth(6).and_then(|it| u64::from_str_radix(it.strip_prefix("0x")?, 16).ok());
     if number != Some(libc::SYS_sync) || pointer <= Some(u32::MAX.into()) {
         return false;
     }
-    let stack = kernel_stack();
-    stack.is_empty() || stack.contains("sys_sync+")
+    let (stack, channel) = stack_and_channel();
+    stack.is_empty() && !channel.contains("nanosleep") || stack.contains("sys_sync+")
 }
 
 #[cfg(test)]
@@ -88,16 +89,19 @@ mod tests {
     #[test]
     fn the_number_of_sync_is_not_enough() {
         let (wide, narrow) = ("0x7ffc00000000", "0xffd00000");
+        let (syncing, sleeping) = ("wb_wait_for_completion", "hrtimer_nanosleep");
         let cases = [
-            (libc::SYS_sync, wide, "[<0>] ksys_sync+0x60/0xa0\n", true),
-            (libc::SYS_sync, wide, "", true),
-            (libc::SYS_sync, narrow, "", false),
-            (libc::SYS_sync, wide, "[<0>] hrtimer_nanosleep+0x99/0x120\n", false),
-            (libc::SYS_syncfs, wide, "", false),
+            (libc::SYS_sync, wide, "[<0>] ksys_sync+0x60/0xa0\n", syncing, true),
+            (libc::SYS_sync, wide, "", syncing, true),
+            (libc::SYS_sync, narrow, "", "0", false),
+            (libc::SYS_sync, wide, "[<0>] hrtimer_nanosleep+0x99/0x120\n", sleeping, false),
+            (libc::SYS_sync, wide, "", sleeping, false),
+            (libc::SYS_syncfs, wide, "", syncing, false),
         ];
-        for (number, pointer, stack, expected) in cases {
+        for (number, pointer, stack, channel, expected) in cases {
             let call = format!("{number} 0x0 0x0 0x0 0x0 0x0 0x0 {pointer} 0x401000\n");
-            assert_eq!(shows_sync(&call, || stack.to_owned()), expected, "{call} {stack}");
+            let shown = shows_sync(&call, || (stack.to_owned(), channel.to_owned()));
+            assert_eq!(shown, expected, "{call} {stack} {channel}");
         }
     }
 

@@ -162,6 +162,9 @@ impl Init {
 
     /// Writing to `cell`, if there is one, moves a process to the command's cgroup.
     fn start(&mut self, caller: Fd, mut streams: [Fd; 3], cell: Fd, wants_terminal: bool) {
+        // A killed shim cannot finish dying, or close the channel, while a command keeps one of its pipes
+        // locked. Its main thread does die, and by now that is this process's parent.
+        let _ = sys::prctl(sys::PR_SET_PDEATHSIG, sys::SIGKILL as usize);
         let mut start = || {
             let index = self.slots.iter().position(|it| *it == Slot::Free).ok_or(sys::EAGAIN)?;
             if streams[2] < 0 {
