@@ -34,7 +34,7 @@ So the plan to stop guessing causes altogether did not hold. Busy commands, stre
 
 ## What is left
 
-- A command that keeps a thread busy, and also fills a link whose buffers take over 2 s to drain, still has that silence excused, and can end as `interrupted`. The same silence still voids a trial in the adapters, busy or not. [Nothing tells it from a hung store](bugs/buffered-packs-show-no-progress.md).
+- A busy command that filled a link still had that silence excused, until [the host began to probe](silence-and-errors.md).
 - A command that only sleeps gets more time by the wall clock if slow saves run beside it.
 - A read shows progress only when it is answered.
 - The adapters of 0.5 void a trial by `waited_seconds`, which a command with a time limit can now have without an outage.

@@ -10,6 +10,6 @@
 
 **Fix.** An idle command pays [a fixed price for waiting](../price-of-waiting.md), whether or not the silence counts as an outage, and is given up only when nothing advances.
 
-**What is left.** The silence still counts as an outage for a command that keeps a thread busy, and in the figure by which the adapters void a trial. `scenarios/outcomes/test_own_silence.py` has an expected failure for each. The command need not be the one that saves.
+The silence still counted as an outage for a command that kept a thread busy, and in the figure by which the adapters void a trial. So the host now [looks for other signs of life](../silence-and-errors.md). `scenarios/outcomes/test_own_silence.py` tests both.
 
 **Tests.** `test_a_command_that_fills_the_link_to_the_store_is_timed_out` in `scenarios/outcomes/test_command_clocks.py`. `test_a_frozen_store_stops_the_clock_of_a_large_save` guards the other side.

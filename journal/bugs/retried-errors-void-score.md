@@ -8,6 +8,6 @@
 
 **Fix.** The mount times its waits exactly, for [a fixed price for waiting](../price-of-waiting.md), and no tick is added. An outage counts for the adapters only in a wait that lasts for 1 s, and then from its start. By reasoning, exact sums alone would not do: 40 retries of 50 ms each are 2 s too.
 
-**What is left.** A store that fails often, but answers every request within 1 s with its retries, is taken for a slow one. It could trip a test's own limit and be scored.
+That took a store which failed often, but answered every request within 1 s with its retries, for a slow one. Short waits now [count if failures take over a quarter of the time](../silence-and-errors.md#errors), which `scenarios/outcomes/test_frequent_errors.py` tests.
 
 **Test.** `test_lone_errors_of_the_store_take_no_score_away` in `scenarios/adapters/test_harbor_scores.py`.

@@ -12,4 +12,4 @@
 
 **Test.** `test_a_store_that_stalls_only_large_uploads_stops_the_clock` in `scenarios/outcomes/test_command_clocks.py`.
 
-**Cost.** The bug on a very narrow link is open again.
+**Cost.** The bug on a very narrow link was open again, until [the small writes came back with a bound](../silence-and-errors.md).

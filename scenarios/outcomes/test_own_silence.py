@@ -4,20 +4,12 @@ import threading
 import time
 
 from adapters.test_harbor_scores import TASK, WAITING, add_task
-from harness import TRIGGER, Request, Scene, eventually, known_issue, promise
+from harness import TRIGGER, Request, Scene, eventually, promise
 from harness.labs import harbor_trial
 
 SAVE = "dd if=/dev/urandom of=/tmp/data bs=1M count=1 conv=fsync"
 
-own_silence = known_issue(
-    harm="wrong answer",
-    text="If a lease's own traffic leaves a link to the store silent for 2 s, that counts as an"
-    " outage. A command that keeps a thread busy can then be `interrupted` in place of its timeout,"
-    " and a trial of Harbor or a sample of Inspect loses its score.",
-)
 
-
-@own_silence
 def test_a_leases_own_save_takes_no_timeout_from_a_busy_command(scene: Scene) -> None:
     cluster, proxy = scene.up_behind_proxy("--runtime=runc")
     mount, is_buffered, is_over = cluster.container(), threading.Event(), threading.Event()
@@ -38,7 +30,6 @@ def test_a_leases_own_save_takes_no_timeout_from_a_busy_command(scene: Scene) ->
     promise(done.json.get("timed_out"), done)
 
 
-@own_silence
 def test_an_agents_own_save_takes_no_score_away(scene: Scene) -> None:
     cluster, proxy = scene.up_behind_proxy("--runtime=runc")
     add_task(cluster, "false")

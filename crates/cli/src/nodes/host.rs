@@ -27,6 +27,7 @@ use super::live_upgrade::LiveUpgrade;
 use super::mebibytes;
 use super::metrics::{Gauges, Metrics};
 use super::monitor::{Vitals, monitored};
+use super::silence_probes::probe_silences;
 use super::store_watch::watch_store;
 use super::strangers::{Verdict, check_store};
 use crate::commands::flags::{own_user, owner};
@@ -251,6 +252,7 @@ impl HostArgs {
         };
         tokio::spawn(meter.report_to(host.clone()));
         tokio::spawn(watch_store(host.clone(), same_store.clone()));
+        tokio::spawn(probe_silences(host.outages(), store.clone(), self.store.first_hop()?));
 
         let mut router = Router::default();
         host.register(&mut router);

@@ -8,6 +8,7 @@ mod metrics;
 mod monitor;
 mod power;
 mod server;
+mod silence_probes;
 mod store_watch;
 mod strangers;
 mod two_clients;

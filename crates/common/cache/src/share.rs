@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::flow::Demand;
-use forklog_core::{Error, Result};
+use forklog_core::{Error, Result, Service};
 use forklog_protocol::{Address, Router, call};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -75,8 +75,8 @@ call!(AwaitBlock => Waited, "cache/await", Binary, Host);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Waited {
-    Ready,
-    Busy,
+    Ready { lost_to_store_errors: Duration },
+    Busy { is_store_failing: bool },
     NotHere,
     StoreFailed(Error),
 }
@@ -150,21 +150,27 @@ async fn answer(cache: Arc<Shared>, GetBlock { block, asker, role }: GetBlock) -
 async fn wait(cache: Arc<Shared>, call: AwaitBlock) -> Result<Waited> {
     let AwaitBlock { block, role, demand } = call;
     check(block)?;
+    let outages = cache.store.outages();
+    let busy =
+        || Waited::Busy { is_store_failing: outages.is_failing(|it| it == Service::StoreReads) };
     let outcome = match cache.join_for_peer(block, role, demand) {
         Some(outcome) => outcome,
-        None if cache.tiers.has(block) => return Ok(Waited::Ready),
+        None if cache.tiers.has(block) => {
+            return Ok(Waited::Ready { lost_to_store_errors: Duration::ZERO });
+        }
         None if role != Role::Owner => return Ok(Waited::NotHere),
         None if cache.fetches.lock().len() < FETCHES_MAX => {
             cache.fetch(block, Route::AsOwner, demand)
         }
         None => {
             sleep(HOLD).await;
-            return Ok(Waited::Busy);
+            return Ok(busy());
         }
     };
-    Ok(match timeout(HOLD, outcome).await {
-        Err(_) => Waited::Busy,
-        Ok(Ok(Some(_))) => Waited::Ready,
+    let (outcome, lost_to_store_errors) = outages.time_store_errors(timeout(HOLD, outcome)).await;
+    Ok(match outcome {
+        Err(_) => busy(),
+        Ok(Ok(Some(_))) => Waited::Ready { lost_to_store_errors },
         Ok(Err(error)) if error.is_retryable() && role == Role::Owner => Waited::StoreFailed(error),
         Ok(_) => Waited::NotHere,
     })

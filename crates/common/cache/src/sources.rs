@@ -282,8 +282,21 @@ impl Shared {
                 () = interest.changed_from(here) => continue,
             };
             match self.unless_failed(peer, waited) {
-                Some(Waited::Ready) => return Ok(Some(true)),
-                Some(Waited::Busy) => self.peers.lock().note_busy(peer),
+                Some(Waited::Ready { lost_to_store_errors }) => {
+                    self.store.outages().note_store_errors(lost_to_store_errors);
+                    return Ok(Some(true));
+                }
+                Some(Waited::Busy { is_store_failing }) => {
+                    self.peers.lock().note_busy(peer);
+                    let outages = self.store.outages();
+                    match role {
+                        Role::Owner if is_store_failing => {
+                            outages.note_failure(Service::ReadsThroughPeers)
+                        }
+                        Role::Owner => outages.vouch_for(Service::ReadsThroughPeers),
+                        Role::Writer | Role::Relay => {}
+                    }
+                }
                 // In an outage everyone keeps to the owners, or all would fetch everything after it.
                 Some(Waited::StoreFailed(error)) => return Err(error),
                 Some(Waited::NotHere) | None => break,

@@ -5,6 +5,10 @@
 //! store all the time would escape them. So a service counts as failing only once a request to it
 //! has failed, or it has been silent for too long. That time is then counted from the start of the
 //! silence, until the service next answers any request.
+//!
+//! A full link makes a sound service silent too. So a node may look for other signs of life while a
+//! service is [doubted](Outages::doubted), and each one starts the silence afresh. No such sign outweighs
+//! a failed request.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -12,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::flow::Progress;
@@ -20,6 +24,8 @@ use crate::{ErrorKind, Result, ShardId};
 
 /// Many times what a commit takes on a slow store.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
+/// This leaves most of [`SILENCE_MAX`] for a probe to be answered.
+const DOUBT_AFTER: Duration = Duration::from_millis(500);
 const TICK: Duration = Duration::from_millis(100);
 const SETTLE_INTERVAL: Duration = Duration::from_millis(10);
 /// Longer than any backoff, so that the pauses between failed attempts count too.
@@ -47,20 +53,32 @@ struct Inner {
     silence_max: Duration,
     state: Mutex<State>,
     total: watch::Sender<Duration>,
+    doubts: Notify,
 }
 
 struct State {
     services: BTreeMap<Service, Health>,
     /// Outages of several services at once count once.
     counted_until: Instant,
+    lost_to_store_errors: Duration,
 }
 
 struct Health {
     requests: usize,
     /// Since when requests have waited with no answer to any of them.
+    unanswered_since: Instant,
+    /// Since when they have also waited with no other sign of life.
     silent_since: Instant,
     is_failing: bool,
+    /// Whether a request has failed since the last answer.
+    has_error: bool,
     last_ended: Instant,
+}
+
+impl Health {
+    fn is_doubted(&self) -> bool {
+        self.requests > 0 && !self.has_error && self.silent_since.elapsed() >= DOUBT_AFTER
+    }
 }
 
 impl Default for Outages {
@@ -71,8 +89,13 @@ impl Default for Outages {
 
 impl Outages {
     pub fn after_silence(silence_max: Duration) -> Self {
-        let state = Mutex::new(State { services: BTreeMap::new(), counted_until: Instant::now() });
-        Self(Arc::new(Inner { silence_max, state, total: watch::Sender::default() }))
+        let state = Mutex::new(State {
+            services: BTreeMap::new(),
+            counted_until: Instant::now(),
+            lost_to_store_errors: Duration::ZERO,
+        });
+        let (total, doubts) = (watch::Sender::default(), Notify::new());
+        Self(Arc::new(Inner { silence_max, state, total, doubts }))
     }
 
     /// It only grows. An outage that has just begun may not show yet: see [`Self::settled`].
@@ -100,6 +123,45 @@ impl Outages {
         let is_in_use = |it: &Health| it.requests > 0 || it.last_ended.elapsed() < RETRY_GAP_MAX;
         let services = &self.0.state.lock().services;
         services.iter().any(|(service, it)| is_chosen(*service) && it.is_failing && is_in_use(it))
+    }
+
+    /// Returns once one of the chosen services has been silent for a while, with no request failed.
+    pub async fn doubted(&self, is_chosen: impl Fn(Service) -> bool) {
+        let is_found = |(service, it): (&Service, &Health)| is_chosen(*service) && it.is_doubted();
+        // A waiting request gives notice again at each tick, so none is missed for long.
+        while !self.0.state.lock().services.iter().any(is_found) {
+            self.0.doubts.notified().await;
+        }
+    }
+
+    /// Says that the service works, although it has not answered the requests that are watched.
+    pub fn vouch_for(&self, service: Service) {
+        self.0.note(service, Event::SignOfLife { explains: Duration::MAX });
+    }
+
+    /// Says that the node's link now has a queue, which can add this much to any service's silence.
+    pub fn allow_for_queue(&self, delay: Duration) {
+        let services: Vec<_> = self.0.state.lock().services.keys().copied().collect();
+        for service in services {
+            self.0.note(service, Event::SignOfLife { explains: self.0.silence_max + delay });
+        }
+    }
+
+    /// Also returns for how long the store was failing requests meanwhile. A node that works for
+    /// another passes that on, since its retries would otherwise look like latency.
+    pub async fn time_store_errors<T>(&self, work: impl Future<Output = T>) -> (T, Duration) {
+        let lost = || self.0.state.lock().lost_to_store_errors;
+        let (began, before) = (Instant::now(), lost());
+        (work.await, (lost() - before).min(began.elapsed()))
+    }
+
+    /// Counts the time that another node has just lost to the store's errors on this one's behalf.
+    pub fn note_store_errors(&self, lost: Duration) {
+        if !lost.is_zero() {
+            let state = &mut *self.0.state.lock();
+            let counted = self.0.count(&mut state.counted_until, lost);
+            state.lost_to_store_errors += counted;
+        }
     }
 
     /// Counts a failure that somebody else has met.
@@ -142,11 +204,49 @@ impl Outages {
     }
 }
 
-#[derive(PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 enum Event {
     Waiting,
+    /// It is ignored if requests have gone unanswered for longer than it `explains`.
+    SignOfLife {
+        explains: Duration,
+    },
     Answered,
     Failed,
+}
+
+impl Inner {
+    fn note(&self, service: Service, event: Event) {
+        let State { services, counted_until, lost_to_store_errors } = &mut *self.state.lock();
+        let Some(health) = services.get_mut(&service).filter(|it| it.requests > 0) else { return };
+        let now = Instant::now();
+        if event == Event::Failed {
+            (health.has_error, health.silent_since) = (true, health.unanswered_since);
+        }
+        health.is_failing |= health.has_error || now - health.silent_since >= self.silence_max;
+        if health.is_failing {
+            let counted = self.count(counted_until, now - health.silent_since);
+            if health.has_error && matches!(service, Service::StoreReads | Service::StoreWrites) {
+                *lost_to_store_errors += counted;
+            }
+        }
+        match event {
+            Event::Answered => (health.unanswered_since, health.has_error) = (now, false),
+            Event::SignOfLife { explains }
+                if !health.has_error && now - health.unanswered_since < explains => {}
+            Event::Waiting if health.is_doubted() => return self.doubts.notify_waiters(),
+            _ => return,
+        }
+        (health.silent_since, health.is_failing) = (now, false);
+    }
+
+    /// Counts whatever of the `last` so much time has not been counted yet, and returns that.
+    fn count(&self, counted_until: &mut Instant, last: Duration) -> Duration {
+        let now = Instant::now();
+        let uncounted = last.min(now - std::mem::replace(counted_until, now));
+        self.total.send_modify(|total| *total += uncounted);
+        uncounted
+    }
 }
 
 struct Request<'a> {
@@ -157,8 +257,14 @@ struct Request<'a> {
 impl<'a> Request<'a> {
     fn begin(outages: &'a Inner, service: Service) -> Self {
         let now = Instant::now();
-        let fresh =
-            || Health { requests: 0, silent_since: now, is_failing: false, last_ended: now };
+        let fresh = || Health {
+            requests: 0,
+            unanswered_since: now,
+            silent_since: now,
+            is_failing: false,
+            has_error: false,
+            last_ended: now,
+        };
         let services = &mut outages.state.lock().services;
         let health = services.entry(service).or_insert_with(fresh);
         let is_retry = health.is_failing && now - health.last_ended < RETRY_GAP_MAX;
@@ -170,19 +276,7 @@ impl<'a> Request<'a> {
     }
 
     fn note(&self, event: Event) {
-        let State { services, counted_until } = &mut *self.outages.state.lock();
-        let health = services.get_mut(&self.service).expect("the request has begun");
-        let now = Instant::now();
-        health.is_failing |=
-            event == Event::Failed || now - health.silent_since >= self.outages.silence_max;
-        if health.is_failing {
-            let uncounted = now - health.silent_since.max(*counted_until);
-            *counted_until = now;
-            self.outages.total.send_modify(|total| *total += uncounted);
-        }
-        if event == Event::Answered {
-            (health.silent_since, health.is_failing) = (now, false);
-        }
+        self.outages.note(self.service, event);
     }
 }
 
@@ -236,6 +330,27 @@ mod tests {
         };
         tokio::join!(frozen(Service::StoreWrites), frozen(Service::Leader(None)), early);
         assert_eq!(outages.total(), 7 * SECOND);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn signs_of_life_explain_a_silence_but_no_failure() {
+        let probe = |it: &Outages| it.vouch_for(Service::StoreWrites);
+        let queue = |it: &Outages| it.allow_for_queue(4 * SECOND);
+        let cases: [(fn(&Outages), _, _); 3] = [
+            (probe, Ok(()), Duration::ZERO),
+            (probe, Err(Error::unavailable("stalled")), 20 * SECOND),
+            (queue, Ok(()), 15 * SECOND),
+        ];
+        for (sign, outcome, counted) in cases {
+            let outages = Outages::default();
+            tokio::join!(request(&outages, Service::StoreWrites, 20 * SECOND, outcome), async {
+                for _ in 0..20 {
+                    sleep(SECOND).await;
+                    sign(&outages);
+                }
+            });
+            assert_eq!(outages.total(), counted);
+        }
     }
 
     #[tokio::test(start_paused = true)]

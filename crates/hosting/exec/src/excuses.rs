@@ -24,6 +24,9 @@ const BYTES_PER_SECOND: f64 = 10e6;
 const DEBT_MAX: Duration = Duration::from_secs(1);
 /// A request that is answered sooner than this has met ordinary latency, even if it took a retry.
 const FELT_WAIT_MIN: Duration = Duration::from_secs(1);
+/// Shorter waits are felt too, once failures have taken [`FELT_WAIT_MIN`] more than one part in this
+/// many of the time. A sound store's latency varies by more than that.
+const TOLERATED_SHARE: u32 = 4;
 
 /// What a host says of itself and of one lease. The counts start again with each host program.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -105,8 +108,10 @@ pub struct Excuses {
     /// Waits in outages, whether or not they were charged.
     exposed: Account,
     felt: Duration,
-    /// What will count as felt if the present wait lasts.
+    /// What will count as felt if the present wait lasts, or failures keep coming.
     unfelt: Duration,
+    /// By how much the latest failures have exceeded their [`TOLERATED_SHARE`].
+    excess: Duration,
 }
 
 impl Excuses {
@@ -185,11 +190,16 @@ impl Excuses {
 
         let is_long = now.waits.longest.max(before.waits.longest) >= Some(FELT_WAIT_MIN);
         let is_felt = is_long || is_held || self.exposed.was_held || !slowed.is_zero();
-        self.unfelt += self.exposed.note(interval, is_held, in_mount, outage);
-        if is_felt || activity == Activity::StuckInSync {
+        let lost = self.exposed.note(interval, is_held, in_mount, outage);
+        self.unfelt += lost;
+        self.excess =
+            (self.excess + lost).saturating_sub(interval / TOLERATED_SHARE).min(FELT_WAIT_MIN);
+        if is_felt || self.excess == FELT_WAIT_MIN || activity == Activity::StuckInSync {
             self.felt += std::mem::take(&mut self.unfelt);
         }
-        self.unfelt = self.unfelt.min(now.waits.longest.unwrap_or_default());
+        if self.excess.is_zero() {
+            self.unfelt = self.unfelt.min(now.waits.longest.unwrap_or_default());
+        }
     }
 
     /// The last reading. A quick command takes none, so the one at its start is inferred.
@@ -260,7 +270,7 @@ mod tests {
             ("an upload that fills the link", 80, 8_000_000, true, Idle, [710, 79, 800]),
             ("an outage", 50, 0, true, Idle, [490, 49, 500]),
             ("an outage beside a computation", 50, 0, true, Busy, [500, 500, 500]),
-            ("a lone error", 3, 0, true, Idle, [20, 2, 0]),
+            ("one brief error after another", 3, 0, true, Idle, [20, 2, 30]),
         ];
         for (name, ticks, bytes, is_failing, activity, expected) in cases {
             let mut rig = Rig::new();
@@ -269,6 +279,18 @@ mod tests {
                 rig.host.waits.late_answers += 1;
             }
             assert_eq!(rig.ticks(), expected, "{name}");
+        }
+    }
+
+    #[test]
+    fn brief_errors_are_felt_only_if_they_take_over_a_quarter_of_the_time() {
+        for (sound_ticks, felt) in [(9, 0), (3, 300)] {
+            let mut rig = Rig::new();
+            for _ in 0..100 {
+                rig.wait(sound_ticks, 0, false, Idle);
+                rig.wait(3, 0, true, Idle);
+            }
+            assert_eq!(rig.ticks()[2], felt);
         }
     }
 

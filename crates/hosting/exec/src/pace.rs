@@ -65,7 +65,7 @@ impl Pace {
                 let mut read = pin!(async { store.get(KEY).await.map(|_| Instant::now()) });
                 let (ended, round_trip) = match timeout(LINK_TIMED_AFTER, &mut read).await {
                     Ok(ended) => (ended, Some(Duration::ZERO)),
-                    Err(_) => tokio::join!(read, round_trip(&first_hop)),
+                    Err(_) => tokio::join!(read, round_trip(&first_hop, GAP_MAX)),
                 };
                 // A failure is an outage, which is counted elsewhere.
                 if let Ok(ended) = ended {
@@ -87,10 +87,10 @@ impl Pace {
     }
 }
 
-/// The time that a connection takes, unless that is over [`GAP_MAX`]. It is the kernel's figure, which a
+/// The time that a connection takes, unless that is over `patience`. It is the kernel's figure, which a
 /// busy machine does not swell.
-async fn round_trip(address: &str) -> Option<Duration> {
-    let socket = timeout(GAP_MAX, TcpStream::connect(address)).await.ok()?.ok()?;
+pub async fn round_trip(address: &str, patience: Duration) -> Option<Duration> {
+    let socket = timeout(patience, TcpStream::connect(address)).await.ok()?.ok()?;
     // SAFETY: zeroes are a valid record.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut len = size_of_val(&info) as libc::socklen_t;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use forklog_core::{
 };
 use forklog_protocol::api::{Fsync, Owner};
 use forklog_protocol::node::{
-    Abandon, Append, ConfirmLease, Files, Fold, Grant, Release, RotateUpload, Ticket,
+    Abandon, Append, Appended, ConfirmLease, Files, Fold, Grant, Release, RotateUpload, Ticket,
 };
 use forklog_protocol::{Address, Call, Net, Servers, Transport};
 use forklog_tree::testing::{MemoryPacks, store_files, upload};
@@ -252,7 +253,10 @@ impl Transport for FakeSession {
         self.refusal.lock().clone().map_or(Ok(()), Err)?;
         let wire = Append::WIRE;
         match name {
-            Append::NAME => Ok(wire.encode(&self.append(wire.decode(&body)?).await?)),
+            Append::NAME => {
+                let position = self.append(wire.decode(&body)?).await?;
+                Ok(wire.encode(&Appended { position, lost_to_store_errors: Duration::ZERO }))
+            }
             Fold::NAME => Ok(wire.encode(&self.fold(wire.decode(&body)?).await?)),
             RotateUpload::NAME => Ok(wire.encode(&self.rotate_upload(wire.decode(&body)?).await?)),
             ConfirmLease::NAME => {

@@ -1,6 +1,7 @@
 //! What a host asks of servers.
 
 use std::num::NonZeroU32;
+use std::time::Duration;
 
 use forklog_core::{Change, ChunkRef, LeaseId, Position, ShardId, Timestamp, UploadId};
 use serde::{Deserialize, Serialize};
@@ -108,7 +109,14 @@ pub struct Append {
     /// Of the forks for which this record has every write, so that they can share its slot.
     pub tickets: Vec<Ticket>,
 }
-call!(Append => Position, "host/append", Binary, Host, |c| [c.lease.session.family]);
+call!(Append => Appended, "host/append", Binary, Host, |c| [c.lease.session.family]);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Appended {
+    pub position: Position,
+    /// For how long the store failed the leader's requests during the call.
+    pub lost_to_store_errors: Duration,
+}
 
 impl Append {
     pub fn new(lease: LeaseId, after: Position, change: Change) -> Self {

@@ -38,6 +38,10 @@ impl WatchedStore {
         self.log.is_failing(|_| true)
     }
 
+    pub fn log_outages(&self) -> &Outages {
+        &self.log
+    }
+
     /// Succeeds if the log's bucket takes a read and a write.
     pub async fn probe_log(&self, random: u64) -> Result<()> {
         let key = format!("{LOG_PREFIX}probes/{:x}", random % PROBE_KEYS);

@@ -55,7 +55,7 @@ pub struct Cluster {
     pub opened_ms: u64,
     store: Arc<dyn Store>,
     /// The same store.
-    watched: Arc<WatchedStore>,
+    pub(crate) watched: Arc<WatchedStore>,
     roster: watch::Sender<Arc<Roster>>,
     /// Held by the one read that is fetching a revision that a peer mentioned.
     catching_up: tokio::sync::Mutex<()>,

@@ -102,7 +102,7 @@ impl Mounted<'_> {
     }
 
     pub async fn append(&mut self, change: Change) {
-        self.position = self.rig.ok(Append::new(self.lease, self.position, change)).await;
+        self.position = self.rig.ok(Append::new(self.lease, self.position, change)).await.position;
         self.rig.host(&self.host, |host| {
             host.grants.entry(self.lease).and_modify(|grant| grant.position = self.position);
         });

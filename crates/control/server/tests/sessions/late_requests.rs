@@ -65,7 +65,7 @@ async fn an_append_is_taken_for_a_repeat_only_if_it_has_the_same_change() {
         let first = changes.remove(is_root_first.into());
         mount.append(first.clone()).await;
         for refusal in [Invalid, Fenced] {
-            assert_eq!(rig.ok(append(&first)).await, Position(1));
+            assert_eq!(rig.ok(append(&first)).await.position, Position(1));
             for other in &changes {
                 assert_eq!(rig.refused(append(other)).await, refusal);
             }

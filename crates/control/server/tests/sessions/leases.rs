@@ -39,7 +39,7 @@ async fn a_zombie_is_fenced_for_good_but_its_repeat_gets_the_first_answer() {
     assert_eq!(rig.refused(Pause { lease }).await, Fenced);
     assert_eq!(rig.refused(Release { lease, is_draining: false }).await, Fenced);
     assert_eq!(rig.refused(zombie.folded().await).await, Fenced);
-    assert_eq!(rig.ok(saved).await, Position(1));
+    assert_eq!(rig.ok(saved).await.position, Position(1));
     assert!(rig.host("a", |host| host.grants.is_empty()), "a heartbeat tells it");
     assert_eq!(Vec::from_iter(rig.contents(session).await.into_keys()), ["new", "readme", "saved"]);
 }

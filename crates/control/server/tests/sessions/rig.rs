@@ -335,9 +335,10 @@ impl Wires {
             last.tickets = Vec::from_iter(ticket);
         }
         for append in unsaved {
-            let position = Box::pin(self.ask(&append)).await?;
+            let appended = Box::pin(self.ask(&append)).await?;
             let mut hosts = self.hosts.lock();
-            hosts.get_mut(name).unwrap().grants.get_mut(&lease).unwrap().position = position;
+            hosts.get_mut(name).unwrap().grants.get_mut(&lease).unwrap().position =
+                appended.position;
         }
         let saved = self.hosts.lock().get_mut(name).and_then(|host| {
             host.flushes += 1;

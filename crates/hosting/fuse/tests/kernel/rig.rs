@@ -12,7 +12,7 @@ use bytes::Bytes;
 use forklog_core::{ChunkRef, Env, Epoch, LeaseId, Position, Result, SessionId, Snapshot};
 use forklog_fuse::{Fuse, MountArgs, reset_new_thread};
 use forklog_protocol::api::{Fsync, Owner};
-use forklog_protocol::node::{Append, ConfirmLease, Files, Fold, Grant, RotateUpload};
+use forklog_protocol::node::{Append, Appended, ConfirmLease, Files, Fold, Grant, RotateUpload};
 use forklog_protocol::{Address, Caller, Incoming, Net, Router, Servers, Transport};
 use forklog_tree::testing::{MemoryPacks, store_files, upload};
 use forklog_tree::{PackWriter, Tree};
@@ -160,7 +160,8 @@ fn server(saved: &Arc<Mutex<Snapshot>>) -> Servers {
     });
     router.on(move |append: Append| {
         saved.lock().apply(append.change);
-        std::future::ready(Ok(append.after.next()))
+        let position = append.after.next();
+        std::future::ready(Ok(Appended { position, lost_to_store_errors: Duration::ZERO }))
     });
     router.on(|_: Fold| std::future::ready(Ok(())));
     router.on(|_: ConfirmLease| std::future::ready(Ok(())));

@@ -199,7 +199,9 @@ impl Log {
 
     async fn append(&mut self, change: Change, tickets: Vec<Ticket>) -> Result<()> {
         let append = Append { lease: self.lease, after: self.position, change, tickets };
-        self.position = persist_call(|| self.servers.call(&append, CALL_TIMEOUT)).await?;
+        let appended = persist_call(|| self.servers.call(&append, CALL_TIMEOUT)).await?;
+        self.servers.outages().note_store_errors(appended.lost_to_store_errors);
+        self.position = appended.position;
         if let Change::Root(_) = append.change {
             self.folding = None;
         }

@@ -7,7 +7,9 @@ use forklog_core::{Position, Result, UploadId};
 use forklog_ledger::endings::{self, Cause};
 use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, finish, leases, rotation};
-use forklog_protocol::node::{Abandon, Append, ConfirmLease, Fold, Release, RotateUpload};
+use forklog_protocol::node::{
+    Abandon, Append, Appended, ConfirmLease, Fold, Release, RotateUpload,
+};
 
 use super::lifetimes::EXPIRED;
 use crate::{Routes, ShardLeader};
@@ -20,8 +22,14 @@ pub fn register(routes: &mut Routes) {
     routes.on_leader(rotate_upload).on_leader(abandon);
 }
 
-async fn append(
-    leader: Arc<ShardLeader>,
+async fn append(leader: Arc<ShardLeader>, call: Append) -> Result<Appended> {
+    let outages = leader.node.cluster.watched.log_outages();
+    let (position, lost_to_store_errors) = outages.time_store_errors(commit(&leader, call)).await;
+    Ok(Appended { position: position?, lost_to_store_errors })
+}
+
+async fn commit(
+    leader: &Arc<ShardLeader>,
     Append { lease, after, change, tickets }: Append,
 ) -> Result<Position> {
     let mut txn = leader.begin_on(lease.session).await?;

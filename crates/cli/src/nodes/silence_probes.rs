@@ -1,0 +1,79 @@
+//! Tells a link that is full from a service that has failed.
+//!
+//! Both leave requests unanswered, but a lease can fill a link on purpose, and must not turn its timeout
+//! into an outage by that. So when a service falls silent, the host looks for signs of life that no
+//! traffic can hide: the store answers a small request of the same kind, or the store's kernel takes a
+//! connection after a round trip that shows a long queue.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use forklog_core::retry::retry;
+use forklog_core::{Condition, Env, Outages, Service, Store};
+use forklog_exec::round_trip;
+use futures::{StreamExt, stream};
+use tokio::time::sleep;
+
+/// More than a packet holds, since a path may lose only the large ones.
+const WRITTEN: &[u8] = &[0; 4 << 10];
+const PAUSE: Duration = Duration::from_millis(500);
+const DELETE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A request fails by itself in a longer queue than this.
+const ROUND_TRIP_MAX: Duration = Duration::from_secs(5);
+const CONNECTIONS_MAX: usize = (ROUND_TRIP_MAX.as_millis() / PAUSE.as_millis()) as usize;
+/// No store is this far away, so a longer round trip has waited in a queue.
+const QUEUE_MIN: Duration = Duration::from_millis(250);
+/// A full queue drops packets, and TCP then waits for several round trips before it sends them again.
+const SILENT_ROUND_TRIPS_MAX: u32 = 8;
+
+pub async fn probe_silences(outages: Outages, store: Arc<dyn Store>, first_hop: String) {
+    tokio::join!(
+        probe_reads(&outages, &*store),
+        probe_writes(&outages, &store),
+        probe_link(&outages, &first_hop)
+    );
+}
+
+/// Hosts may write there, and nobody looks for a nonce that it has not given out.
+fn unused_key() -> String {
+    format!("cluster/proofs/{:032x}", Env::real().random())
+}
+
+async fn probe_reads(outages: &Outages, store: &dyn Store) {
+    loop {
+        outages.doubted(|it| it == Service::StoreReads).await;
+        if store.get(&unused_key()).await.is_ok() {
+            outages.vouch_for(Service::StoreReads);
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+async fn probe_writes(outages: &Outages, store: &Arc<dyn Store>) {
+    loop {
+        outages.doubted(|it| it == Service::StoreWrites).await;
+        let (keys, store) = ([unused_key()], store.clone());
+        if store.put(&keys[0], Bytes::from_static(WRITTEN), Condition::Always).await.is_ok() {
+            outages.vouch_for(Service::StoreWrites);
+            tokio::spawn(async move { retry(DELETE_TIMEOUT, || store.delete(&keys)).await });
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+/// The connections overlap, because each may take longer than a service may be silent.
+async fn probe_link(outages: &Outages, first_hop: &str) {
+    let doubts = stream::repeat(()).then(async |()| {
+        sleep(PAUSE).await;
+        outages.doubted(|_| true).await;
+    });
+    doubts
+        .for_each_concurrent(CONNECTIONS_MAX, async |()| {
+            let measured = round_trip(first_hop, ROUND_TRIP_MAX).await;
+            if let Some(queue) = measured.filter(|it| *it > QUEUE_MIN) {
+                outages.allow_for_queue(queue * SILENT_ROUND_TRIPS_MAX);
+            }
+        })
+        .await;
+}
