@@ -6,8 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_core::flow::{Backoff, Pace};
 use forklog_core::{Condition, Env, Error, PutOutcome, Result, Version};
+use futures::future::try_join;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tokio::sync::oneshot;
 use tokio::task::{JoinError, JoinHandle};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -58,8 +60,13 @@ pub struct Replayed {
 }
 
 impl Driver {
+    /// It reads the log while `checks` run, and writes nothing until they have passed.
     #[tracing::instrument(name = "takeover", skip_all, fields(shard = objects.shard.0))]
-    pub async fn take_over(objects: Objects, env: &Env) -> Result<(Self, Replayed)> {
+    pub async fn take_over(
+        objects: Objects,
+        env: &Env,
+        checks: impl Future<Output = Result<()>>,
+    ) -> Result<(Self, Replayed)> {
         let like_s3 = Arc::new(Pace::new(Duration::from_millis(35), 80e6));
         let mut driver = Self {
             objects,
@@ -69,15 +76,56 @@ impl Driver {
             outgoing: Bytes::new(),
             sends_twin: false,
         };
+        let (mut machine, (found_rival, rival)) = (driver.begin_takeover(env), oneshot::channel());
+        let challenger = driver.clone();
+        let challenge = async move {
+            checks.await?;
+            rival.await.into_iter().for_each(|rival| challenger.challenge(rival));
+            Result::Ok(())
+        };
+        let replay = driver.replay(&mut machine, found_rival).map(Ok);
+        // What the replay missed may be a slot that the checks have restored since.
+        if let ((), Err(_)) = try_join(challenge, replay).await? {
+            machine = driver.begin_takeover(env);
+        }
         loop {
-            let nonce = u128::from(env.random()) << 64 | u128::from(env.random());
-            driver.tail = Some(Tail::default());
-            let outcome = driver.run(Takeover::new(Nonce(nonce.to_le_bytes()))).await?;
+            let outcome = driver.run(machine).await?;
             if let (TakenOver::Leading { head, fence }, Some(tail)) = (outcome, driver.tail.take())
             {
                 return Ok((driver, Replayed { head, fence, edits: tail.edits_before(fence) }));
             }
+            machine = driver.begin_takeover(env);
         }
+    }
+
+    fn begin_takeover(&mut self, env: &Env) -> Takeover {
+        let nonce = u128::from(env.random()) << 64 | u128::from(env.random());
+        self.tail = Some(Tail::default());
+        Takeover::new(Nonce(nonce.to_le_bytes()))
+    }
+
+    /// Runs a new takeover up to its fence, and leaves its challenge to the caller.
+    async fn replay(
+        &mut self,
+        machine: &mut Takeover,
+        found_rival: oneshot::Sender<Nonce>,
+    ) -> Result<()> {
+        let no_copies = &mut Copies::new();
+        machine.step(self.carry_out(machine.request(), no_copies).await?);
+        if let Request::Challenge(rival) = machine.request() {
+            let _ = found_rival.send(rival);
+            machine.step(Reply::Unclear);
+        }
+        while let read @ Request::GetSlot(_) = machine.request() {
+            machine.step(self.carry_out(read, no_copies).await?);
+        }
+        Ok(())
+    }
+
+    /// Nothing waits for it. If it is lost, the next lost race sends another.
+    fn challenge(&self, rival: Nonce) {
+        let key = format::challenge_key(self.objects.shard);
+        drop(self.send(key, Bytes::from_owner(rival.0), Condition::Always));
     }
 
     /// Stores a slot and its [spare](crate::spares). `Unavailable` if another leader has the slot.
@@ -183,13 +231,8 @@ impl Driver {
                 }
                 self.put(key, bytes, Condition::Absent, copies).await.is_some()
             }
-            // Nothing waits for it. If it is lost, the next lost race sends another.
             Request::Challenge(rival) => {
-                drop(self.send(
-                    format::challenge_key(shard),
-                    Bytes::from_owner(rival.0),
-                    Condition::Always,
-                ));
+                self.challenge(rival);
                 false
             }
         };

@@ -15,7 +15,7 @@ use crate::fencing::{Head, Slot, Stamp};
 use crate::format::{self, Edit, SlotBody};
 use crate::losses::check_slots;
 
-/// Most tails are short, and one of the usual length takes three rounds of reads.
+/// Most tails are short, and one of the usual length takes two rounds of reads.
 const READ_AHEAD_MIN: u64 = 8;
 const READ_AHEAD_MAX: u64 = 256;
 
@@ -122,7 +122,10 @@ impl Tail {
         slot: Slot,
     ) -> Result<Option<Stamp>> {
         if !self.fetched.contains_key(&slot) {
-            let count = (self.run * READ_AHEAD_MIN).clamp(READ_AHEAD_MIN, READ_AHEAD_MAX);
+            let listed = self.listed_end.and_then(|end| end.0.checked_sub(slot.0));
+            let count = listed
+                .map_or(self.run * READ_AHEAD_MIN, |left| left.saturating_add(READ_AHEAD_MIN))
+                .clamp(READ_AHEAD_MIN, READ_AHEAD_MAX);
             let slots = (slot.0..slot.0 + count).map(Slot);
             let bodies = try_join_all(slots.clone().map(|slot| objects.glimpse_slot(slot)));
             let listed_end = async {

@@ -72,8 +72,17 @@ struct Inner {
 impl Shard {
     /// Fences whoever leads the shard, and leads it. Waits for as long as the store is away.
     pub async fn take_over(backend: &Backend, id: ShardId) -> Result<Self> {
+        Self::take_over_after(backend, id, async { Ok(()) }).await
+    }
+
+    /// As [`Self::take_over`], but it only reads until `checks` have passed.
+    pub async fn take_over_after(
+        backend: &Backend,
+        id: ShardId,
+        checks: impl Future<Output = Result<()>>,
+    ) -> Result<Self> {
         let objects = Objects { store: backend.store.clone(), shard: id };
-        let (driver, replayed) = Driver::take_over(objects, &backend.env).await?;
+        let (driver, replayed) = Driver::take_over(objects, &backend.env, checks).await?;
         let (head, fence) = (replayed.head, replayed.fence);
         let checkpoint = match head.checkpoint {
             Some(root) => Map::open(backend.chunks.clone(), root),

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::{Result, ShardId};
+use forklog_core::{ErrorKind, Result, ShardId};
 use forklog_log::{Backend, Shard, require_head, require_recorded_end, restore_slots};
-use futures::future::join3;
+use futures::FutureExt;
+use futures::future::{join3, try_join};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -70,6 +71,18 @@ async fn steward(node: Arc<Node>, shard: ShardId, takeovers: Arc<Semaphore>) {
     }
 }
 
+/// Restores lost slots from their spares, and refuses a log that still lacks commits. Restoring only
+/// adds to a log, so one that is found whole meanwhile needs no second look.
+async fn mend_log(node: &Node, shard: ShardId) -> Result<()> {
+    let first_look = require_whole_log(node, shard).map(Ok);
+    match try_join(restore_slots(node.store.clone(), shard), first_look).await? {
+        ((), Err(error)) if error.kind == ErrorKind::Corrupt => {
+            require_whole_log(node, shard).await
+        }
+        ((), verdict) => verdict,
+    }
+}
+
 /// Looks for evidence that the log has lost commits, before a takeover writes to it.
 async fn require_whole_log(node: &Node, shard: ShardId) -> Result<()> {
     let has_started = node.cluster.roster().started.contains(&shard);
@@ -96,9 +109,7 @@ impl Term<'_> {
         let turn = takeovers.acquire().await.expect("it is never closed");
         let Node { env, store, chunks, cluster, .. } = &**self.node;
         let backend = Backend { env: env.clone(), store: store.clone(), chunks: chunks.clone() };
-        restore_slots(store.clone(), self.id).await?;
-        require_whole_log(self.node, self.id).await?;
-        let shard = Shard::take_over(&backend, self.id).await?;
+        let shard = Shard::take_over_after(&backend, self.id, mend_log(self.node, self.id)).await?;
         self.shard = Some(shard.clone());
         drop(turn);
         cluster.seen_led.lock().insert(self.id);
