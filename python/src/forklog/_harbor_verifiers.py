@@ -6,7 +6,6 @@ that never ends. So they are not listed. A control run tells the agent's doing f
 the same verifier runs in an environment that no agent has touched.
 """
 
-import functools
 from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, nullcontext
 from typing import Any
@@ -27,10 +26,13 @@ Untouched = Callable[[], AbstractAsyncContextManager[BaseEnvironment]]
 def guard(trial: Trial, disturbance: Disturbance, untouched: Untouched) -> None:
     """Harbor has no hook that can give a reward, so this wraps two methods of the one trial."""
     shared, separate = trial._run_shared_verifier, trial._run_separate_verifier
-    # A separate verifier starts a new environment by itself.
-    same = functools.partial(nullcontext, trial.agent_environment)
-    trial._run_shared_verifier = _Guarded(trial, disturbance, shared, untouched)
-    trial._run_separate_verifier = _Guarded(trial, disturbance, separate, same)
+    vars(trial).update(
+        _run_shared_verifier=_Guarded(trial, disturbance, shared, untouched),
+        # A separate verifier starts a new environment by itself.
+        _run_separate_verifier=_Guarded(
+            trial, disturbance, separate, lambda: nullcontext(trial.agent_environment)
+        ),
+    )
 
 
 class _Guarded:
@@ -53,7 +55,8 @@ class _Guarded:
             return second
         why = f"The reward is 0, since the verifier fails only after the agent's work: {second!r}"
         self._trial.logger.warning(why)
-        return VerifierResult(rewards={name: min(it, 0) for name, it in control.rewards.items()})
+        rewards = control.rewards or {}
+        return VerifierResult(rewards={name: min(it, 0) for name, it in rewards.items()})
 
     async def _attempt(self, options: dict[str, Any]) -> VerifierResult | Exception:
         """Raises only what the agent cannot have caused."""
@@ -70,7 +73,7 @@ class _Guarded:
         trial = self._trial
         own = trial.agent_environment, trial.paths
         paths = TrialPaths(trial_dir=trial.paths.trial_dir / "control")
-        paths.mkdir()
+        paths.mkdir()  # type: ignore[no-untyped-call]
         if "artifacts_dir" in options:
             options = options | {"artifacts_dir": paths.artifacts_dir}
         async with self._untouched() as environment:
