@@ -36,12 +36,18 @@ impl Report {
         Self::new(&json!({}), "")
     }
 
+    /// For a command that has already written its output, in JSON too.
+    pub fn already_printed() -> Self {
+        Self::new(&Value::Null, "")
+    }
+
     #[must_use]
     pub fn with_exit(self, exit: u8) -> Self {
         Self { exit, ..self }
     }
 
     pub fn print(self, as_json: bool) -> ExitCode {
+        let as_json = as_json && !self.json.is_null();
         let mut text = if as_json { self.json.to_string() } else { escape_lines(&self.text) };
         if !text.is_empty() && !text.ends_with('\n') {
             text.push('\n');

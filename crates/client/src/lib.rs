@@ -10,6 +10,7 @@ mod lifetimes;
 mod mount;
 mod packs;
 mod patience;
+mod ports;
 
 use std::time::Duration;
 
@@ -44,9 +45,9 @@ pub fn latest(session: SessionId) -> At {
 
 /// A call that forks the [`latest`] of `parent`, and mounts the children where the cluster chooses.
 pub fn plain_spawn(parent: SessionId, count: u32) -> Spawn {
-    let (hosts, labels, limits) = Default::default();
+    let (hosts, labels, limits, startup) = Default::default();
     let (from, fsync, key) = (latest(parent), Fsync::Wait, fresh_key());
-    Spawn { from, count, hosts, owner: None, fsync, ttl_ms: None, labels, limits, key }
+    Spawn { from, count, hosts, owner: None, fsync, ttl_ms: None, labels, limits, startup, key }
 }
 
 /// Cheap to clone. Clones share their connections.
@@ -95,6 +96,7 @@ impl Client {
         let call = Create {
             base: base.to_string(),
             labels: Default::default(),
+            startup: Default::default(),
             limits: Default::default(),
             key: fresh_key(),
         };
@@ -144,6 +146,7 @@ impl Client {
             from,
             count,
             labels: Default::default(),
+            startup: Default::default(),
             limits: Default::default(),
             key: fresh_key(),
         };

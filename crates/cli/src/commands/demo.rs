@@ -111,6 +111,7 @@ impl Demo {
             fsync: Fsync::Wait,
             ttl_ms: None,
             labels: Default::default(),
+            startup: Default::default(),
             limits: Default::default(),
             key: fresh_key(),
         };

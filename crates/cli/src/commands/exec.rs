@@ -31,13 +31,13 @@ use crate::terminal::{self, RawMode};
 pub struct ExecArgs {
     /// The lease
     lease: LeaseId,
-    /// The working directory [default: the image's, or the fixed path under --image]
+    /// The working directory [default: the session's, the image's, or the fixed path under --image]
     #[arg(long, value_name = "D")]
     cwd: Option<String>,
-    /// A variable to add to the image's; may be repeated
+    /// A variable to add to the image's and the session's; may be repeated
     #[arg(long, value_name = "K=V", value_parser = pair)]
     env: Vec<(String, String)>,
-    /// USER or USER:GROUP, by name or number [default: the image's]
+    /// USER or USER:GROUP, by name or number [default: the session's, or the image's]
     #[arg(long, value_name = "U")]
     user: Option<String>,
     /// Kill the command's processes after this long
@@ -52,6 +52,9 @@ pub struct ExecArgs {
     /// Have git look at every file, as it does outside forklog
     #[arg(long)]
     no_git_hook: bool,
+    /// Leave the session's services for a later command to start
+    #[arg(long)]
+    no_services: bool,
     #[command(flatten)]
     key: Key,
     /// The command and its arguments
@@ -61,8 +64,19 @@ pub struct ExecArgs {
 
 impl ExecArgs {
     pub async fn run(self, cx: &Context) -> Result<Report> {
-        let Self { lease, cwd, mut env, user, time_limit, image, tty, no_git_hook, key, command } =
-            self;
+        let Self {
+            lease,
+            cwd,
+            mut env,
+            user,
+            time_limit,
+            image,
+            tty,
+            no_git_hook,
+            no_services,
+            key,
+            command,
+        } = self;
         env.extend(no_git_hook.then(|| (NO_GIT_HOOK.into(), "1".into())));
         let is_truncated = AtomicBool::new(false);
         let exec = async |key| {
@@ -79,6 +93,7 @@ impl ExecArgs {
                 stdin_base64: Base64::default(),
                 stdin_open: has_input(),
                 spares_daemons: false,
+                no_services,
                 terminal: tty.then(terminal::size),
             };
             Remote { client: cx.client()?, call, as_json: cx.json, is_truncated: &is_truncated }

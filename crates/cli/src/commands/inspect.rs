@@ -152,7 +152,8 @@ fn show_session(info: &SessionInfo) -> Report {
         ("touched", date(info.touched)),
     ];
     let namespace = info.namespace.clone().map(|it| ("namespace", it));
-    Report::lines(info, fields.into_iter().chain(namespace).map(field))
+    let startup = info.startup.iter().flat_map(super::services::fields_of);
+    Report::lines(info, fields.into_iter().chain(namespace).chain(startup).map(field))
 }
 
 fn show_lease(info: &LeaseInfo) -> Report {

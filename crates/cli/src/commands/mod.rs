@@ -18,6 +18,7 @@ mod inspect;
 mod merge;
 mod pull;
 mod run;
+mod services;
 mod sessions;
 mod status;
 mod transfer;
@@ -49,6 +50,8 @@ pub enum Command {
     Run(run::RunArgs),
     /// Run a command in a container on a lease's host, from any machine
     Exec(exec::ExecArgs),
+    #[command(flatten)]
+    Service(services::Command),
     #[command(flatten)]
     Transfer(transfer::Command),
     #[command(flatten)]
@@ -108,6 +111,7 @@ impl Command {
             Self::Merge(args) => args.run(cx).await,
             Self::Enter(args) => args.run(cx).await,
             Self::Exec(args) => args.run(cx).await,
+            Self::Service(command) => command.run(cx).await,
             Self::Transfer(command) => command.run(cx).await,
             Self::Run(args) => args.run(cx).await,
             Self::Import(args) => args.run(cx).await,

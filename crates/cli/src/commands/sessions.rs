@@ -11,6 +11,7 @@ use forklog_protocol::api::{
 use super::delete::DeleteArgs;
 use super::enter::bound_at;
 use super::flags::{Key, Labels, LimitFlags, Ttl, fsync, owner};
+use super::services::StartupFlags;
 use crate::context::Context;
 use crate::launch::refuse_in_sandbox;
 use crate::nameplate::Nameplate;
@@ -28,6 +29,8 @@ pub enum Command {
         key: Key,
         #[command(flatten)]
         limits: LimitFlags,
+        #[command(flatten)]
+        startup: Box<StartupFlags>,
     },
     /// Take a session's lease and mount it
     Resume {
@@ -131,6 +134,8 @@ pub struct ForkArgs {
     key: Key,
     #[command(flatten)]
     limits: LimitFlags,
+    #[command(flatten)]
+    startup: Box<StartupFlags>,
 }
 
 impl Command {
@@ -144,9 +149,11 @@ impl Command {
         }
         let client = cx.client()?;
         Ok(match self {
-            Self::Create { base, labels, key, limits } => {
+            Self::Create { base, labels, key, limits, startup } => {
                 let (labels, limits) = (labels.into_map()?, limits.into());
-                let create = async |key| client.call(&Create { base, labels, limits, key }).await;
+                let startup = startup.into_startup()?;
+                let create =
+                    async |key| client.call(&Create { base, labels, limits, startup, key }).await;
                 let created = key.with(create).await?;
                 Report::new(&created, created.session)
             }
@@ -243,17 +250,39 @@ impl ResumeArgs {
 
 impl ForkArgs {
     async fn fork(self, client: &Client) -> Result<Report> {
-        let Self { from, count, resume, host: hosts, owner, fsync, ttl, labels, key, limits } =
-            self;
+        let Self {
+            from,
+            count,
+            resume,
+            host: hosts,
+            owner,
+            fsync,
+            ttl,
+            labels,
+            key,
+            limits,
+            startup,
+        } = self;
         let (labels, limits) = (labels.into_map()?, limits.into());
+        let startup = startup.into_startup()?;
         let fork = async |key| {
             if !resume {
-                let call = Fork { from, count, labels, limits, key };
+                let call = Fork { from, count, labels, limits, startup, key };
                 let forked = client.call_saving(&call, from.session).await?;
                 return Ok(Report::lines(&forked, &forked.children));
             }
-            let call =
-                Spawn { from, count, hosts, owner, fsync, ttl_ms: ttl.ms(), labels, limits, key };
+            let call = Spawn {
+                from,
+                count,
+                hosts,
+                owner,
+                fsync,
+                ttl_ms: ttl.ms(),
+                labels,
+                limits,
+                startup,
+                key,
+            };
             let spawned = client.call_saving(&call, from.session).await?;
             let line = |it: &Resumed| format!("{} {} {}", it.session, it.host, it.path);
             Ok(Report::lines(&spawned, spawned.children.iter().map(line)))

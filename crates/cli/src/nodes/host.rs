@@ -254,13 +254,15 @@ impl HostArgs {
         tokio::spawn(watch_store(host.clone(), same_store.clone()));
         tokio::spawn(probe_silences(host.outages(), store.clone(), self.store.first_hop()?));
 
+        let ports = super::ports::routes(mount_dir.clone(), credentials.clone());
         let mut router = Router::default();
         host.register(&mut router);
         let containers = Relay::new(host.clone(), mount_dir, runtime, chunks, is_signalled)
             .register(store, self.store.first_hop()?, &mut router)?;
         cache.serve(&mut router);
         same_store.register(&mut router);
-        let routes = same_store.guard(forklog_net::routes(router.into(), &credentials, &throttle));
+        let routes = forklog_net::routes(router.into(), &credentials, &throttle);
+        let routes = same_store.guard(routes.merge(ports));
         let routes = forklog_web::bound_replies_of_shims(routes);
         let vitals = Arc::new(HostVitals { host: host.clone(), cache, containers });
         tokio::spawn(listener.serve(monitored(routes, vitals, metrics, credentials)));

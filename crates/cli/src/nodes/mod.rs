@@ -6,6 +6,7 @@ mod host;
 mod live_upgrade;
 mod metrics;
 mod monitor;
+mod ports;
 mod power;
 mod server;
 mod silence_probes;

@@ -113,6 +113,8 @@ impl ServerArgs {
         server.node().puller.get_or_init(|| Box::new(puller));
         let chunks = server.node().chunks.clone();
         let routes = routes.merge(forklog_web::routes(transfers, &credentials, chunks));
+        let net = server.node().net.clone();
+        let routes = routes.merge(forklog_web::port_routes(server.router(), net, &credentials));
         let routes = same_store.guard(routes);
         let standing = Standing { same_store, node: server.node().clone() };
         let routes = standing.guard(routes);

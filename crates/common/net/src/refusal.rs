@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 /// The body is `{"error": {"kind", "message", "hint"}}`.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Refusal {
-    pub(crate) error: Error,
+    pub error: Error,
     /// For a token that is past its rate.
     #[serde(skip)]
     pub(crate) retry_after: Option<Duration>,

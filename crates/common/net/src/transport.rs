@@ -9,16 +9,19 @@ use bytes::Bytes;
 use forklog_core::flow::Progress;
 use forklog_core::{Error, ErrorKind, Result, is_loopback, membership_thread};
 use forklog_protocol::same_store::Greet;
+use forklog_protocol::stream::Stream;
 use forklog_protocol::version::{explain_refusal, is_between_servers, version_of};
 use forklog_protocol::{Address, Call, Net, Transport};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http2::{self, SendRequest};
-use hyper::header::AUTHORIZATION;
+use hyper::header::{AUTHORIZATION, HOST};
+use hyper::http::request;
 use hyper::{Request, Uri};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
+use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -28,6 +31,7 @@ use tokio_rustls::TlsConnector;
 use crate::listener::MEMBERSHIP_MARK;
 use crate::liveness::Liveness;
 use crate::same_store::{PROCESS, SameStore, needs_proof, processes_in};
+use crate::streams::{self, Handshake};
 use crate::{
     CONNECTION_WINDOW_BYTES, Credentials, FRAME_BYTES, Refusal, STREAM_WINDOW_BYTES, Throttle,
 };
@@ -39,6 +43,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(3);
 const PING_TIMEOUT: Duration = Duration::from_secs(600);
 /// Clouds' networks silently forget a connection that has been idle for four to six minutes.
 const IDLE_MAX: Duration = Duration::from_secs(60);
+/// A stream has no pings, so this bounds its opening. A host answers within 10 s.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
 
 type Sender = (SendRequest<Full<Bytes>>, Liveness);
 /// Shared, so that all the calls waiting for a node make one attempt to connect.
@@ -101,9 +107,62 @@ impl Transport for Http {
             Answer::Challenge(_) => Err(out_of_reach(to, "another process now answers there")),
         }
     }
+
+    async fn open(&self, to: &Address, name: &str, query: &str) -> Result<Stream> {
+        let ask = || async {
+            let asking = tokio::time::timeout(OPEN_TIMEOUT, self.ask_for_stream(to, name, query));
+            asking.await.map_err(|_| out_of_reach(to, "it does not answer"))?
+        };
+        let mut answer = ask().await?;
+        let challenger = match &answer {
+            Handshake::Refused(head, _) => processes_in(&head.headers).next(),
+            Handshake::Accepted(_) => None,
+        };
+        if let Some((callee, same_store)) = challenger.zip(self.same_store.as_ref()) {
+            same_store.prove(self, to, callee).await?;
+            answer = ask().await?;
+        }
+        match answer {
+            Handshake::Accepted(stream) => Ok(stream),
+            Handshake::Refused(head, body) => Err(match serde_json::from_slice::<Refusal>(&body) {
+                Ok(refusal) => explain_refusal(to, name, refusal.error),
+                Err(_) => out_of_reach(to, head.status),
+            }),
+        }
+    }
 }
 
 impl Http {
+    async fn ask_for_stream(&self, to: &Address, name: &str, query: &str) -> Result<Handshake> {
+        let url = format!("{to}/v{}/{name}?{query}", version_of(name));
+        let url: Uri = url.parse().map_err(|error| bad_url(to, error))?;
+        let request = Request::get(url.path_and_query().map_or("/", |it| it.as_str()))
+            .header(HOST, url.authority().map_or("", |it| it.as_str()));
+        let request = self.introduce(request, name);
+        let (stream, tls) = reach(to, &self.credentials).await?;
+        let answer = match tls {
+            None => streams::handshake(stream, request).await,
+            Some((tls, server)) => {
+                let mut tls = ClientConfig::clone(&tls);
+                tls.alpn_protocols = vec![b"http/1.1".into()];
+                let stream = TlsConnector::from(Arc::new(tls)).connect(server, stream).await;
+                streams::handshake(stream.map_err(|error| out_of_reach(to, error))?, request).await
+            }
+        };
+        answer.map_err(|error| out_of_reach(to, error))
+    }
+
+    /// Adds the headers that say who is calling.
+    fn introduce(&self, mut request: request::Builder, name: &str) -> request::Builder {
+        if let Some(token) = self.credentials.current().token_for(name) {
+            request = request.header(AUTHORIZATION, token);
+        }
+        if let Some(same_store) = self.same_store.as_ref().filter(|_| needs_proof(name)) {
+            request = request.header(PROCESS, same_store.introduction(name));
+        }
+        request
+    }
+
     /// Whether the server takes this node's calls with no further proof.
     pub(crate) async fn is_known_to(&self, server: &Address) -> bool {
         matches!(self.exchange(server, Greet::NAME, Bytes::new()).await, Ok(Answer::Reply(_)))
@@ -113,14 +172,8 @@ impl Http {
         let (mut sender, liveness) = self.connection(to).await?;
         self.throttle.sent(body.len()).await;
 
-        let mut request = Request::post(format!("{to}/v{}/{name}", version_of(name)));
-        let shown = self.credentials.current();
-        if let Some(token) = shown.token_for(name) {
-            request = request.header(AUTHORIZATION, token);
-        }
-        if let Some(same_store) = self.same_store.as_ref().filter(|_| needs_proof(name)) {
-            request = request.header(PROCESS, same_store.introduction(name));
-        }
+        let request = Request::post(format!("{to}/v{}/{name}", version_of(name)));
+        let (shown, request) = (self.credentials.current(), self.introduce(request, name));
         let request = request.body(Full::new(body)).map_err(|error| bad_url(to, error))?;
 
         let exchange = async {
@@ -213,7 +266,11 @@ async fn open(to: Address, credentials: Credentials) -> Result<Sender> {
     })
 }
 
-async fn dial(to: &Address, credentials: &Credentials) -> Result<Sender> {
+/// Connects, and says how to begin TLS if the address calls for it.
+async fn reach(
+    to: &Address,
+    credentials: &Credentials,
+) -> Result<(TcpStream, Option<(Arc<ClientConfig>, ServerName<'static>)>)> {
     let url: Uri = to.0.parse().map_err(|error| bad_url(to, error))?;
     let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
     let tls = match url.scheme_str() {
@@ -225,21 +282,24 @@ async fn dial(to: &Address, credentials: &Credentials) -> Result<Sender> {
         _ => return Err(bad_url(to, "it must start with https://, or http:// on loopback")),
     };
     let port = url.port_u16().unwrap_or(if tls.is_some() { 443 } else { 80 });
-    let mut stream =
-        TcpStream::connect((host, port)).await.map_err(|error| match error.kind() {
-            std::io::ErrorKind::ConnectionRefused => {
-                Error::refused(out_of_reach(to, error).message)
-            }
-            _ => out_of_reach(to, error),
-        })?;
+    let stream = TcpStream::connect((host, port)).await.map_err(|error| match error.kind() {
+        std::io::ErrorKind::ConnectionRefused => Error::refused(out_of_reach(to, error).message),
+        _ => out_of_reach(to, error),
+    })?;
     stream.set_nodelay(true).map_err(|error| out_of_reach(to, error))?;
+    let Some(tls) = tls else { return Ok((stream, None)) };
+    let name = ServerName::try_from(host.to_owned()).map_err(|error| bad_url(to, error))?;
+    Ok((stream, Some((tls, name))))
+}
+
+async fn dial(to: &Address, credentials: &Credentials) -> Result<Sender> {
+    let (mut stream, tls) = reach(to, credentials).await?;
     if membership_thread::is_current() {
         stream.write_u8(MEMBERSHIP_MARK).await.map_err(|error| out_of_reach(to, error))?;
     }
     let liveness = Liveness::default();
     let stream = liveness.watch(stream).map_err(|error| out_of_reach(to, error))?;
-    let Some(tls) = tls else { return handshake(to, stream, liveness).await };
-    let name = ServerName::try_from(host.to_owned()).map_err(|error| bad_url(to, error))?;
+    let Some((tls, name)) = tls else { return handshake(to, stream, liveness).await };
     let stream = TlsConnector::from(tls).connect(name, stream).await;
     handshake(to, stream.map_err(|error| out_of_reach(to, error))?, liveness).await
 }

@@ -169,6 +169,11 @@ impl fmt::Display for Address {
 #[async_trait]
 pub trait Transport: Send + Sync + 'static {
     async fn send(&self, to: &Address, name: &str, body: Bytes) -> Result<Bytes>;
+
+    /// Opens the stream at `GET /vN/{name}?{query}`.
+    async fn open(&self, to: &Address, name: &str, query: &str) -> Result<crate::stream::Stream> {
+        Err(Error::invalid(format!("this transport cannot carry the stream {to}/{name}?{query}")))
+    }
 }
 
 /// A [`Transport`] for typed calls.

@@ -13,6 +13,7 @@ pub mod node;
 mod router;
 pub mod same_store;
 mod servers;
+pub mod stream;
 pub mod version;
 
 pub use attempt::{Attempt, Attempted, Series};

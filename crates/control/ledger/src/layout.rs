@@ -27,6 +27,7 @@ use crate::pins::{Pin, Use};
 use crate::private::{Event, Owned, Pending, Private};
 use crate::repair::Repaired;
 use crate::sessions::{Labelled, Session};
+use crate::startup::RecordedStartup;
 use crate::uploads::{Mention, Upload};
 
 pub const FAMILY_COUNTER: &[u8] = b"cf";
@@ -77,6 +78,7 @@ pub const NAMED_CHUNKS: u8 = 9;
 pub const TERMS: u8 = 10;
 pub const ASKED: u8 = 11;
 pub const ENDING: u8 = 12;
+pub const STARTUP: u8 = 13;
 
 pub struct Key(Vec<u8>);
 
@@ -244,6 +246,7 @@ rows! {
     Private: |session: SessionId| Key::of_session(session).tag(PRIVATE);
     Terms: |session: SessionId| Key::of_session(session).tag(TERMS);
     Asked: |session: SessionId| Key::of_session(session).tag(ASKED);
+    RecordedStartup: |session: SessionId| Key::of_session(session).tag(STARTUP);
     Owned: |(session, upload): (SessionId, UploadId)|
         Key::of_session(session).tag(OWNED).number(upload.number);
     Released: |lease: LeaseId| Key::of_session(lease.session).tag(RELEASED).number(lease.epoch.0);

@@ -23,6 +23,7 @@ pub mod repair;
 pub mod rotation;
 pub mod scan;
 pub mod sessions;
+pub mod startup;
 pub mod stored;
 mod table;
 pub mod uploads;

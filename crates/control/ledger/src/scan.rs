@@ -147,6 +147,7 @@ impl Kind {
                     | layout::RELEASED
                     | layout::LOST
                     | layout::ENDING
+                    | layout::STARTUP
                     | layout::TERMS
                     | layout::ASKED => Self::Note(session),
                     layout::PRIVATE => Self::Private(session),

@@ -177,6 +177,25 @@ async fn the_rows_that_version_4_added_are_frozen() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn the_row_of_a_startup_is_frozen() -> Result<()> {
+    use forklog_protocol::api::{Service, Startup};
+    let shard = Shard::in_memory(ShardId(0)).await;
+    let (txn, session) = (&mut shard.begin(0).await?, "s-0-1-1".parse()?);
+    let service = Service { command: vec!["c".into()], tty: true, ..Service::default() };
+    let startup = Startup {
+        env: [("a".into(), "b".into())].into(),
+        workdir: Some("/".into()),
+        user: None,
+        services: [("d".into(), service)].into(),
+    };
+    forklog_ledger::startup::record(txn, [session], startup.clone());
+    let rows = txn.scan(Bytes::new()..Bytes::from_static(&[0xff]), usize::MAX).await?;
+    assert_eq!(rows, frozen_rows("6601010401010d 01010161016201012f00010164010163000100"));
+    assert_eq!(forklog_ledger::startup::of(txn, session).await?, startup);
+    Ok(())
+}
+
 /// An older server reads a family's row before it forks or resumes, and refuses this version of it.
 #[tokio::test]
 async fn a_family_with_limits_has_a_row_of_version_2() -> Result<()> {

@@ -16,7 +16,7 @@ use forklog_net::Refusal;
 use forklog_protocol::Call;
 use forklog_protocol::api::{
     DiffFiles, Exec, Get, Graph, ListBases, ListFiles, ListSessions, Log, Put, ReadChunks,
-    ReadFile, ReadOutput, ReadPack, RenewMany, WriteInput, WritePack,
+    ReadFile, ReadOutput, ReadPack, RenewMany, StartServices, WriteInput, WritePack,
 };
 use forklog_protocol::node::ToShim;
 use futures::{StreamExt, stream};
@@ -44,7 +44,8 @@ const BYTES_PER_SECOND_MIN: u32 = 32 << 10;
 /// A reply is copied out in parts of this size, and one that is no larger is not counted.
 const PART_BYTES: usize = 64 << 10;
 
-const READS: [&str; 12] = [
+const READS: [&str; 13] = [
+    StartServices::NAME,
     ListSessions::NAME,
     ListBases::NAME,
     Log::NAME,
@@ -59,7 +60,7 @@ const READS: [&str; 12] = [
     Get::NAME,
 ];
 
-const FOR_HOSTS: [&str; 3] = [Put::NAME, Exec::NAME, WriteInput::NAME];
+const FOR_HOSTS: [&str; 4] = [StartServices::NAME, Put::NAME, Exec::NAME, WriteInput::NAME];
 
 /// Only nodes make these calls. Saves and heartbeats are among them, and must always have room.
 const OF_NODES: [&str; 4] = ["host/", "server/", "cluster/", "cache/"];

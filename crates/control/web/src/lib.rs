@@ -6,6 +6,7 @@ mod buffers;
 mod flights;
 mod openapi;
 mod page;
+mod ports;
 mod pulls;
 mod transfers;
 mod turns;
@@ -14,6 +15,7 @@ use forklog_net::Credentials;
 use forklog_tree::Chunks;
 
 pub use crate::buffers::{bound_buffers, bound_replies_of_shims};
+pub use crate::ports::port_routes;
 pub use crate::pulls::Pulls;
 pub use crate::transfers::Transfers;
 

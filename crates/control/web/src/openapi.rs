@@ -36,6 +36,7 @@ fn document() -> Value {
     api.call::<Exec>().call::<ReadOutput>().call::<WriteInput>().call::<KillCommand>();
     api.call::<ControlCommand>();
     api.call::<Put>().call::<Get>();
+    api.call::<StartServices>().forward();
     api.archives();
     let failure = json!({
         "type": "object", "required": ["error"], "properties": { "error": api.schema::<Error>() },
@@ -77,6 +78,20 @@ impl Api {
         let description = self.schemas[&*C::name()]["description"].clone();
         self.operation(C::NAME, C::ACCESS, description, request, reply);
         self
+    }
+
+    fn forward(&mut self) {
+        self.call::<ForwardPort>().paths.entry("/v1/forward".into()).or_default()["get"] = json!({
+            "operationId": "forward_connect",
+            "description": "Connects to the port, as a WebSocket. Binary messages of up to 64 KiB \
+                carry the bytes, and an empty one ends its direction. A text message is an error.",
+            "x-access": ForwardPort::ACCESS,
+            "parameters": ForwardPort::into_params(|| None),
+            "responses": {
+                "101": { "description": "Connected." },
+                "default": { "$ref": "#/components/responses/Failure" },
+            },
+        });
     }
 
     fn archives(&mut self) {

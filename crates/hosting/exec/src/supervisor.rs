@@ -155,6 +155,11 @@ impl Supervisor {
         }
     }
 
+    /// Waits for a command that has no time limit, and that nobody will stop.
+    pub async fn ended(&self) -> Result<Ending> {
+        self.interpret(self.report().await)
+    }
+
     /// Returns false if none of the command's processes is in sight, as under gVisor.
     async fn kill_from_outside(&self) -> bool {
         let Some(mark) = self.request.mark() else { return false };

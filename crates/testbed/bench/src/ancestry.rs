@@ -191,6 +191,7 @@ impl<'a> Chain<'a> {
             fsync: Fsync::Wait,
             ttl_ms: None,
             labels: Labels::new(),
+            startup: Default::default(),
             limits: Default::default(),
             key: fresh_key(),
         };

@@ -87,6 +87,7 @@ async fn mount(lab: &Lab, base: BaseId) -> Workspace {
     let create = Create {
         base: base.to_string(),
         labels: Default::default(),
+        startup: Default::default(),
         limits: Default::default(),
         key: lab.fresh_key(),
     };

@@ -249,7 +249,7 @@ async fn converse(
         let reply = routes.call(request.map(|body| call.watch_request(Body::new(body))));
         async move { reply.await.map(|reply| reply.map(|body| call.watch_reply(body))) }
     });
-    let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
+    let mut connection = pin!(http.serve_connection_with_upgrades(TokioIo::new(stream), service));
     let verdict = tokio::select! {
         // What has already arrived is read before the caller is judged.
         biased;

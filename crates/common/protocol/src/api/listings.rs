@@ -4,7 +4,7 @@ use forklog_core::{BaseId, EndCause, Epoch, LeaseId, Position, SessionId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Labels, Limits, MergePolicy, Point};
+use super::{Labels, Limits, MergePolicy, Point, Startup};
 use crate::{Address, call};
 
 /// A page of the sessions that have all of `labels`.
@@ -51,6 +51,8 @@ pub struct SessionInfo {
     /// A default is absent until the cluster has had a host with a runtime.
     #[serde(default)]
     pub limits: Limits,
+    /// How its commands start, if it adds anything to its image. Only `show` gives it.
+    pub startup: Option<Startup>,
     /// Seconds since the Unix epoch.
     pub created: i64,
     /// When it was last resumed, written, paused, forked or merged into.

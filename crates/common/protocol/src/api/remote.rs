@@ -28,12 +28,12 @@ pub struct Exec {
     pub key: String,
     /// The program and its arguments.
     pub command: Vec<String>,
-    /// By default the image's, or the fixed path if the workspace is not an image.
+    /// By default the session's or the image's, or the fixed path if the workspace is not an image.
     pub cwd: Option<String>,
-    /// Variables to add to the image's.
+    /// Variables to add to the image's and the session's.
     #[serde(default)]
     pub env: BTreeMap<String, String>,
-    /// `USER[:GROUP]`, by name or number. By default the image's.
+    /// `USER[:GROUP]`, by name or number. By default the session's, or the image's.
     pub user: Option<String>,
     /// In seconds. Its clock stops while an outage keeps the command waiting.
     pub time_limit: Option<f64>,
@@ -44,6 +44,9 @@ pub struct Exec {
     /// Whether the time limit kills only the command's process group, as `timeout` does.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub spares_daemons: bool,
+    /// Whether it leaves the session's services for a later command to start.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub no_services: bool,
     /// The base to use as the root, if the workspace is not an image. A lease's first command
     /// fixes it.
     pub image: Option<String>,

@@ -6,7 +6,7 @@ use forklog_core::{Epoch, LeaseId, Position, SessionId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{At, Limits};
+use super::{At, Limits, Startup};
 use crate::call;
 
 /// Names and values to find sessions by. A fork has its parent's, unless it is given other values.
@@ -22,6 +22,8 @@ pub struct Create {
     pub labels: Labels,
     #[serde(default, skip_serializing_if = "Limits::is_empty")]
     pub limits: Limits,
+    #[serde(default, skip_serializing_if = "Startup::is_empty")]
+    pub startup: Startup,
     pub key: String,
 }
 call!(Create => Created, "create", Json, Write; import by key);
@@ -157,6 +159,8 @@ pub struct Fork {
     pub labels: Labels,
     #[serde(default, skip_serializing_if = "Limits::is_empty")]
     pub limits: Limits,
+    #[serde(default, skip_serializing_if = "Startup::is_empty")]
+    pub startup: Startup,
     pub key: String,
 }
 call!(Fork => Forked, "fork", Json, Write, |c| [c.from.session.family]);
@@ -189,6 +193,8 @@ pub struct Spawn {
     pub labels: Labels,
     #[serde(default, skip_serializing_if = "Limits::is_empty")]
     pub limits: Limits,
+    #[serde(default, skip_serializing_if = "Startup::is_empty")]
+    pub startup: Startup,
     pub key: String,
 }
 call!(Spawn => Spawned, "spawn", Json, Write, |c| [c.from.session.family]);

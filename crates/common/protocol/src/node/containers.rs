@@ -3,8 +3,8 @@
 use forklog_core::{Error, LeaseId};
 use serde::{Deserialize, Serialize};
 
-use crate::api::Limits;
-use crate::{Attempt, call};
+use crate::api::{Limits, Startup};
+use crate::{Address, Attempt, call};
 
 /// A hint that these leases are mounted, so their containers can start before their first commands.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -12,8 +12,24 @@ pub struct StartContainers {
     pub leases: Vec<LeaseId>,
     #[serde(with = "all_limits")]
     pub limits: Limits,
+    pub start: SessionStart,
 }
 call!(StartContainers => (), "mount/start-containers", Binary, Host);
+
+/// How a session's commands start.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SessionStart {
+    pub startup: Startup,
+    /// Whether its files are still its base's, so that no agent can have broken a service.
+    pub is_first: bool,
+}
+
+/// Gives the address of a lease's host. It is not confirmed, so it is only a hint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindHolder {
+    pub lease: LeaseId,
+}
+call!(FindHolder => Address, "server/holder", Binary, Admin, |c| [c.lease.session.family]);
 
 /// Limits with their `processes`, which clients neither give nor see.
 pub(super) mod all_limits {

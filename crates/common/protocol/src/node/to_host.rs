@@ -123,6 +123,7 @@ pub struct ToShim {
     /// The session's. They travel with each call, so a host's upgrade has none to hand over.
     #[serde(with = "super::containers::all_limits")]
     pub limits: Limits,
+    pub start: super::SessionStart,
 }
 call!(ToShim => Bytes, "mount/shim", Binary, Host);
 

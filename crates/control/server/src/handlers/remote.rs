@@ -6,9 +6,10 @@ use std::time::Duration;
 use forklog_core::{Error, ErrorKind, LeaseId, Result, Snapshot};
 use forklog_ledger::{leases, limits};
 use forklog_protocol::api::{
-    Base64, ControlCommand, Done, Exec, ExecProgress, Get, KillCommand, Put, ReadOutput, WriteInput,
+    Base64, ControlCommand, Done, Exec, ExecProgress, ForwardPort, Get, KillCommand, Put,
+    ReadOutput, StartServices, WriteInput,
 };
-use forklog_protocol::node::{AfterFlush, Refusal, RefuseExec, RefusePut, ToShim};
+use forklog_protocol::node::{AfterFlush, FindHolder, Refusal, RefuseExec, RefusePut, ToShim};
 use forklog_protocol::{Attempted, Call, namespace, while_wanted};
 use tokio::time::Instant;
 
@@ -33,6 +34,11 @@ pub fn register(routes: &mut Routes) {
     routes.on_leader(|leader, call: ControlCommand| pass_on(leader, call.lease, call));
     routes.on_leader(|leader, call: KillCommand| pass_on(leader, call.lease, call));
     routes.on_leader(|leader, call: Get| pass_on(leader, call.lease, call));
+    routes.on_leader(|leader, call: StartServices| pass_on(leader, call.lease, call));
+    routes.on_leader(|leader, call: ForwardPort| pass_on(leader, call.lease, call));
+    routes.on_leader(|leader, FindHolder { lease }| async move {
+        leases::current(&leader.shard, lease).await.map(|(_, holder)| holder.host.address)
+    });
 }
 
 async fn exec(leader: Arc<ShardLeader>, copy: Attempted<Exec>) -> Result<ExecProgress> {
@@ -105,8 +111,10 @@ async fn pass_on_with<C: Call>(
         return Err(Error::unavailable(format!("lease {lease} is still being mounted")));
     }
     let limits = limits::of(&view, lease.session).await?.in_force();
+    let start = super::sessions::startup::for_host(&view, lease.session).await?;
     drop(view);
-    let call = ToShim { lease, name: C::NAME.into(), body: C::WIRE.encode(call), image, limits };
+    let call =
+        ToShim { lease, name: C::NAME.into(), body: C::WIRE.encode(call), image, limits, start };
     let ask = || async {
         tokio::select! {
             biased;

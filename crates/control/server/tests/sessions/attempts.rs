@@ -193,6 +193,7 @@ async fn a_create_that_found_no_base_is_not_applied_once_the_name_has_one() {
         call: Create {
             base: "repo".into(),
             labels: Labels::new(),
+            startup: Default::default(),
             limits: Default::default(),
             key: format!("k{series}"),
         },

@@ -83,6 +83,7 @@ async fn a_base_can_be_deleted_as_soon_as_its_last_session_is() {
     let create = Create {
         base: base.to_string(),
         labels: Labels::new(),
+        startup: Default::default(),
         limits: Default::default(),
         key: rig.key(),
     };
@@ -162,6 +163,7 @@ async fn every_shard_follows_a_name_as_soon_as_it_moves_or_its_base_is_deleted()
         let create = Create {
             base: "repo".into(),
             labels: Labels::new(),
+            startup: Default::default(),
             limits: Default::default(),
             key: rig.key(),
         };

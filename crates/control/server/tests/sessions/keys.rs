@@ -47,6 +47,7 @@ async fn copies_of_a_create_make_one_session() {
     let call = Create {
         base: "repo".into(),
         labels: Labels::new(),
+        startup: Default::default(),
         limits: Default::default(),
         key: "k".into(),
     };
@@ -69,6 +70,7 @@ async fn added_shards_get_families_and_no_key_forgets_its_session() {
             calls.push(Create {
                 base: base.clone(),
                 labels: Labels::new(),
+                startup: Default::default(),
                 limits: Default::default(),
                 key: rig.key(),
             });

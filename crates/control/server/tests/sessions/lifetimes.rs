@@ -193,6 +193,7 @@ async fn forks_inherit_labels_and_the_mounts_owner() {
     let create = Create {
         base,
         labels: labels(&[("run", "7"), ("step", "0")]),
+        startup: Default::default(),
         limits: Default::default(),
         key: rig.key(),
     };

@@ -29,7 +29,13 @@ async fn set_hosts(rig: &Rig, changes: Option<Value>) {
 
 async fn create(rig: &Rig, asked: Value) -> SessionId {
     let base = rig.import(None, &[("readme", 100)]).await.to_string();
-    let call = Create { base, labels: Labels::new(), limits: limits(asked), key: rig.key() };
+    let call = Create {
+        base,
+        labels: Labels::new(),
+        startup: Default::default(),
+        limits: limits(asked),
+        key: rig.key(),
+    };
     rig.ok(call).await.session
 }
 

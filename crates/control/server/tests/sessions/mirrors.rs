@@ -23,6 +23,7 @@ fn create(rig: &Rig, base: impl ToString) -> Create {
     Create {
         base: base.to_string(),
         labels: Labels::new(),
+        startup: Default::default(),
         limits: Default::default(),
         key: rig.key(),
     }

@@ -145,7 +145,13 @@ async fn an_answer_is_kept_for_a_week() {
 async fn the_key_of_a_create_outlasts_its_session_by_a_day() {
     let rig = Rig::collecting(Collection::default()).await;
     let base = rig.import(None, &[]).await.to_string();
-    let call = Create { base, labels: Labels::new(), limits: Default::default(), key: rig.key() };
+    let call = Create {
+        base,
+        labels: Labels::new(),
+        startup: Default::default(),
+        limits: Default::default(),
+        key: rig.key(),
+    };
     let first = rig.ok(call.clone()).await.session;
     rig.delete(&[first]).await;
     for is_kept in [true, false] {

@@ -201,6 +201,7 @@ impl Rig {
         let call = Create {
             base: base.to_string(),
             labels: Labels::new(),
+            startup: Default::default(),
             limits: Default::default(),
             key: self.key(),
         };
@@ -228,7 +229,14 @@ impl Rig {
 
     pub fn fork(&self, from: impl ToString, count: u32) -> Fork {
         let from = from.to_string().parse().unwrap();
-        Fork { from, count, labels: Labels::new(), limits: Default::default(), key: self.key() }
+        Fork {
+            from,
+            count,
+            labels: Labels::new(),
+            startup: Default::default(),
+            limits: Default::default(),
+            key: self.key(),
+        }
     }
 
     pub async fn child(&self, from: impl ToString) -> SessionId {
@@ -246,6 +254,7 @@ impl Rig {
             fsync: Fsync::Wait,
             ttl_ms: None,
             labels,
+            startup: Default::default(),
             limits: Default::default(),
             key,
         }

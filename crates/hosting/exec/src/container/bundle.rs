@@ -117,7 +117,7 @@ pub fn check_root(root: &Root) -> Result<()> {
 
 /// An image may name a working directory that no layer has, and Docker makes it. A runtime would too,
 /// for a first process that starts there, but would then fail if a command had put anything in its way.
-fn make_working_dir(root: &Path, working_dir: &Path) -> io::Result<()> {
+pub fn make_working_dir(root: &Path, working_dir: &Path) -> io::Result<()> {
     let (root, mode) = (Root(File::open(root)?), Mode::from(0o755));
     let open = |dir: &Path| root.open(dir, OFlags::DIRECTORY, Mode::empty());
     let missing: Vec<_> = working_dir.ancestors().take_while(|dir| open(dir).is_err()).collect();

@@ -16,15 +16,16 @@ use std::time::{Duration, Instant};
 use forklog_core::{Error, ErrorKind, Result};
 use forklog_disk::Digest;
 use forklog_init::{Ids, Request};
-use forklog_protocol::api::{Done, Exec, Network};
+use forklog_protocol::api::{Done, Exec, Network, TerminalSize};
 use forklog_protocol::call;
+use forklog_protocol::node::SessionStart;
 use forklog_tree::ImageConfig;
 use futures::FutureExt;
 use rustix::fs::{AtFlags, statat};
 use rustix::mount::{MountFlags, mount};
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OnceCell};
 
 use super::accounts::Account;
 use super::bundle::{self, BUNDLE, Layout, WORKSPACE};
@@ -69,6 +70,15 @@ call!(UseImage => Done, "use-image", Json, Admin);
 pub struct StartContainer {}
 call!(StartContainer => Done, "start-container", Json, Admin);
 
+/// What a command or a service adds to its session's settings, and to its image's.
+pub struct Launch<'a> {
+    pub words: &'a [String],
+    pub cwd: Option<&'a String>,
+    pub env: &'a BTreeMap<String, String>,
+    pub user: Option<&'a String>,
+    pub terminal: Option<TerminalSize>,
+}
+
 pub struct Containers {
     settings: Settings,
     registry: Arc<File>,
@@ -85,6 +95,8 @@ pub struct Containers {
     told_damage: Arc<AtomicU64>,
     /// What the next command must be told.
     loss: parking_lot::Mutex<Option<Error>>,
+    /// It is set once the session's working directory has been made.
+    workdir: OnceCell<()>,
 }
 
 impl Containers {
@@ -102,11 +114,25 @@ impl Containers {
             current,
             told_damage: Arc::default(),
             loss,
+            workdir: OnceCell::new(),
         }))
     }
 
     pub fn clock(&self, limits: Limits) -> Clock {
         Clock::start(self.registry.clone(), self.settings.lease, limits, true)
+    }
+
+    pub fn session_start(&self) -> &SessionStart {
+        &self.settings.start
+    }
+
+    /// Fails if no connection could reach the container's ports.
+    pub fn check_is_reachable(&self) -> Result<()> {
+        if self.runtime()?.is_gvisor() {
+            return Err(Error::invalid("gVisor has its own loopback, which no host can reach")
+                .with_hint("to forward a port, use a session with --runtime runc or crun"));
+        }
+        self.layout().map(drop)
     }
 
     pub fn report(&self, event: &Event) {
@@ -140,26 +166,24 @@ impl Containers {
         Ok(Done {})
     }
 
-    async fn describe(&self, call: &Exec) -> Result<Request> {
-        // The server then looks the name up, and sends the call again with its base.
-        if let Some(name) = call.image.as_ref().filter(|it| !self.image_names.lock().contains(it)) {
-            return Err(Error::not_found(format!("the lease has no image {name:?}")));
-        }
+    async fn describe(&self, call: &Launch<'_>) -> Result<Request> {
+        let startup = &self.settings.start.startup;
         let (Settings { lease, .. }, Layout { root, image, seen_at }) =
             (&self.settings, self.layout()?);
-        let who = call.user.clone().unwrap_or_else(|| image.user.clone());
+        let who = call.user.or(startup.user.as_ref()).unwrap_or(&image.user).clone();
         let find = move || Account::find(&Root(File::open(root).map_err(failed)?), &who);
         let user = blocking(find).await?;
 
         let mut cwd = seen_at.to_owned();
         cwd.extend(self.settings.image.as_ref().map(|own| &own.working_dir));
-        cwd.extend(&call.cwd);
+        cwd.extend(startup.workdir.iter().chain(call.cwd));
         let defaults =
             [("PATH", spec::DEFAULT_PATH), ("HOSTNAME", spec::HOSTNAME), ("HOME", &user.home)];
         let from_image = image.env.iter().filter_map(|pair| pair.split_once('='));
         let pairs = defaults.into_iter().chain(from_image);
         let mut env: BTreeMap<String, String> =
             pairs.map(|(name, value)| (name.into(), value.into())).collect();
+        env.extend(startup.env.clone());
         env.insert("FORKLOG_LEASE".into(), lease.to_string());
         env.insert("FORKLOG_SESSION".into(), lease.session.to_string());
         env.insert("FORKLOG_WORKSPACE".into(), seen_at.display().to_string());
@@ -168,7 +192,7 @@ impl Containers {
         }
         env.extend(call.env.clone());
         Ok(Request {
-            words: call.command.iter().map(Into::into).collect(),
+            words: call.words.iter().map(Into::into).collect(),
             variables: env.into_iter().map(|(name, value)| (name.into(), value.into())).collect(),
             directory: cwd.components().collect(),
             ids: Some(Ids { uid: user.uid, gid: user.gid, groups: user.groups }),
@@ -234,13 +258,54 @@ impl Containers {
 
     /// The process that `call` asks for, and the container to run it in. Nothing has run if this fails.
     pub async fn prepare(&self, call: &Exec) -> Result<(Arc<Container>, Request)> {
-        let began = Instant::now();
+        self.check_image()?;
+        // The server then looks the name up, and sends the call again with its base.
+        if let Some(name) = call.image.as_ref().filter(|it| !self.image_names.lock().contains(it)) {
+            return Err(Error::not_found(format!("the lease has no image {name:?}")));
+        }
+        let (words, cwd, user) = (&call.command, call.cwd.as_ref(), call.user.as_ref());
+        let launch = Launch { words, cwd, env: &call.env, user, terminal: call.terminal };
         let prepare = async {
-            self.check_image()?;
-            let request = self.describe(call).await?;
-            Ok((self.running().await?, request))
+            let (request, container) = (self.describe(&launch).await?, self.running().await?);
+            if cwd.is_none_or(|it| Path::new(it).is_relative()) {
+                let make = || self.make_directory(self.settings.start.startup.workdir.as_ref());
+                self.workdir.get_or_try_init(make).await?;
+            }
+            Ok((container, request))
         };
-        let prepared: Result<_> = prepare.await;
+        self.unless_damaged(prepare).await
+    }
+
+    /// As [`Self::prepare`]. The inner error is the service's own, such as a user that is gone.
+    pub async fn prepare_service(
+        &self,
+        launch: Launch<'_>,
+    ) -> Result<(Arc<Container>, Result<Request>)> {
+        let prepare = async {
+            let container = self.running().await?;
+            self.make_directory(launch.cwd).await?;
+            match self.describe(&launch).await {
+                Err(error) if error.kind != ErrorKind::Invalid => Err(error),
+                request => Ok((container, request)),
+            }
+        };
+        self.unless_damaged(prepare).await
+    }
+
+    /// If it cannot be made, the process that needs it is told that it is missing.
+    async fn make_directory(&self, path: Option<&String>) -> Result<()> {
+        let Some(path) = path.map(Path::new) else { return Ok(()) };
+        let Layout { root, seen_at, .. } = self.layout()?;
+        let (root, path) = match path.strip_prefix(seen_at) {
+            Ok(inner) => (WORKSPACE.as_ref(), Path::new("/").join(inner)),
+            Err(_) => (root, path.to_owned()),
+        };
+        blocking(move || bundle::make_working_dir(root, &path).or(Ok(()))).await
+    }
+
+    async fn unless_damaged<T>(&self, prepare: impl Future<Output = Result<T>>) -> Result<T> {
+        let began = Instant::now();
+        let prepared = prepare.await;
         // Both this process and the runtime read the workspace, and no repeat would mend its damage.
         if let Err(Error { kind: ErrorKind::Unavailable | ErrorKind::Internal, .. }) = prepared {
             blocking(move || check_undamaged(WORKSPACE.as_ref(), began)).await?;
@@ -259,6 +324,10 @@ impl Containers {
             .with_hint("do not score the command; pause and resume to run more")),
             false => Ok(()),
         }
+    }
+
+    pub fn note_loss(&self, loss: Error) {
+        *self.loss.lock() = Some(loss);
     }
 
     /// Fails once after processes that earlier commands left were lost, since later ones rely on them.

@@ -261,6 +261,11 @@ impl Tenancy {
         greeting::send(&self.container.channel.0, &false, &fds)
     }
 
+    /// Whether one of the command's processes has been killed for memory.
+    pub fn has_memory_kill(&self) -> bool {
+        self.cell.as_ref().is_some_and(|cell| cell.kills() > 0)
+    }
+
     /// Kills what a supervisor may have missed, since a process can shed its mark but not its cell.
     pub fn kill_rest(&self) {
         if self.cell.as_ref().is_some_and(|cell| !cell.kill_all()) {

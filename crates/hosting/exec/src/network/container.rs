@@ -113,7 +113,7 @@ fn filter_arrivals(namespace: &Path, allowed: &[Ipv4Net]) -> io::Result<OwnedFd>
 }
 
 /// For work that enters a namespace, from which a thread cannot come back.
-fn in_new_thread<T: Send>(work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
+pub fn in_new_thread<T: Send>(work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().spawn_scoped(scope, work)?;
         thread.join().map_err(|_| io::Error::other("making a network panicked"))?

@@ -18,7 +18,7 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
-pub use container::ContainerNetwork;
+pub use container::{ContainerNetwork, in_new_thread};
 use ipnet::Ipv4Net;
 use nix::sys::signal::SigSet;
 use reach::{METADATA, is_metadata};

@@ -27,6 +27,7 @@ use super::WAIT_MAX;
 use super::metrics::{Event, ShowUsage, Usage};
 use super::refusals::Refusals;
 use super::running::{Command, Launched};
+use super::services::Services;
 use super::streams::Input;
 use crate::clock::{Limits, Streams};
 use crate::container::bundle::WORKSPACE;
@@ -53,6 +54,7 @@ const KEY_BYTES_MAX: usize = 1024;
 
 pub struct Commands {
     containers: Arc<Containers>,
+    services: Arc<Services>,
     table: Mutex<Table>,
 }
 
@@ -70,8 +72,8 @@ struct Table {
 }
 
 impl Commands {
-    pub fn new(containers: Arc<Containers>) -> Self {
-        Self { containers, table: Mutex::default() }
+    pub fn new(containers: Arc<Containers>, services: Arc<Services>) -> Self {
+        Self { containers, services, table: Mutex::default() }
     }
 
     pub fn register(self, router: &mut Router) {
@@ -124,9 +126,13 @@ impl Commands {
     /// it may hold up the command.
     async fn prepare(&self, call: &Exec, limits: Limits) -> Result<(Arc<Container>, Request)> {
         let (containers, call) = (self.containers.clone(), call.clone());
+        let services = (!call.no_services).then(|| self.services.clone());
         // A container's start must not be dropped halfway.
         let preparing = tokio::spawn(async move {
             let prepared = containers.prepare(&call).await?;
+            if let Some(services) = services {
+                services.prepare().await?;
+            }
             // It fails only once the lease is ending, which the host then reports.
             let _ = spawn_blocking(|| take_in_stores(WORKSPACE.as_ref())).await;
             Ok(prepared)

@@ -11,10 +11,12 @@ pub(crate) mod commands;
 pub(crate) mod files;
 pub(crate) mod metrics;
 mod pipes;
+mod ports;
 pub(crate) mod process;
 pub(crate) mod refusals;
 pub(crate) mod relay;
 pub(crate) mod running;
+mod services;
 pub(crate) mod spent_keys;
 pub(crate) mod streams;
 

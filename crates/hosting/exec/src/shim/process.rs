@@ -12,7 +12,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use forklog_core::{LeaseId, Result};
-use forklog_protocol::api::{Base64, Limits};
+use forklog_protocol::api::{Base64, ForwardPort, Limits};
+use forklog_protocol::node::SessionStart;
 use forklog_protocol::version::NODE_VERSION;
 use forklog_protocol::{Caller, Incoming, Router};
 use forklog_tree::ImageConfig;
@@ -25,6 +26,8 @@ use tokio::net::UnixStream;
 
 use super::commands::Commands;
 use super::files::Files;
+use super::ports::Ports;
+use super::services::Services;
 use super::spent_keys::SpentKeys;
 use crate::container::bundle::{COVERED_PATHS, WORKSPACE};
 use crate::container::lifecycle::Containers;
@@ -53,6 +56,7 @@ pub struct Settings {
     pub filter: Option<Base64>,
     /// The session's.
     pub limits: Limits,
+    pub start: SessionStart,
 }
 
 impl Settings {
@@ -148,7 +152,12 @@ impl Shim {
         let covered = runtime.map_or_else(Vec::new, |_| COVERED_PATHS.to_vec());
         Files::new(workspace, root.to_owned(), covered).register(&mut router);
         let containers = Containers::new(settings, registry.try_clone()?)?;
-        Commands::new(containers.clone()).register(&mut router);
+        let services = Services::new(containers.clone());
+        Commands::new(containers.clone(), services.clone()).register(&mut router);
+        let ports = Arc::new(Ports { containers: containers.clone(), services: services.clone() });
+        router.on(move |call| services.clone().answer(call));
+        let checker = ports.clone();
+        router.on(move |call| std::future::ready(checker.check(call)));
 
         let (router, own) = (Arc::new(router), greeting::own_pidfd()?);
         let answer_calls = async {
@@ -158,7 +167,7 @@ impl Shim {
                     continue;
                 };
                 let _ = greeting::send(&caller, &NODE_VERSION, &[own.as_fd()]);
-                tokio::spawn(answer(router.clone(), keys.clone(), caller));
+                tokio::spawn(answer(router.clone(), keys.clone(), ports.clone(), caller));
             }
         };
         tokio::select! {
@@ -171,13 +180,21 @@ impl Shim {
 }
 
 /// A call is its name, a line break and its JSON. The host has checked the caller's rights.
-async fn answer(router: Arc<Router>, keys: Arc<SpentKeys>, mut host: UnixStream) -> io::Result<()> {
+async fn answer(
+    router: Arc<Router>,
+    keys: Arc<SpentKeys>,
+    ports: Arc<Ports>,
+    mut host: UnixStream,
+) -> io::Result<()> {
     if host.peer_cred()?.uid() != rustix::process::geteuid().as_raw() {
         return Ok(());
     }
     let mut call = String::new();
     host.read_to_string(&mut call).await?;
     let Some((name, body)) = call.split_once('\n') else { return Ok(()) };
+    if name == ForwardPort::TO_HOST {
+        return ports.answer(body, host).await;
+    }
     let incoming = Incoming { caller: Caller::Admin, name, body: body.as_bytes() };
     let reply: Result<_> = tokio::select! {
         biased;

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use forklog_core::{Error, LeaseId, Result, Snapshot, Store};
 use forklog_host::Host;
 use forklog_protocol::api::{Base64, Exec, ExecOutcome, ExecProgress, Limits, ReadOutput};
-use forklog_protocol::node::{StartContainers, ToShim};
+use forklog_protocol::node::{SessionStart, StartContainers, ToShim};
 use forklog_protocol::version::{NODE_VERSION, UPGRADE_STEPS};
 use forklog_protocol::{Attempted, Call, Router, Wire, while_wanted};
 use forklog_tree::{Chunks, Kind, Tree};
@@ -43,6 +43,13 @@ static LARGE_REPLIES: Semaphore = Semaphore::const_new(16);
 
 /// A supervisor may signal each of a host's processes in turn, and a command before the host.
 const SIGNAL_SPREAD: Duration = Duration::from_millis(500);
+
+/// What a shim is told of its session.
+#[derive(Clone)]
+struct Terms {
+    limits: Limits,
+    start: SessionStart,
+}
 
 pub struct Relay {
     host: Host,
@@ -95,9 +102,10 @@ impl Relay {
             .map_err(|cause| Error::unavailable(format!("cannot listen for commands: {cause}")))?;
         let relay = Arc::new(self);
         let this = relay.clone();
-        router.on(move |StartContainers { leases, limits }| {
+        router.on(move |StartContainers { leases, limits, start }| {
+            let terms = Terms { limits, start };
             for lease in leases {
-                tokio::spawn(this.clone().start_container(lease, limits.clone()));
+                tokio::spawn(this.clone().start_container(lease, terms.clone()));
             }
             std::future::ready(Ok(()))
         });
@@ -106,7 +114,8 @@ impl Relay {
     }
 
     async fn answer(self: Arc<Self>, call: ToShim) -> Result<Bytes> {
-        let ToShim { lease, name, body, image, limits } = call;
+        let ToShim { lease, name, body, image, limits, start } = call;
+        let terms = Terms { limits, start };
         let tree = self.host.live_workspace(lease).await?.tree();
         if name == ReadOutput::NAME && ReadOutput::WIRE.decode::<ReadOutput>(&body)?.key.is_empty()
         {
@@ -117,11 +126,11 @@ impl Relay {
         }
         let answer = while_wanted(async {
             if let Some(image) = image
-                && !self.bring_image(Exec::WIRE.decode(&body)?, &tree, &limits, &image).await?
+                && !self.bring_image(Exec::WIRE.decode(&body)?, &tree, &terms, &image).await?
             {
                 return Ok(Wire::Json.encode(&ExecProgress::default()));
             }
-            self.send(lease, &tree, &limits, &name, &body).await
+            self.send(lease, &tree, &terms, &name, &body).await
         });
         let mut answer = answer.await;
         if let Ok(reply) = &answer
@@ -148,7 +157,7 @@ impl Relay {
     }
 
     /// If this fails, the lease's first command tries again, and is told why.
-    async fn start_container(self: Arc<Self>, lease: LeaseId, limits: Limits) -> Result<()> {
+    async fn start_container(self: Arc<Self>, lease: LeaseId, terms: Terms) -> Result<()> {
         let runtime = self.runtime.as_ref().ok_or_else(no_runtime)?;
         let tree = self.host.live_workspace(lease).await?.tree();
         let Some(image) = tree.image().await? else { return Ok(()) };
@@ -159,7 +168,7 @@ impl Relay {
                 return Ok(());
             }
         }
-        self.send(lease, &tree, &limits, StartContainer::NAME, b"{}").await.map(drop)
+        self.send(lease, &tree, &terms, StartContainer::NAME, b"{}").await.map(drop)
     }
 
     /// Returns false if the image has not yet arrived.
@@ -167,7 +176,7 @@ impl Relay {
         &self,
         Attempted { call: Exec { lease, image: name, time_limit, .. }, .. }: Attempted<Exec>,
         workspace: &Tree,
-        limits: &Limits,
+        terms: &Terms,
         image: &Snapshot,
     ) -> Result<bool> {
         let images = self.images.as_ref().ok_or_else(|| match self.runtime {
@@ -196,14 +205,14 @@ impl Relay {
         let (config, (dir, _in_use)) = unpacked?;
         let (name, stamp) = (name.unwrap_or_default(), images.stamp_of(&dir));
         let call = UseImage::WIRE.encode(&UseImage { name, dir, config, stamp });
-        self.send(lease, workspace, limits, UseImage::NAME, &call).await.map(|_| true)
+        self.send(lease, workspace, terms, UseImage::NAME, &call).await.map(|_| true)
     }
 
     async fn send(
         &self,
         lease: LeaseId,
         tree: &Tree,
-        limits: &Limits,
+        terms: &Terms,
         name: &str,
         body: &[u8],
     ) -> Result<Bytes> {
@@ -211,7 +220,7 @@ impl Relay {
         let answer = match ask_running_shim(&mount, name, body).await {
             Err(cause) if matches!(cause.kind(), NotFound | ConnectionRefused) => {
                 let is_slow = |_| Error::unavailable(format!("{lease} has no shim yet"));
-                let start = timeout(WAIT_MAX, self.start_shim_once(&mount, tree, limits));
+                let start = timeout(WAIT_MAX, self.start_shim_once(&mount, tree, terms));
                 start.await.map_err(is_slow)??;
                 ask_running_shim(&mount, name, body).await
             }
@@ -229,21 +238,16 @@ impl Relay {
 
     /// A second shim would only find the first, and exit, but a lease's first command often comes just
     /// as its container is being started.
-    async fn start_shim_once(
-        &self,
-        mount: &LeaseMount,
-        tree: &Tree,
-        limits: &Limits,
-    ) -> Result<()> {
+    async fn start_shim_once(&self, mount: &LeaseMount, tree: &Tree, terms: &Terms) -> Result<()> {
         let start = {
             let starts = &mut *self.starts.lock();
             starts.retain(|_, start| Arc::strong_count(start) > 1);
             starts.entry(mount.lease).or_default().clone()
         };
-        start.get_or_try_init(|| self.start_shim(mount, tree, limits)).await.copied()
+        start.get_or_try_init(|| self.start_shim(mount, tree, terms)).await.copied()
     }
 
-    async fn start_shim(&self, mount: &LeaseMount, tree: &Tree, limits: &Limits) -> Result<()> {
+    async fn start_shim(&self, mount: &LeaseMount, tree: &Tree, terms: &Terms) -> Result<()> {
         let compile = async || {
             let runtime = self.runtime.clone()?;
             tokio::task::spawn_blocking(move || runtime.compile_filter()).await.ok()?
@@ -254,8 +258,9 @@ impl Relay {
             mount_dir: mount.mount_dir.clone(),
             fixed_path: tree.fixed_path().await?.to_string().into(),
             image: tree.image().await?,
-            runtime: self.runtime.as_ref().map(|it| it.for_session(limits)),
-            limits: limits.clone(),
+            runtime: self.runtime.as_ref().map(|it| it.for_session(&terms.limits)),
+            limits: terms.limits.clone(),
+            start: terms.start.clone(),
         };
         let start = async {
             let mut command = Command::new("/proc/self/exe");
@@ -282,9 +287,7 @@ pub async fn ask_running_shim(
     name: &str,
     body: &[u8],
 ) -> io::Result<Result<Bytes>> {
-    let (mut socket, mut reply) = (connect(mount).await?, Vec::new());
-    socket.write_all(&[name.as_bytes(), b"\n", body].concat()).await?;
-    socket.shutdown().await?;
+    let (mut socket, mut reply) = (call_shim(mount, name, body).await?, Vec::new());
     // Most replies are small, and need no turn.
     if (&mut socket).take(SMALL_REPLY_BYTES).read_to_end(&mut reply).await? as u64
         == SMALL_REPLY_BYTES
@@ -293,6 +296,13 @@ pub async fn ask_running_shim(
         timeout(WAIT_MAX, socket.read_to_end(&mut reply)).await??;
     }
     postcard::from_bytes(&reply).map_err(io::Error::other)
+}
+
+/// Sends a call, and gives the socket on which its answer will come.
+pub async fn call_shim(mount: &LeaseMount, name: &str, body: &[u8]) -> io::Result<UnixStream> {
+    let mut socket = connect(mount).await?;
+    socket.write_all(&[name.as_bytes(), b"\n", body].concat()).await?;
+    socket.shutdown().await.map(|()| socket)
 }
 
 async fn connect(mount: &LeaseMount) -> io::Result<UnixStream> {

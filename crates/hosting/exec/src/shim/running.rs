@@ -91,15 +91,7 @@ impl Launched {
         let [(stdin, input), (output, stdout), (errors, stderr)] =
             [io::pipe()?, io::pipe()?, io::pipe()?];
         let theirs: [OwnedFd; 3] = [stdin.into(), stdout.into(), stderr.into()];
-        // Another user than root could otherwise not open `/dev/stdout`. Under gVisor only the mode
-        // shows, and nobody but that user and root has a path to the pipes.
-        if let Some(Ids { uid: uid @ 1.., gid, .. }) = request.ids {
-            let (uid, gid) = (Some(Uid::from_raw(uid)), Some(Gid::from_raw(gid)));
-            for stream in &theirs {
-                rustix::fs::fchown(stream, uid, gid)?;
-                rustix::fs::fchmod(stream, 0o666.into())?;
-            }
-        }
+        give_streams(&request, &theirs)?;
         let input = Arc::new(Writer::new(input.into())?);
         let outputs = [Reader::new(output.into())?, Reader::new(errors.into())?];
         let (number, has_terminal) = (Some(container.next_number()), request.terminal.is_some());
@@ -342,6 +334,19 @@ impl Command {
             self.state.send_modify(|state| state.outputs[stream].push(&data));
         }
     }
+}
+
+/// Another user than root could otherwise not open `/dev/stdout`. Under gVisor only the mode
+/// shows, and nobody but that user and root has a path to the pipes.
+pub fn give_streams(request: &Request, streams: &[OwnedFd; 3]) -> io::Result<()> {
+    if let Some(Ids { uid: uid @ 1.., gid, .. }) = request.ids {
+        let (uid, gid) = (Some(Uid::from_raw(uid)), Some(Gid::from_raw(gid)));
+        for stream in streams {
+            rustix::fs::fchown(stream, uid, gid)?;
+            rustix::fs::fchmod(stream, 0o666.into())?;
+        }
+    }
+    Ok(())
 }
 
 async fn discard(mut pipe: Reader) {

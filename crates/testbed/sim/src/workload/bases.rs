@@ -133,6 +133,7 @@ async fn create_from(lab: &Lab, base: Option<BaseId>) -> Option<SessionId> {
     let create = Create {
         base: text,
         labels: Default::default(),
+        startup: Default::default(),
         limits: Default::default(),
         key: lab.fresh_key(),
     };

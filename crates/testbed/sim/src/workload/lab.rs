@@ -158,6 +158,7 @@ impl Lab {
             from,
             count,
             labels: Default::default(),
+            startup: Default::default(),
             limits: Default::default(),
             key: self.fresh_key(),
         };
@@ -178,6 +179,7 @@ impl Lab {
             fsync: Fsync::Wait,
             ttl_ms: None,
             labels,
+            startup: Default::default(),
             limits: Default::default(),
             key: self.fresh_key(),
         };

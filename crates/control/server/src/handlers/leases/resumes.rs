@@ -90,8 +90,9 @@ async fn spawn(leader: Arc<ShardLeader>, call: Spawn, attempt: Attempt) -> Resul
         let at = sessions::get(&txn, parent).await?.resolve(call.from.when)?;
         history::snapshot(&txn, at).await?;
         request.check_owner(&txn, parent).await?;
-        let (from, children) =
-            leader.fork(&mut txn, call.from, call.count, &call.labels, &call.limits).await?;
+        let (from, children) = leader
+            .fork(&mut txn, call.from, call.count, &call.labels, &call.limits, &call.startup)
+            .await?;
         request.acquire(&mut txn, from, children).await
     }
     .await;

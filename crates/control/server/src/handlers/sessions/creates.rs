@@ -101,6 +101,7 @@ async fn create_here(
     call_key: IdempotencyKey,
 ) -> Result<Created> {
     let base = spelling(&call.base)?;
+    let startup = super::startup::derive(Default::default(), &call.startup, 1)?;
     if let Err(refusal) = leader.mirror(&base).await {
         // That the key is unused was read here, and this server may no longer lead.
         return leader.confirmed(Err(refusal)).await;
@@ -120,6 +121,7 @@ async fn create_here(
         families::set_era(&mut txn, session.family, leader.node.cluster.opened_ms).await?;
         forklog_ledger::limits::ask(&mut txn, &[session], as_stored(&call.limits)?).await?;
         leader.settle_limits(&mut txn, session).await?;
+        forklog_ledger::startup::record(&mut txn, [session], startup);
         call_key.record(&mut txn, &session);
         Ok(Created { session })
     }

@@ -8,7 +8,7 @@ use forklog_ledger::sessions::{self, Session};
 use forklog_ledger::{Reader, answers, finish, history};
 use forklog_log::Txn;
 use forklog_protocol::api::{At, Delete, Deleted, Fork, Forked};
-use forklog_protocol::api::{Labels, Limits, Point, Trim, Trimmed};
+use forklog_protocol::api::{Labels, Limits, Point, Startup, Trim, Trimmed};
 use forklog_protocol::node::AfterFlush;
 use serde::{Deserialize, Serialize};
 
@@ -43,8 +43,9 @@ async fn fork(leader: Arc<ShardLeader>, call: Fork) -> Result<Forked> {
         if let Some(first) = call_key.lookup(&txn).await? {
             return Ok(first);
         }
-        let (from, children) =
-            leader.fork(&mut txn, call.from, call.count, &call.labels, &call.limits).await?;
+        let (from, children) = leader
+            .fork(&mut txn, call.from, call.count, &call.labels, &call.limits, &call.startup)
+            .await?;
         let result = ForkResult { position: from.position, first: children[0].id.number };
         call_key.record(&mut txn, &result);
         Ok(result)
@@ -107,16 +108,20 @@ impl ShardLeader {
         count: u32,
         labels: &Labels,
         changes: &Limits,
+        startup: &Startup,
     ) -> Result<(Point, Vec<Session>)> {
         let mut parent = sessions::get(txn, from.session).await?;
         let (from, now) = (parent.resolve(from.when)?, self.node.env.now());
         let labels = Labels::from_iter(parent.labels.clone().into_iter().chain(labels.clone()));
         limits::check_fork(count, &labels)?;
         let changes = super::defaults::as_stored(changes)?;
+        let inherited = forklog_ledger::startup::of(txn, parent.id).await?;
+        let startup = super::startup::derive(inherited, startup, count)?;
         let children = sessions::fork(txn, &mut parent, from, count, &labels, now).await?;
         let asked = changes.or(&forklog_ledger::limits::of(txn, parent.id).await?.asked);
         let ids = Vec::from_iter(children.iter().map(|child| child.id));
         forklog_ledger::limits::ask(txn, &ids, asked).await?;
+        forklog_ledger::startup::record(txn, ids, startup);
         Ok((from, children))
     }
 

@@ -70,7 +70,11 @@ async fn list_shard(leader: Arc<ShardLeader>, call: ListShard) -> Result<Session
 
 async fn show(leader: Arc<ShardLeader>, call: Show) -> Result<SessionInfo> {
     let view = leader.shard.view();
-    let read = async { describe(&leader, &view, sessions::get(&view, call.session).await?).await };
+    let read = async {
+        let info = describe(&leader, &view, sessions::get(&view, call.session).await?).await?;
+        let startup = forklog_ledger::startup::of(&view, call.session).await?;
+        Ok(SessionInfo { startup: Some(startup).filter(|it| !it.is_empty()), ..info })
+    };
     leader.confirmed(read.await).await
 }
 
@@ -149,6 +153,7 @@ async fn describe(leader: &ShardLeader, view: &View, session: Session) -> Result
         holder: session.holder.map(|holder| HolderInfo { host: holder.host.name, lease, live }),
         labels: session.labels,
         limits: forklog_ledger::limits::of(view, session.id).await?.in_force(),
+        startup: None,
         created: session.created,
         touched: session.touched,
     })

@@ -5,4 +5,5 @@ pub(crate) mod defaults;
 pub(crate) mod family_tokens;
 pub(crate) mod forks;
 pub(crate) mod listings;
+pub(crate) mod startup;
 pub(crate) mod usage;

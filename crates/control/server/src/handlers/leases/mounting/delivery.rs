@@ -17,6 +17,7 @@ use super::assignments::{Assignment, by_host, mount};
 use super::placement::{DisclosedTo, Moving, Place, Placement};
 use super::{Plan, Request, TRIES_MAX, failure_to_mount, session_of, withdraw};
 use crate::handlers::leases::liveness::revoke;
+use crate::handlers::sessions::startup;
 use crate::soft_state::Wanted;
 
 /// A late hint is of no use, and hints would otherwise pile up behind a slow link.
@@ -203,8 +204,9 @@ impl Request<'_> {
         let recorded = limits::of(&self.leader.shard.view(), leases[0].session).await;
         if let Some(limits) =
             recorded.ok().map(|it| it.in_force()).filter(|it| it.runtime.is_some())
+            && let Ok(start) = startup::for_host(&self.leader.shard, leases[0].session).await
         {
-            self.tell(&group[0].host.address, StartContainers { leases, limits });
+            self.tell(&group[0].host.address, StartContainers { leases, limits, start });
         }
     }
 

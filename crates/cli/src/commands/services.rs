@@ -1,0 +1,135 @@
+//! What runs beside a lease's commands: the flags that record it, `services` and `forward`.
+
+use std::net::SocketAddr;
+
+use forklog_core::{Error, LeaseId, Result};
+use forklog_protocol::api::{ForwardPort, Service, ServiceInfo, StartServices, Startup};
+use serde_json::json;
+
+use super::flags::pair;
+use crate::context::Context;
+use crate::report::{Report, escape, exit_code, note_error, say};
+use crate::signals::Signals;
+
+#[derive(clap::Args)]
+#[command(
+    next_help_heading = "How its commands start (by default as the parent's, or the image's)"
+)]
+pub struct StartupFlags {
+    /// A variable, which is stored and shown, and so must be no secret; may be repeated
+    #[arg(long, value_name = "K=V", value_parser = pair)]
+    env: Vec<(String, String)>,
+    /// The working directory, which is made if it is missing
+    #[arg(long, value_name = "D")]
+    workdir: Option<String>,
+    /// USER or USER:GROUP, by name or number
+    #[arg(long, value_name = "U")]
+    user: Option<String>,
+    /// A shell command that each lease starts; may be repeated. NAME= removes the parent's
+    #[arg(long, value_name = "NAME=COMMAND", value_parser = pair)]
+    service: Vec<(String, String)>,
+}
+
+impl StartupFlags {
+    pub fn into_startup(self) -> Result<Startup> {
+        let Self { env, workdir, user, service } = self;
+        let mut startup =
+            Startup { env: env.into_iter().collect(), workdir, user, ..Startup::default() };
+        for (name, script) in service {
+            if startup.services.insert(name.clone(), Service::of_script(&script)).is_some() {
+                return Err(Error::invalid(format!("the service {name:?} is given twice")));
+            }
+        }
+        Ok(startup)
+    }
+}
+
+/// The names and values that `show` prints.
+pub fn fields_of(startup: &Startup) -> impl Iterator<Item = (&'static str, String)> {
+    let Startup { env, workdir, user, services } = startup.clone();
+    let service = |(name, Service { command, .. }): (String, Service)| match &command[..] {
+        [_, _, script] if command == Service::of_script(script).command => {
+            format!("{name}={script}")
+        }
+        words => format!("{name}={words:?}"),
+    };
+    (env.into_iter().map(|(name, value)| ("env", format!("{name}={value}"))))
+        .chain(workdir.map(|it| ("workdir", it)))
+        .chain(user.map(|it| ("user", it)))
+        .chain(services.into_iter().map(move |it| ("service", service(it))))
+        .map(|(name, value)| (name, escape(&value)))
+}
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start a lease's services if need be, and show how they are doing
+    Services {
+        /// The lease
+        lease: LeaseId,
+        /// A variable for this lease's services alone, such as a secret; may be repeated
+        #[arg(long, value_name = "K=V", value_parser = pair)]
+        env: Vec<(String, String)>,
+    },
+    /// Carry TCP from this machine's loopback to a container's, until stopped or the lease ends
+    Forward {
+        /// The lease
+        lease: LeaseId,
+        /// The port in its container
+        #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+        port: u16,
+        /// An address on loopback, which it prints first. The port 0 stands for any free one
+        #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:0")]
+        listen: SocketAddr,
+    },
+}
+
+impl Command {
+    pub async fn run(self, cx: &Context) -> Result<Report> {
+        match self {
+            Self::Services { lease, env } => {
+                let startup = Startup { env: env.into_iter().collect(), ..Startup::default() };
+                services(cx, StartServices { lease, startup, after: None }).await
+            }
+            Self::Forward { lease, port, listen } => {
+                forward(cx, ForwardPort { lease, port }, listen).await
+            }
+        }
+    }
+}
+
+async fn services(cx: &Context, call: StartServices) -> Result<Report> {
+    let describe = |ServiceInfo { name, exit, output, .. }: &ServiceInfo| {
+        let state = exit.map_or("running".into(), |status| format!("exited with {status}"));
+        let lines = output.lines().map(|line| format!("\n  {line}"));
+        format!("{name}: {state}{}", String::from_iter(lines))
+    };
+    let client = cx.client()?;
+    loop {
+        let list = client.call(&call).await?;
+        if list.revision > 0 {
+            return Ok(Report::lines(&list, list.services.iter().map(describe)));
+        }
+    }
+}
+
+async fn forward(cx: &Context, call: ForwardPort, listen: SocketAddr) -> Result<Report> {
+    if !listen.ip().is_loopback() {
+        return Err(Error::invalid(format!("{listen} is not on loopback"))
+            .with_hint("whoever reaches the address is let in with your token"));
+    }
+    let cannot = |cause| Error::invalid(format!("cannot listen on {listen}: {cause}"));
+    let (client, listener) = (cx.client()?, forklog_net::listen_on(listen).map_err(cannot)?);
+    let address = listener.local_addr().map_err(cannot)?;
+    client.call(&call).await?;
+    let mut signals = Signals::catch()?;
+    say(if cx.json { json!({ "address": address }).to_string() } else { address.to_string() });
+    let forwarding = client.forward(call, listener, |error| note_error(&error));
+    // The one JSON object has been printed, so from here on an error goes to the standard error.
+    Ok(Report::already_printed().with_exit(match signals.unless_stopped(forwarding).await {
+        Some(Err(error)) => {
+            note_error(&error);
+            exit_code(error.kind)
+        }
+        None => 0,
+    }))
+}

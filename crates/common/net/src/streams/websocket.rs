@@ -1,0 +1,178 @@
+//! A WebSocket as a stream. Binary messages carry the bytes, and an empty one ends its direction. A text
+//! message is an error, as in a call's refusal.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use axum::body::Body;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use forklog_core::{Error, Result};
+use forklog_protocol::stream::{Receiver, STREAM_PIECE_BYTES_MAX, Sender, Stream};
+use futures::stream::{SplitSink, SplitStream};
+use futures::{SinkExt, StreamExt};
+use hyper::header::{
+    CONNECTION, SEC_WEBSOCKET_ACCEPT, SEC_WEBSOCKET_KEY, SEC_WEBSOCKET_VERSION, UPGRADE,
+};
+use hyper::http::{request, response};
+use hyper::upgrade::{OnUpgrade, Upgraded};
+use hyper::{Request, StatusCode};
+use hyper_util::rt::TokioIo;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::timeout;
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::handshake::client::generate_key;
+use tokio_tungstenite::tungstenite::handshake::derive_accept_key;
+use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
+
+use crate::Refusal;
+
+/// For how long a slow reader may hold a stream that is over.
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(30);
+/// Every open stream has this much, and a busy one grows it to a whole piece.
+const READ_BUFFER_BYTES: usize = 16 << 10;
+const VERSION: &str = "13";
+
+type Socket = WebSocketStream<TokioIo<Upgraded>>;
+
+/// A request that asks for a stream.
+pub struct StreamRequest {
+    upgrade: OnUpgrade,
+    accept_key: String,
+}
+
+impl StreamRequest {
+    pub fn of(request: &mut Request<Body>) -> Result<Self> {
+        let (upgrade, headers) = (request.extensions_mut().remove(), request.headers());
+        let is_known = headers.get(SEC_WEBSOCKET_VERSION).is_some_and(|it| it == VERSION);
+        match upgrade.zip(headers.get(SEC_WEBSOCKET_KEY)).filter(|_| is_known) {
+            Some((upgrade, key)) => {
+                Ok(Self { upgrade, accept_key: derive_accept_key(key.as_bytes()) })
+            }
+            None => Err(Error::invalid("this path takes a WebSocket, over HTTP/1.1")),
+        }
+    }
+
+    /// Gives the stream to `serve`, on a task of its own, once the response has been sent.
+    pub fn accept<F>(self, serve: impl FnOnce(Stream) -> F + Send + 'static) -> Response
+    where
+        F: Future<Output = ()> + Send,
+    {
+        tokio::spawn(async move {
+            if let Ok(connection) = self.upgrade.await {
+                serve(stream_of(connection, Role::Server).await).await;
+            }
+        });
+        let headers = [
+            (CONNECTION, "upgrade"),
+            (UPGRADE, "websocket"),
+            (SEC_WEBSOCKET_ACCEPT, &*self.accept_key),
+        ];
+        (StatusCode::SWITCHING_PROTOCOLS, headers).into_response()
+    }
+}
+
+pub enum Handshake {
+    Accepted(Stream),
+    Refused(response::Parts, Bytes),
+}
+
+/// Asks for a stream on a new connection.
+pub async fn handshake(
+    connection: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    request: request::Builder,
+) -> Result<Handshake, axum::BoxError> {
+    let request = request
+        .header(CONNECTION, "upgrade")
+        .header(UPGRADE, "websocket")
+        .header(SEC_WEBSOCKET_VERSION, VERSION)
+        .header(SEC_WEBSOCKET_KEY, generate_key())
+        .body(Body::empty())?;
+    let (mut sender, connection) =
+        hyper::client::conn::http1::handshake(TokioIo::new(connection)).await?;
+    tokio::spawn(connection.with_upgrades());
+    let response = sender.send_request(request).await?;
+    if response.status() == StatusCode::SWITCHING_PROTOCOLS {
+        let connection = hyper::upgrade::on(response).await?;
+        return Ok(Handshake::Accepted(stream_of(connection, Role::Client).await));
+    }
+    let (head, body) = response.into_parts();
+    let body = axum::body::to_bytes(Body::new(body), STREAM_PIECE_BYTES_MAX).await?;
+    Ok(Handshake::Refused(head, body))
+}
+
+async fn stream_of(connection: Upgraded, role: Role) -> Stream {
+    let config = WebSocketConfig::default()
+        .read_buffer_size(READ_BUFFER_BYTES)
+        .write_buffer_size(0)
+        .max_write_buffer_size(2 * STREAM_PIECE_BYTES_MAX)
+        .max_message_size(Some(STREAM_PIECE_BYTES_MAX))
+        .max_frame_size(Some(STREAM_PIECE_BYTES_MAX));
+    let socket = Socket::from_raw_socket(TokioIo::new(connection), role, Some(config)).await;
+    let (sink, messages) = socket.split();
+    Stream { sender: Box::new(Outgoing(sink)), receiver: Box::new(Arriving(messages)) }
+}
+
+struct Outgoing(SplitSink<Socket, Message>);
+
+#[async_trait]
+impl Sender for Outgoing {
+    async fn send(&mut self, mut data: Bytes) -> Result<()> {
+        while !data.is_empty() {
+            let piece = data.split_to(data.len().min(STREAM_PIECE_BYTES_MAX));
+            self.0.send(Message::Binary(piece)).await.map_err(cut_off)?;
+        }
+        Ok(())
+    }
+
+    async fn finish(&mut self) -> Result<()> {
+        self.0.send(Message::Binary(Bytes::new())).await.map_err(cut_off)
+    }
+
+    async fn close(&mut self, outcome: &Result<()>) {
+        let close = async {
+            if let Err(error) = outcome {
+                let text = serde_json::json!({ "error": error }).to_string();
+                self.0.send(Message::text(text)).await?;
+            }
+            self.0.close().await
+        };
+        let _ = timeout(CLOSING_TIMEOUT, close).await;
+    }
+}
+
+struct Arriving(SplitStream<Socket>);
+
+#[async_trait]
+impl Receiver for Arriving {
+    async fn receive(&mut self) -> Result<Option<Bytes>> {
+        loop {
+            match self.0.next().await.transpose().map_err(cut_off)? {
+                Some(Message::Binary(data)) => return Ok(Some(data).filter(|it| !it.is_empty())),
+                Some(Message::Text(text)) => {
+                    let misuse = |_| Error::invalid("a stream's bytes go in binary messages");
+                    return Err(serde_json::from_str::<Refusal>(&text).map_err(misuse)?.error);
+                }
+                Some(Message::Close(_)) | None => return Err(cut_off("its other end has gone")),
+                Some(_) => {}
+            }
+        }
+    }
+
+    async fn failure(&mut self) -> Error {
+        let misuse = || Error::invalid("the stream went on after its end");
+        self.receive().await.err().unwrap_or_else(misuse)
+    }
+
+    /// Whatever reaches a closed socket resets it, and the kernel then drops what it has yet to send.
+    async fn linger(&mut self) {
+        let discard = async { while let Some(Ok(_)) = self.0.next().await {} };
+        let _ = timeout(CLOSING_TIMEOUT, discard).await;
+    }
+}
+
+fn cut_off(cause: impl Display) -> Error {
+    Error::unavailable(format!("the stream was cut off: {cause}"))
+}

@@ -1,0 +1,68 @@
+//! How a session's commands start. A session that has nothing to add to its image has no row.
+
+use std::collections::BTreeMap;
+
+use forklog_core::{Result, SessionId};
+use forklog_log::Txn;
+use forklog_protocol::api::{Service, Startup};
+use serde::{Deserialize, Serialize};
+
+use crate::stored::Stored;
+use crate::{Reader, Writer};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RecordedStartup(#[serde(with = "crate::stored")] Startup);
+
+#[derive(Serialize, Deserialize)]
+pub struct StoredStartup {
+    env: BTreeMap<String, String>,
+    workdir: Option<String>,
+    user: Option<String>,
+    services: Vec<StoredService>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredService {
+    name: String,
+    command: Vec<String>,
+    workdir: Option<String>,
+    tty: bool,
+    stdin_open: bool,
+}
+
+impl Stored for Startup {
+    type Form = StoredStartup;
+
+    fn store(&self) -> StoredStartup {
+        let Self { env, workdir, user, services } = self.clone();
+        let store = |(name, Service { command, workdir, tty, stdin_open })| StoredService {
+            name,
+            command,
+            workdir,
+            tty,
+            stdin_open,
+        };
+        StoredStartup { env, workdir, user, services: services.into_iter().map(store).collect() }
+    }
+
+    fn load(StoredStartup { env, workdir, user, services }: StoredStartup) -> Self {
+        let load = |StoredService { name, command, workdir, tty, stdin_open }| {
+            (name, Service { command, workdir, tty, stdin_open })
+        };
+        Self { env, workdir, user, services: services.into_iter().map(load).collect() }
+    }
+}
+
+pub async fn of(from: &impl Reader, session: SessionId) -> Result<Startup> {
+    Ok(from.row(session).await?.map(|RecordedStartup(startup)| startup).unwrap_or_default())
+}
+
+/// Records it for new sessions. It never changes afterwards.
+pub fn record(txn: &mut Txn, sessions: impl IntoIterator<Item = SessionId>, startup: Startup) {
+    if !startup.is_empty() {
+        let row = RecordedStartup(startup);
+        for session in sessions {
+            txn.set(session, &row);
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! Passes a caller's connection on to a port of a lease's container.
+//!
+//! The server that gets the connection carries it straight to the host. The lease's leader only answers
+//! the call `forward`, which this server makes with the caller's token: before the first byte, every 2 s,
+//! and after the container's last. So a host that has not heard of its lease's end cannot go on serving.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use axum::extract::{Query, Request, State};
+use axum::http::HeaderMap;
+use axum::response::Response;
+use axum::routing::get;
+use bytes::Bytes;
+use forklog_core::retry::retry;
+use forklog_core::{Error, LeaseId, Result};
+use forklog_net::{Credentials, Refusal, StreamRequest, authorize};
+use forklog_protocol::api::ForwardPort;
+use forklog_protocol::node::FindHolder;
+use forklog_protocol::stream::{Receiver, Sender, Stream};
+use forklog_protocol::{Call, Caller, Incoming, Net, Router};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+/// Each takes two descriptors, and about half a mebibyte if both its directions are backed up.
+const CONNECTIONS_MAX: usize = 2048;
+const CONNECTIONS_PER_LEASE_MAX: usize = 64;
+/// An outage of the leader or the store that lasts longer breaks the connection.
+const CONFIRM_TIMEOUT: Duration = Duration::from_secs(30);
+
+struct Ports {
+    calls: Arc<Router>,
+    net: Net,
+    credentials: Credentials,
+    open: Mutex<Counts>,
+}
+
+#[derive(Default)]
+struct Counts {
+    all: usize,
+    by_lease: HashMap<LeaseId, usize>,
+}
+
+/// `calls` are the server's own, and `net` reaches its hosts.
+pub fn port_routes(calls: Arc<Router>, net: Net, credentials: &Credentials) -> axum::Router {
+    let ports = Ports { calls, net, credentials: credentials.clone(), open: Mutex::default() };
+    axum::Router::new().route("/v1/forward", get(forward)).with_state(Arc::new(ports))
+}
+
+async fn forward(
+    State(ports): State<Arc<Ports>>,
+    mut request: Request,
+) -> Result<Response, Refusal> {
+    let headers = request.headers().clone();
+    let caller = ports.authorize(&headers)?;
+    let Query(call) = Query::<ForwardPort>::try_from_uri(request.uri())
+        .map_err(|cause| Error::invalid(format!("malformed query: {cause}")))?;
+    let asked = StreamRequest::of(&mut request)?;
+    ports.call(caller, &call).await?;
+    let connection = Arc::new(Connection::count(ports.clone(), call, headers)?);
+    let host = ports.call(Caller::Admin, &FindHolder { lease: call.lease }).await?;
+    let to_host = ports.net.0.open(&host, ForwardPort::TO_HOST, &call.query()).await?;
+    Ok(asked.accept(async move |to_caller| {
+        let (tell, standing) = watch::channel(Standing::Confirmed);
+        let _confirming = AbortOnDropHandle::new(tokio::spawn(connection.clone().watch(tell)));
+        let mut guard = Guard { connection, standing };
+        let to_host = Stream {
+            sender: Box::new(Guarded(to_host.sender, guard.clone())),
+            receiver: Box::new(Guarded(to_host.receiver, guard.clone())),
+        };
+        let _ = to_caller.splice_unless(to_host, guard.over()).await;
+    }))
+}
+
+impl Ports {
+    fn authorize(&self, headers: &HeaderMap) -> Result<Caller, Refusal> {
+        authorize(&self.credentials, headers, ForwardPort::ACCESS, ForwardPort::NAME)
+    }
+
+    async fn call<C: Call>(&self, caller: Caller, call: &C) -> Result<C::Reply> {
+        let body = &C::WIRE.encode(call);
+        C::WIRE.decode(&self.calls.answer(Incoming { caller, name: C::NAME, body }).await?)
+    }
+}
+
+/// It counts against the server's limits until it is dropped.
+struct Connection {
+    ports: Arc<Ports>,
+    call: ForwardPort,
+    headers: HeaderMap,
+}
+
+#[derive(Clone)]
+enum Standing {
+    Confirmed,
+    /// A confirmation is overdue, so no bytes may pass.
+    InDoubt,
+    Over(Error),
+}
+
+impl Connection {
+    fn count(ports: Arc<Ports>, call: ForwardPort, headers: HeaderMap) -> Result<Self> {
+        let mut open = ports.open.lock();
+        if open.all == CONNECTIONS_MAX
+            || open.by_lease.get(&call.lease) == Some(&CONNECTIONS_PER_LEASE_MAX)
+        {
+            return Err(Error::unavailable(format!(
+                "a server forwards at most {CONNECTIONS_MAX} connections, \
+                 and {CONNECTIONS_PER_LEASE_MAX} to one lease"
+            )));
+        }
+        open.all += 1;
+        *open.by_lease.entry(call.lease).or_default() += 1;
+        drop(open);
+        Ok(Self { ports, call, headers })
+    }
+
+    /// The token is checked again too, since it may have expired or been retired.
+    async fn confirm(&self) -> Result<()> {
+        let Self { ports, call, headers } = self;
+        let attempt =
+            || async { ports.call(ports.authorize(headers).map_err(|no| no.error)?, call).await };
+        retry(CONFIRM_TIMEOUT, attempt).await.map(drop)
+    }
+
+    async fn watch(self: Arc<Self>, standing: watch::Sender<Standing>) {
+        let error = loop {
+            sleep(ForwardPort::CONFIRM_INTERVAL).await;
+            let mut confirming = std::pin::pin!(self.confirm());
+            let answer = match timeout(ForwardPort::CONFIRM_INTERVAL, &mut confirming).await {
+                Ok(answer) => answer,
+                Err(_) => {
+                    standing.send_replace(Standing::InDoubt);
+                    confirming.await
+                }
+            };
+            match answer {
+                Ok(()) => standing.send_replace(Standing::Confirmed),
+                Err(error) => break error,
+            };
+        };
+        standing.send_replace(Standing::Over(error));
+        // The connection counts until the task that carries it has ended too.
+        std::future::pending().await
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        let (open, lease) = (&mut *self.ports.open.lock(), self.call.lease);
+        open.all -= 1;
+        if let Some(count @ 2..) = open.by_lease.remove(&lease) {
+            open.by_lease.insert(lease, count - 1);
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Guard {
+    connection: Arc<Connection>,
+    standing: watch::Receiver<Standing>,
+}
+
+impl Guard {
+    /// Waits for as long as the lease is in doubt.
+    async fn pass(&mut self) -> Result<()> {
+        match self.standing.wait_for(|it| !matches!(it, Standing::InDoubt)).await.as_deref() {
+            Ok(Standing::Over(error)) => Err(error.clone()),
+            Ok(_) => Ok(()),
+            Err(_) => Err(Error::unavailable("the server is shutting down")),
+        }
+    }
+
+    async fn over(&mut self) -> Error {
+        loop {
+            if let Err(error) = self.pass().await {
+                return error;
+            }
+            let _ = self.standing.changed().await;
+        }
+    }
+}
+
+/// One direction of the stream to the host.
+struct Guarded<T>(T, Guard);
+
+#[async_trait]
+impl Sender for Guarded<Box<dyn Sender>> {
+    async fn send(&mut self, data: Bytes) -> Result<()> {
+        let Self(to_host, guard) = self;
+        guard.pass().await?;
+        to_host.send(data).await
+    }
+
+    async fn finish(&mut self) -> Result<()> {
+        self.0.finish().await
+    }
+
+    async fn close(&mut self, outcome: &Result<()>) {
+        self.0.close(outcome).await;
+    }
+}
+
+#[async_trait]
+impl Receiver for Guarded<Box<dyn Receiver>> {
+    async fn receive(&mut self) -> Result<Option<Bytes>> {
+        let Self(from_host, guard) = self;
+        let received = from_host.receive().await;
+        guard.pass().await?;
+        // The end of a lease can make a program close its connections in any way at all.
+        if !matches!(received, Ok(Some(_))) {
+            guard.connection.confirm().await?;
+        }
+        received
+    }
+
+    async fn failure(&mut self) -> Error {
+        self.0.failure().await
+    }
+
+    async fn linger(&mut self) {
+        self.0.linger().await;
+    }
+}
