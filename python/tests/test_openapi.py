@@ -76,6 +76,8 @@ def test_every_call_answers_as_described(pulling, tree):
     call("exec/read", {**command, "stdout_offset": 0, "stderr_offset": 0})
     call("exec/control", {**command, "id": "1", "signal": 18})
     call("exec/kill", command)
+    call("services", lease)
+    call("forward", {**lease, "port": 80})
     call("put", {**lease, "key": "p", "files": [{"path": "new", "data_base64": "YQ=="}]})
     call("get", {**lease, "path": "new"})
     call("renew", lease)

@@ -18,7 +18,7 @@ READS = """list show log graph list-bases show-base ls cat diff check export hos
 WRITES = """create resume sync pause fork spawn merge delete delete-base trim gc
     import import/begin import/write import/touch import/finish
     import/share import/index pull commit renew renew-many
-    exec exec/read exec/write exec/control exec/kill put"""
+    exec exec/read exec/write exec/control exec/kill services forward put"""
 BETWEEN_NODES = ("server/", "host/", "mount/", "cache/")
 
 
@@ -114,6 +114,8 @@ def calls_on(session, lease, base):
         "exec/write": {"lease": lease, "key": "k", "offset": 0},
         "exec/control": {"lease": lease, "key": "k", "id": "1"},
         "exec/kill": {"lease": lease, "key": "k"},
+        "services": {"lease": lease},
+        "forward": {"lease": lease, "port": 80},
         "put": {"lease": lease, "key": "k", "files": [{"path": "file"}]},
         "get": {"lease": lease, "path": "file"},
         "trim": {"session": session, "before": 1},

@@ -64,6 +64,8 @@ def largest_calls(cluster: Cluster, registry: PacedRegistry) -> dict[str, dict |
         "exec/write": {**command, "offset": 0, "data_base64": piece},
         "exec/control": {**command, "id": "i", "signal": 18},
         "exec/kill": command,
+        "services": {"lease": container.lease},
+        "forward": {"lease": container.lease, "port": 80},
         "put": {**lease, "key": key, "files": [{"path": "new", "data_base64": piece}]},
         "get": {**lease, "path": "large", "offset": PIECE_BYTES},
         "renew": lease,

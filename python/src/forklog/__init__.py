@@ -6,7 +6,8 @@
 from . import models
 from ._exec import AsyncProcess, Printed
 from ._output import CompletedCommand
-from .blocking import Client, Process, Workspace, Workspaces
+from ._ports import AsyncForward
+from .blocking import Client, Forward, Process, Workspace, Workspaces
 from .client import AsyncClient
 from .errors import (
     Corrupt,
@@ -27,6 +28,7 @@ from .workspace import AsyncWorkspace, AsyncWorkspaces
 
 __all__ = [
     "AsyncClient",
+    "AsyncForward",
     "AsyncProcess",
     "AsyncWorkspace",
     "AsyncWorkspaces",
@@ -36,6 +38,7 @@ __all__ = [
     "Denied",
     "Fenced",
     "ForklogError",
+    "Forward",
     "Held",
     "Internal",
     "Interrupted",

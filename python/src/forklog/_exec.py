@@ -27,7 +27,7 @@ DEFAULT_TERMINAL = (24, 80)
 
 
 class StartOptions(TypedDict, total=False):
-    """How a command runs in its lease's container. The defaults are the image's."""
+    """How a command runs in its container. The defaults are the session's, or the image's."""
 
     env: Mapping[str, str] | None
     """Variables to add to the image's. None of this process's are passed on."""
@@ -39,6 +39,8 @@ class StartOptions(TypedDict, total=False):
     time_limit: float | None
     spares_daemons: bool
     """Whether the time limit kills only its process group."""
+    no_services: bool
+    """Whether it leaves the session's services for a later command to start."""
     output_limit: int
     """The bytes to keep of each stream, from its start and its end."""
     tty: bool | tuple[int, int]
@@ -292,6 +294,8 @@ def _request(
     }
     if options.get("spares_daemons"):
         request["spares_daemons"] = True
+    if options.get("no_services"):
+        request["no_services"] = True
     if tty := options.get("tty"):
         rows, columns = DEFAULT_TERMINAL if tty is True else tty
         request["terminal"] = {"rows": rows, "columns": columns}

@@ -34,7 +34,7 @@ URGENT = ("/v1/renew", "/v1/renew-many", "/v1/exec/kill", "/v1/exec/control")
 URGENT_CALLS_AT_ONCE = 64
 # Each of these may wait for seconds. Past this many, they share HTTP/2 connections, so that they
 # take neither a descriptor each nor every turn.
-WAITING = ("exec", "exec/read", "exec/write")
+WAITING = ("exec", "exec/read", "exec/write", "services")
 WAITING_CALLS_APART = 448
 # A host answers each call about a command within 15 s. Behind a load balancer only this shows that
 # a server has gone silent, since a probe may reach another.
@@ -93,6 +93,11 @@ class Servers:
         self._suspended: dict[str, set[asyncio.Timeout]] = {url: set() for url in self._urls}
         self._probes: dict[str, asyncio.Task[None]] = {}
         self._finishing: set[asyncio.Task[None]] = set()
+        self._background: set[asyncio.Task[Any]] = set()
+
+    def cancel_at_close(self, task: asyncio.Task[Any]) -> None:
+        self._background.add(task)
+        task.add_done_callback(self._background.discard)
 
     async def finish(self, work: Coroutine[Any, Any, None]) -> None:
         """Carries `work` through even if the caller is cancelled again. `close` waits for it."""
@@ -102,6 +107,9 @@ class Servers:
         await asyncio.shield(task)
 
     async def close(self) -> None:
+        for task in self._background:
+            task.cancel()
+        await asyncio.gather(*self._background, return_exceptions=True)
         await asyncio.gather(*self._finishing, return_exceptions=True)
         for probe in self._probes.values():
             probe.cancel()
@@ -169,8 +177,9 @@ class Servers:
         return await self._ask(self._endpoint.urls[server], name, body)
 
     async def _ask(self, url: str, name: str, body: Mapping[str, Any]) -> Any:
+        is_for_shim = name.startswith(("exec", "services"))
         try:
-            async with asyncio.timeout(COMMAND_CALL_MAX if name.startswith("exec") else None):
+            async with asyncio.timeout(COMMAND_CALL_MAX if is_for_shim else None):
                 return await self._send(url, name, body)
         except TimeoutError:
             if self._multiplexer:
@@ -217,6 +226,29 @@ class Servers:
             if isinstance(failure.__cause__, ForklogError):
                 raise failure.__cause__ from None
             raise Unavailable(f"cannot reach {url}: {failure}") from None
+
+    @asynccontextmanager
+    async def stream(
+        self, name: str, query: Mapping[str, Any]
+    ) -> AsyncIterator[aiohttp.ClientWebSocketResponse]:
+        """Opens a WebSocket through whichever server can."""
+
+        async def check(response: aiohttp.ClientResponse) -> None:
+            if response.status != 101:
+                raise _error_of(str(response.url), response.status, await response.read())
+
+        async def attempt(url: str) -> aiohttp.ClientWebSocketResponse:
+            headers = {"authorization": f"Bearer {self._endpoint.token.current()}"}
+            try:
+                return await session.ws_connect(f"{url}/v1/{name}", params=query, headers=headers)
+            except aiohttp.ClientError as failure:
+                raise Unavailable(f"cannot reach {url}: {failure}") from None
+
+        async with (
+            self._session(raise_for_status=check) as session,
+            await self.persist(attempt) as stream,
+        ):
+            yield stream
 
     async def persist(
         self,
@@ -319,7 +351,7 @@ class Servers:
         await asyncio.sleep(SUSPECT_AFTER)
         return True
 
-    def _session(self) -> aiohttp.ClientSession:
+    def _session(self, **options: Any) -> aiohttp.ClientSession:
         """It has no timeouts of its own. The pool is made here, since that needs a running loop."""
         if self._pool is None:
             self._pool = _Pool(ssl=self._endpoint.tls or True, limit=0, keepalive_timeout=IDLE_MAX)
@@ -328,6 +360,7 @@ class Servers:
             connector_owner=False,
             cookie_jar=aiohttp.DummyCookieJar(),
             timeout=aiohttp.ClientTimeout(),
+            **options,
         )
 
 

@@ -11,8 +11,9 @@ from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar
 
 from ._config import StrPath
 from ._exec import AsyncProcess, Printed
+from ._ports import AsyncForward
 from .client import AsyncClient
-from .errors import Invalid
+from .errors import ForklogError, Invalid
 from .workspace import AsyncWorkspace, AsyncWorkspaces, Mount
 
 A = TypeVar("A")
@@ -117,6 +118,25 @@ class Process(_Facade[AsyncProcess]):
         return iter(self.read, Printed())
 
 
+class Forward(_Facade[AsyncForward]):
+    """As `AsyncForward`, but each method blocks. The client's own thread carries the bytes."""
+
+    def __init__(self, inner: AsyncForward, maker: _Facade[Any]) -> None:
+        super().__init__(inner, maker)
+        self.host, self.port, self.address = inner.host, inner.port, inner.address
+
+    wait = _blocking(AsyncForward.wait)
+    close = _blocking(AsyncForward.close)
+    __exit__ = _blocking(AsyncForward.__aexit__)
+
+    @property
+    def last_error(self) -> ForklogError | None:
+        return self._inner.last_error
+
+    def __enter__(self) -> Self:
+        return self
+
+
 class Workspace(Mount, _Facade[AsyncWorkspace]):
     """A mounted session, which pauses when its `with` block ends."""
 
@@ -127,6 +147,8 @@ class Workspace(Mount, _Facade[AsyncWorkspace]):
     run = _blocking(AsyncWorkspace.run)
     exec = _blocking(AsyncWorkspace.exec)
     start = _making(Process, AsyncWorkspace.start)
+    services = _blocking(AsyncWorkspace.services)
+    forward = _making(Forward, AsyncWorkspace.forward)
     write_file = _blocking(AsyncWorkspace.write_file)
     put = _blocking(AsyncWorkspace.put)
     read_file = _blocking(AsyncWorkspace.read_file)
@@ -196,6 +218,8 @@ class Client(_Facade[AsyncClient]):
     renew = _blocking(AsyncClient.renew)
     exec = _blocking(AsyncClient.exec)
     start = _making(Process, AsyncClient.start)
+    services = _blocking(AsyncClient.services)
+    forward = _making(Forward, AsyncClient.forward)
     write_file = _blocking(AsyncClient.write_file)
     put = _blocking(AsyncClient.put)
     read_file = _blocking(AsyncClient.read_file)

@@ -13,13 +13,14 @@ from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import IO, Any, Literal, Self, TypedDict, Unpack
 
-from . import _archives, _exec, _files, _logins, models
+from . import _archives, _exec, _files, _logins, _ports, models
 from ._config import StrPath, as_list, check_keywords, find_endpoint, key_or_fresh
 from ._files import Owner, owner_field, path_fields
 from ._output import CompletedCommand
 from ._progress import Progress
 from ._renewals import Renewals
 from ._servers import Servers, new_series
+from ._startup import StartupOptions, start_services, startup_field
 from .errors import ForklogError, Held, Invalid, Unavailable
 from .models import Point
 from .workspace import AsyncWorkspace, AsyncWorkspaces, Fsync
@@ -50,6 +51,10 @@ class LimitOptions(TypedDict, total=False):
     """The file name of the host's OCI runtime, such as `"runsc"`."""
     architecture: str | None
     """The host's architecture as images name it, such as `"arm64"`."""
+
+
+class SessionOptions(LimitOptions, StartupOptions, total=False):
+    """What a new session records, and its forks inherit."""
 
 
 class AsyncClient:
@@ -178,11 +183,11 @@ class AsyncClient:
         *,
         labels: Labels | None = None,
         key: str | None = None,
-        **limits: Unpack[LimitOptions],
+        **options: Unpack[SessionOptions],
     ) -> str:
         """Makes a session that nobody holds. `LimitOptions` has the other arguments."""
         body = {"base": base, "labels": dict(labels or {}), "key": key_or_fresh(key)}
-        return str((await self._call("create", {**body, **_limiting(limits)}))["session"])
+        return str((await self._call("create", {**body, **_recording(options)}))["session"])
 
     async def resume(
         self,
@@ -250,6 +255,18 @@ class AsyncClient:
         """As `AsyncWorkspace.start`, for a caller that has only the lease's id."""
         return await _exec.start(self._servers, lease, words, options)
 
+    async def services(
+        self, lease: str, *, after: int | None = None, **changes: Unpack[StartupOptions]
+    ) -> models.ServiceList:
+        """As `AsyncWorkspace.services`."""
+        return await start_services(self._servers, lease, after, changes)
+
+    async def forward(
+        self, lease: str, port: int, *, listen: tuple[str, int] = ("127.0.0.1", 0)
+    ) -> _ports.AsyncForward:
+        """As `AsyncWorkspace.forward`."""
+        return await _ports.forward(self._servers, lease, port, listen)
+
     async def write_file(
         self,
         lease: str,
@@ -301,10 +318,10 @@ class AsyncClient:
         *,
         labels: Labels | None = None,
         key: str | None = None,
-        **limits: Unpack[LimitOptions],
+        **options: Unpack[SessionOptions],
     ) -> models.Forked:
         """Makes children that nobody holds. Given no position, it has the holder save first."""
-        body = {**_forking(at, count, labels, key), **_limiting(limits)}
+        body = {**_forking(at, count, labels, key), **_recording(options)}
         return models.Forked(**await self._call_saving("fork", body, at))
 
     async def spawn(
@@ -318,17 +335,17 @@ class AsyncClient:
         ttl: float | None = None,
         labels: Labels | None = None,
         key: str | None = None,
-        **limits: Unpack[LimitOptions],
+        **options: Unpack[SessionOptions],
     ) -> AsyncWorkspaces:
         """Forks and mounts in one call: on `hosts` in turn, or else where the cluster chooses."""
         body = {**_forking(at, count, labels, key), **_mounting(owner, fsync, ttl)}
-        body |= {"hosts": as_list(hosts), **_limiting(limits)}
+        body |= {"hosts": as_list(hosts), **_recording(options)}
         reply = await self._call_saving("spawn", body, at)
         if given := reply.get("owner"):
             owner = (given["uid"], given["gid"])
         children = [self._workspace(child, owner, fsync, ttl) for child in reply["children"]]
         parent = Point(session=reply["parent"], position=reply["position"])
-        return AsyncWorkspaces(self, parent, children, labels, limits)
+        return AsyncWorkspaces(self, parent, children, labels, options)
 
     async def merge(
         self,
@@ -628,6 +645,12 @@ def _session_of(lease: str) -> str:
 
 def _forking(at: At, count: int, labels: Labels | None, key: str | None) -> dict[str, Any]:
     return {"from": str(at), "count": count, "labels": dict(labels or {}), "key": key_or_fresh(key)}
+
+
+def _recording(options: SessionOptions) -> dict[str, Any]:
+    check_keywords(options, SessionOptions)
+    limits: Any = {name: it for name, it in options.items() if name in LimitOptions.__annotations__}
+    return _limiting(limits) | startup_field(options)
 
 
 def _limiting(limits: LimitOptions) -> dict[str, Any]:

@@ -111,6 +111,37 @@ class Limits(Model):
     architecture: str | None = None
 
 
+class Service(Model):
+    """A service for which a shell command is not enough."""
+
+    command: list[str]
+    workdir: str | None = None
+    tty: bool = False
+    stdin_open: bool = False
+
+
+class Startup(Model):
+    env: dict[str, str]
+    workdir: str | None
+    user: str | None
+    services: dict[str, Service]
+
+
+class ServiceInfo(Model):
+    name: str
+    exit: int | None
+    """The status of its first process, once that has ended."""
+    signal: int | None
+    out_of_memory: bool
+    output: str
+    """The last 16 KiB of both its streams."""
+
+
+class ServiceList(Model):
+    revision: int
+    services: list[ServiceInfo]
+
+
 class SessionInfo(Model):
     session: str
     base: str
@@ -123,6 +154,8 @@ class SessionInfo(Model):
     holder: HolderInfo | None
     labels: dict[str, str]
     limits: Limits = Limits()
+    startup: Startup | None = None
+    """How its commands start, if it adds anything to its image. Only `show` gives it."""
     created: int
     touched: int
 

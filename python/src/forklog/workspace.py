@@ -16,11 +16,13 @@ from ._config import StrPath, as_list, check_keywords, key_or_fresh, secret_path
 from ._exec import AsyncProcess, ExecOptions, StartOptions
 from ._files import Owner
 from ._output import OUTPUT_BYTES_MAX, CompletedCommand
+from ._ports import AsyncForward
+from ._startup import StartupOptions
 from .errors import ForklogError, Invalid, NotFound, Trimmed, Unavailable
-from .models import Point, Resumed
+from .models import Point, Resumed, ServiceList
 
 if TYPE_CHECKING:
-    from .client import AsyncClient, LimitOptions
+    from .client import AsyncClient, SessionOptions
 
 Fsync = Literal["wait", "background"]
 
@@ -177,6 +179,22 @@ class AsyncWorkspace(Mount, _Pausing):
         """As `exec`, but returns a handle at once, for input and output as they come."""
         return await self._client.start(self.lease, *words, **options)
 
+    async def services(
+        self, *, after: int | None = None, **changes: Unpack[StartupOptions]
+    ) -> ServiceList:
+        """Starts the session's services, unless a command has, and says how they are doing.
+
+        Nothing records the `changes`, so they may have secrets. They hold only for this lease's
+        services. Given an answer's `revision` as `after`, it waits up to 10 s for news.
+        """
+        return await self._client.services(self.lease, after=after, **changes)
+
+    async def forward(
+        self, port: int, *, listen: tuple[str, int] = ("127.0.0.1", 0)
+    ) -> AsyncForward:
+        """Carries TCP from this machine's loopback to `port` on that of the lease's container."""
+        return await self._client.forward(self.lease, port, listen=listen)
+
     async def write_file(
         self,
         path: StrPath,
@@ -226,13 +244,13 @@ class AsyncWorkspaces(_Pausing):
         parent: Point,
         children: list[AsyncWorkspace],
         labels: Mapping[str, str] | None = None,
-        limits: LimitOptions | None = None,
+        limits: SessionOptions | None = None,
     ) -> None:
         self.parent = parent
         self._client = client
         self._children = children
         self._labels = dict(labels or {})
-        self._limits: LimitOptions = deepcopy(limits) or {}
+        self._limits: SessionOptions = deepcopy(limits) or {}
         self._abandoned: list[AsyncWorkspace] = []
         # Where each checkpoint's files are in the session that last carried on from it.
         self._copies: dict[Point, Point] = {}
