@@ -28,6 +28,8 @@ A small write was [tried once before, and taken out](bugs/stalled-uploads-time-o
 | excuse no silence while the lease has much to save | the same, without end |
 | count only the waits of the command's own threads | `dd & while :; do :; done` still voids its timeout |
 
+The adapters time a call of their own through the host's link, so a queue of 250 ms there counted as a slow store. A slow probe is now checked with `show`, which stops at the server and the store.
+
 ## Errors
 
 Time that is lost to failed attempts now counts once it runs 1 s ahead of a quarter of the time that passes, however short each wait is. Lone errors stay below that. A leader says in each append's answer how much it lost to the store's errors, and so does a peer that fetched a block, because the host would see their retries only as latency.
@@ -46,4 +48,4 @@ Counting the failures of the host's fixed read was considered first. It needs no
 
 - A store that stalls only large uploads, and lets each through before it is given up, is taken for a narrow link. [Nothing tells them apart](bugs/buffered-packs-show-no-progress.md), so one of the two must be misjudged, and this is the one that an agent cannot bring about.
 - Errors that take under a quarter of a lease's time are latency. Some threshold is needed, since every store fails a request now and then.
-- The adapters also time a call of their own through the host's link. If a lease fills that link until the call is 250 ms slower, and the framework's time limit then runs out, the trial has no score. That is by reading.
+- A queue on the host's link that delays the adapters' probe by 1.5 s still passes for a silence there, and voids a trial that then runs out of time. That is by reading.

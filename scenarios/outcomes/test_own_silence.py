@@ -2,9 +2,10 @@
 
 import threading
 import time
+from pathlib import Path
 
-from adapters.test_harbor_scores import TASK, WAITING, add_task
-from harness import TRIGGER, Request, Scene, eventually, promise
+from adapters.test_harbor_scores import TASK, WAITING, add_task, agent
+from harness import TRIGGER, Cluster, Request, Scene, eventually, promise
 from harness.labs import harbor_trial
 
 SAVE = "dd if=/dev/urandom of=/tmp/data bs=1M count=1 conv=fsync"
@@ -42,3 +43,22 @@ def test_an_agents_own_save_takes_no_score_away(scene: Scene) -> None:
     trial = harbor_trial(cluster, TASK, SAVE, "oracle", WAITING)
     assert trial["agent_execution"], trial
     promise(trial["reward_valid"], trial["exception_info"])
+
+
+def test_a_queue_on_the_hosts_link_holds_no_trial_up(scene: Scene, cluster: Cluster) -> None:
+    link = scene.link(cluster.address("host-0"))
+    cluster.call("cluster", "down")
+    cluster.call("cluster", "up", "--runtime=runc", f"--host-arg=--advertise={link.url}")
+    add_task(cluster, "false")
+    full = Path("full").resolve()
+    link.watch = lambda _: setattr(link, "delay", 0.4 * TRIGGER * full.exists())
+    body = """
+        await asyncio.sleep(2)
+        before = environment._disturbance.held_up
+        open("full", "w").close()
+        await asyncio.sleep(12)
+        open("held-up", "w").write(str(environment._disturbance.held_up - before))
+        os.remove("full")"""
+    harbor_trial(cluster, TASK, "", agent(body))
+    # A stall of this machine is a real outage. Were the queue one too, nearly all 12 s would count.
+    promise(float(Path("held-up").read_text()) < 9)

@@ -291,8 +291,10 @@ class DisposableSession:
             reply = await servers.call_unnoticed("exec/read", body)
             took = time.monotonic() - began
             if pace.is_slow(took) and took < SILENCE_MAX:
-                # A busy event loop slows every call on it, so the call is timed again outside it.
-                timing = functools.partial(servers.time_apart, "exec/read", body, SILENCE_MAX)
+                # A busy event loop slows every call on it, so another is timed outside it.
+                # The task can fill its host's link, so this one stops at the server and the store.
+                about = {"session": self.workspace.session}
+                timing = functools.partial(servers.time_apart, "show", about, SILENCE_MAX)
                 again = await anyio.to_thread.run_sync(timing, abandon_on_cancel=True, limiter=turn)
                 took = min(took, again)
             return reply, took
