@@ -8,9 +8,11 @@
 
 **Fix.** A container's seccomp profile answers `F_SETLEASE` with `EAGAIN`, which a program also gets whenever another process has the file open.
 
+A sandbox's filter does the same, since the host would break a lease there with `SIGIO` (`test_a_sandbox_grants_no_file_lease`).
+
 **Options that lost.** Waiting for the lease to break would cost each command 45 s, and the holder can take another. Using the last table that was read would mend neither `get` nor `put`. Neither was built.
 
-**What is left.** A program outside the container, on the same mount, can still take a lease. `test_a_file_lease_from_outside_holds_up_no_command` in `scenarios/mounts/test_file_leases.py` is the expected failure.
+**What is left.** A program outside every sandbox and container, on the same mount, can still take a lease. `test_a_file_lease_from_outside_holds_up_no_command` in `scenarios/mounts/test_file_leases.py` is the expected failure.
 
 **Tests.** `test_a_file_lease_holds_up_no_command` and `test_only_leases_are_kept_from_fcntl` in `scenarios/outcomes/test_own_doings.py`.
 

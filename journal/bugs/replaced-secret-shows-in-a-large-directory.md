@@ -6,6 +6,8 @@
 
 **Fix.** Such a sandbox is refused, with the advice to give the secret a directory of its own.
 
-**What is left.** If the machine replaces the secret's directory itself, the secret shows until `enter` next looks and ends the sandbox. Between commands nothing looks, so a daemon can read it at leisure, as the expected failure `test_a_daemon_cannot_read_a_secret_whose_directory_is_replaced` shows. Stand-ins for every directory above it would close that, at the price of hiding the machine's new files in all of them. That was not built.
+If the machine replaced the secret's directory itself, a daemon could still read the secret at leisure. So every read-only directory above a named secret now gets a stand-in, at the price of hiding the machine's new entries in all of them. With a secret five directories deep, a sandbox went from 38 mounts to 95, and its first command from 30 ms to 38 (medians of 15, on a debug build and a busy machine). `test_a_daemon_cannot_read_a_secret_whose_directory_is_replaced` tests that.
+
+**What is left.** A shared directory must take new names, so it cannot be a stand-in, and refusing it would refuse `--share ~` to anyone with a token in `~/.config`. forklog's own directories would cost every sandbox a mount for each entry of `/etc`. For these, and below a directory that is too large, there is only the watch, which does not look between commands. That test's last case is the expected failure.
 
 **Test.** `a_token_that_could_not_be_kept_hidden_is_refused` in `crates/cli/tests/commands/machine_changes.rs`.

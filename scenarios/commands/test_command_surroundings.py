@@ -85,9 +85,7 @@ def test_a_fork_keeps_its_familys_small_limit_on_processes(scene: Scene) -> None
         promise(done.out == "64\n", done)
 
 
-@pytest.mark.parametrize(
-    "limit", ["--memory=64m", "--cpus=1", "--network=out", "--network=192.0.2.7"]
-)
+@pytest.mark.parametrize("limit", ["--memory=64m", "--cpus=1", "--network=192.0.2.7"])
 def test_enter_and_run_refuse_a_limit_that_they_cannot_keep(apart: Cluster, limit: str) -> None:  # noqa: F811
     (session,) = apart.call("fork", apart.create(None, limit))["children"]
     results = [apart.run("run", session, "--", "touch", "ran")]

@@ -42,6 +42,8 @@ def test_a_pause_delivers_what_a_container_sent(scene: Scene, apart: Cluster) ->
 
 def test_run_delivers_what_its_command_sent(scene: Scene, apart: Cluster) -> None:  # noqa: F811
     def run(send: str) -> None:
-        apart.run("run", apart.create(), "--", "bash", "-ec", send).ok()
+        apart.run(
+            "run", apart.create(None, f"--network=out,{NEAR}"), "--", "bash", "-ec", send
+        ).ok()
 
     promise(not any(is_cut_silently(scene, apart, run) for _ in range(5 if TRIGGER else 1)))

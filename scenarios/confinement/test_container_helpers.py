@@ -79,7 +79,10 @@ def test_a_dead_network_helper_is_not_the_commands_doing(scene: Scene, apart: Cl
 def test_a_sandboxs_dead_helper_is_not_the_commands_doing(scene: Scene, apart: Cluster) -> None:
     Path("page").write_text("text")
     scene.spawn(*apart.inside, "busybox", "httpd", "-f", "-p", f"{NEAR}:8000")
-    mount, fetch = apart.resume(), f"timeout 5 busybox wget -qO- http://{NEAR}:8000/page"
+    mount, fetch = (
+        apart.resume(apart.create(None, f"--network=out,{NEAR}")),
+        f"timeout 5 busybox wget -qO- http://{NEAR}:8000/page",
+    )
     usual = [*apart.inside]
     apart.inside += ["prlimit", "--nofile=256:"]
     eventually(lambda: apart.enter(mount, fetch).out == "text")

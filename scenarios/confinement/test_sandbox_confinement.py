@@ -77,20 +77,29 @@ def test_it_cannot_read_its_callers_keys(probe: Path, cluster: Cluster, flags: l
     promise(seen == "#\n", seen)
 
 
-@known_issue(
+replaced = known_issue(
     harm="security",
-    text="If the machine replaces a secret's whole directory, a sandbox's processes can read the"
-    " secret until `enter` or `run` ends the sandbox. Between commands, nothing looks for that.",
+    text="If the machine replaces one of forklog's own directories, or a secret's directory below a"
+    " `--share`, a sandbox's processes can read it until `enter` or `run` ends the sandbox.",
 )
-def test_a_daemon_cannot_read_a_secret_whose_directory_is_replaced(scene: Scene) -> None:
-    sh("mkdir keys; echo old > keys/token", scene.directory)
-    token = scene.directory / "keys/token"
+
+
+@pytest.mark.parametrize(
+    ("renewed", "is_shared"),
+    [("team/keys", False), ("team", False), pytest.param("team", True, marks=replaced)],
+)
+def test_a_daemon_cannot_read_a_secret_whose_directory_is_replaced(
+    scene: Scene, renewed: str, is_shared: bool
+) -> None:
+    make = "mkdir -p team/keys; echo key > team/keys/token"
+    sh(make, scene.directory)
+    token = scene.directory / "team/keys/token"
     cluster = scene.up(f"--host-arg=--hide={token}")
-    mount = cluster.resume()
+    mount, flags = cluster.resume(), [f"--share={scene.directory}"] * is_shared
     daemon = f"until [ -e go ]; do sleep 0.1; done; cat {token} > seen; touch done"
-    assert not cluster.enter(mount, f"cat {token}; ({daemon}) > /dev/null 2>&1 &").ok().out
-    renewal = "rm -r keys; mkdir keys" if TRIGGER else "rm keys/token"
-    sh(f"{renewal}; echo new > keys/token", scene.directory)
+    script = f"cat {token}; ({daemon}) > /dev/null 2>&1 &"
+    assert not cluster.enter(mount, script, *flags).ok().out
+    sh(f"rm -r {renewed if TRIGGER else token}; {make}", scene.directory)
     (mount.path / "go").touch()
     eventually((mount.path / "done").exists)
     promise(not (mount.path / "seen").read_text())

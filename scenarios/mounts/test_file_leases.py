@@ -26,7 +26,7 @@ def hold(scene: Scene, mount: Mount, on_break: signal.Handlers) -> subprocess.Po
 
 @known_issue(
     harm="crash or hang",
-    text="Outside the containers of `exec`, which refuse `F_SETLEASE`, a host breaks a program's"
+    text="Outside sandboxes and containers, which refuse `F_SETLEASE`, a host breaks a program's"
     " write lease with `SIGIO` when it opens the file: in a save or a command's start before Linux"
     " 6.18 or as an ordinary user, and otherwise in a pause or after a killed call. Such a save"
     " waits up to 45 s for a program that keeps its lease.",
@@ -42,6 +42,14 @@ def test_a_save_breaks_no_file_lease(scene: Scene) -> None:
     promise(program.returncode == 0)
 
 
+def test_a_sandbox_grants_no_file_lease(cluster: Cluster) -> None:
+    mount = cluster.resume()
+    words = ["python3", "-c", HOLD, "file", signal.SIG_DFL.value]
+    cluster.run("enter", mount.path, "--", *words, False, given=b"\n").ok()
+    done = cluster.run("enter", mount.path, "--", *words, True, given=b"\n")
+    promise("BlockingIOError" in done.err, done)
+
+
 def test_a_pause_waits_for_no_file_lease(scene: Scene, cluster: Cluster) -> None:
     mount = cluster.resume()
     hold(scene, mount, signal.SIG_IGN)
@@ -52,7 +60,7 @@ def test_a_pause_waits_for_no_file_lease(scene: Scene, cluster: Cluster) -> None
 
 @known_issue(
     harm="other",
-    text="A program outside a container that keeps a write lease on the container's `/etc/group`"
+    text="A program of the machine's that keeps a write lease on a container's `/etc/group`"
     " makes `exec` there `unavailable` for 45 s.",
 )
 def test_a_file_lease_from_outside_holds_up_no_command(scene: Scene, cluster: Cluster) -> None:

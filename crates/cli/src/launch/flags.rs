@@ -71,7 +71,7 @@ impl LaunchFlags {
     pub fn sharing(&self, home: Option<PathBuf>, root: &Path) -> Result<Sharing> {
         let set = |paths: &[PathBuf]| paths.iter().cloned().collect();
         let (paths, private) = (set(&self.share), set(&self.private));
-        let sharing = Sharing { paths, private, net: self.share_net, is_offline: false, home };
+        let sharing = Sharing { paths, private, net: self.share_net, network: None, home };
         sharing.check((!self.in_place).then_some(root)).map(|()| sharing)
     }
 

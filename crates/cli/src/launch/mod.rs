@@ -17,6 +17,7 @@ use forklog_client::{LEASE_VARIABLE, WORKSPACE_VARIABLE};
 use forklog_core::retry::FOREVER;
 use forklog_core::{Error, Result};
 use forklog_exec::{LeaseMount, Sandbox, Sharing, to_cover};
+use forklog_protocol::api::Network;
 use serde_json::Value;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
@@ -51,8 +52,8 @@ pub struct Launcher<'a> {
     environment: Environment,
     /// Where the command sees the workspace.
     root: PathBuf,
-    /// Whether the session was given no network.
-    is_offline: bool,
+    /// The one that the session was given.
+    network: Option<Network>,
     /// When the time limit passes.
     deadline: Instant,
     cx: &'a Context,
@@ -62,10 +63,10 @@ impl<'a> Launcher<'a> {
     pub async fn new(mount: LeaseMount, flags: &'a LaunchFlags, cx: &'a Context) -> Result<Self> {
         let deadline = Instant::now() + flags.time_limit.unwrap_or(FOREVER);
         let environment = flags.environment()?;
-        let (root, is_offline) = (mount.path(), false);
-        let mut launcher = Self { root, is_offline, mount, flags, environment, deadline, cx };
+        let (root, network) = (mount.path(), None);
+        let mut launcher = Self { root, network, mount, flags, environment, deadline, cx };
         let has_own_network = !flags.in_place && !flags.share_net;
-        launcher.is_offline = launcher.ask(move |it| it.check_limits(has_own_network)).await?;
+        launcher.network = launcher.ask(move |it| it.check_limits(has_own_network)).await?;
         if !flags.in_place {
             launcher.root = launcher.ask(LeaseMount::fixed_path).await?.to_string().into();
         }
@@ -112,7 +113,7 @@ impl<'a> Launcher<'a> {
         // One in the workspace is the lease's own already.
         let home = home.map(|(_, home)| PathBuf::from(home));
         let home = home.filter(|home| !home.starts_with(&self.root));
-        Ok(Sharing { is_offline: self.is_offline, ..self.flags.sharing(home, &self.root)? })
+        Ok(Sharing { network: self.network.clone(), ..self.flags.sharing(home, &self.root)? })
     }
 
     fn command(&self, words: &[OsString]) -> Command {

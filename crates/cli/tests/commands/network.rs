@@ -1,4 +1,5 @@
-//! A sandbox's way out. The "machine" is a network namespace of the test's own, with no other link.
+//! A sandbox's way out. The "machine" is a network namespace of the test's own, with a link only to
+//! a second one.
 
 use crate::SMALL;
 use crate::common::{Cluster, Output};
@@ -13,6 +14,16 @@ const MACHINE: &str = r#"
     until [ $(ss -Hltun | wc -l) = 2 ]; do kill -0 $web; kill -0 $dns; sleep 0.05; done
     get() { forklog enter "${@:2}" -- $(command -v busybox) wget -qO- $1:8000/page || echo refused; }"#;
 
+/// Another machine, with a web server at 203.0.113.1.
+const OUTSIDE: &str = r#"
+    unshare --net busybox httpd -f -p 8000 & other=$!
+    trap "kill $web $dns $other" EXIT
+    there() { nsenter --net --target $other "$@"; }
+    until grep -q busybox /proc/$other/comm && [ "$(there ss -Hltn)" ]; do kill -0 $other; sleep 0.05; done
+    ip link add wire type veth peer name wire netns $other
+    ip address add 203.0.113.2/30 dev wire; ip link set wire up
+    there ip address add 203.0.113.1/30 dev wire; there ip link set wire up"#;
+
 fn on_machine(cluster: &Cluster, script: &str) -> Output {
     std::fs::write(cluster.home().join("name_server.py"), include_str!("../common/name_server.py"))
         .unwrap();
@@ -23,18 +34,19 @@ fn on_machine(cluster: &Cluster, script: &str) -> Output {
 }
 
 #[test]
-fn the_network_leads_out_but_not_to_the_machines_loopback_unless_shared() {
+fn the_network_leads_out_but_not_to_the_machine_unless_shared() {
     let cluster = Cluster::with(SMALL);
     let [own, shared] = [(); 2].map(|()| cluster.resume(&cluster.session(""), "").lease);
     let script = format!(
-        "get 198.51.100.1 {own}; get 127.0.0.1 {own}; get 192.88.99.2 {own}
+        "{OUTSIDE}
+        get 203.0.113.1 {own}; get 198.51.100.1 {own}; get 127.0.0.1 {own}; get 192.88.99.2 {own}
         forklog enter {own} -- getent ahostsv4 service.test | grep -om1 198.51.100.1
         forklog enter {own} -- ls /sys/class/net | grep -x tap0
         get 127.0.0.1 {shared} --share-net"
     );
     let output = on_machine(&cluster, &script);
     assert_eq!(
-        output.stdout, "reached\nrefused\nrefused\n198.51.100.1\ntap0\nreached\n",
+        output.stdout, "reached\nrefused\nrefused\nrefused\n198.51.100.1\ntap0\nreached\n",
         "{output}"
     );
 }

@@ -1,7 +1,7 @@
 //! The limits that a session was given, as `enter` and `run` find them without asking a server.
 //!
-//! A sandbox stays in its caller's cgroup and has no packet filter, so the only such limit that it can
-//! keep is to have no network. The cluster's defaults are only for containers.
+//! A sandbox stays in its caller's cgroup and has no packet filter, so the only such limits that it can
+//! keep are no network and the way out. The cluster's defaults are only for containers.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -28,8 +28,8 @@ pub fn record(dir: &Path, given: &Limits) -> io::Result<()> {
 
 impl LeaseMount {
     /// As [`check_live`](Self::check_live), and also refuses limits that a command outside a container
-    /// would not keep to. Returns whether its network must have no way out.
-    pub fn check_limits(&self, has_own_network: bool) -> Result<bool> {
+    /// would not keep to. Returns the network that the session was given.
+    pub fn check_limits(&self, has_own_network: bool) -> Result<Option<Network>> {
         let read = match fs::read_link(self.registration().join(NAME)) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(Limits::default()),
             link => {
@@ -41,14 +41,15 @@ impl LeaseMount {
         let mut unkept = read.map_err(|cause| {
             Error::unavailable(format!("cannot read the session's limits: {cause}"))
         })?;
-        let is_offline =
-            unkept.network.take_if(|it| has_own_network && *it == Network::None).is_some();
+        let needs_filter =
+            |it: &Network| matches!(it, Network::Only(list) if !list.contains(&Default::default()));
+        let network = unkept.network.take_if(|it| has_own_network && !needs_filter(it));
         if !unkept.is_empty() {
             return Err(Error::invalid(format!(
                 "the session was given {unkept}, which this command would not keep to"
             ))
             .with_hint("run it in the lease's container, with `forklog exec`"));
         }
-        Ok(is_offline)
+        Ok(network)
     }
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use forklog_core::{Error, LeaseId, Result};
 use forklog_fuse::may_mount;
 use forklog_host::Sandboxes;
+use forklog_protocol::api::Network;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::{Gid, Signal, Uid, getegid, geteuid, pidfd_send_signal, setsid};
@@ -300,7 +301,8 @@ impl Starter<'_> {
             Some(_) => UnshareFlags::NEWPID,
             None => UnshareFlags::from_bits_retain(wanted.namespaces) - UnshareFlags::NEWNS,
         };
-        let helper = (!wanted.sharing.net && !wanted.sharing.is_offline).then(network::find_helper);
+        let reached = wanted.sharing.network.as_ref().unwrap_or(&Network::Out);
+        let helper = (!wanted.sharing.net && *reached != Network::None).then(network::find_helper);
         let needs_link = matches!(helper, Some(Ok(_)));
         fork_into(namespaces, move || {
             // The starter fails once this socket closes, and must not be the first to report.
@@ -314,7 +316,7 @@ impl Starter<'_> {
             let (made, link) = greeting::receive::<Result<(), String>, 3>(&to_init)
                 .map_err(|cause| format!("its interface did not come: {cause}"))?;
             made?;
-            let connected = Link(link).connect(helper, wanted.is_roots, lifeline);
+            let connected = Link(link).connect(helper, reached, wanted.is_roots, lifeline);
             connected.map_err(|cause| format!("its helper cannot start: {cause}"))
         };
         let connected = helper.map(connect);

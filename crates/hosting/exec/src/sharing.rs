@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use forklog_core::{Error, LeaseId, Result};
+use forklog_protocol::api::Network;
 use serde::{Deserialize, Serialize};
 
 use crate::secrets::real_name;
@@ -18,9 +19,9 @@ pub struct Sharing {
     #[serde(default)]
     pub private: BTreeSet<PathBuf>,
     pub net: bool,
-    /// Whether the lease's own network has no way out. The session decides that, and not a command.
+    /// What the lease's own network reaches, if the session was given a limit. No command decides that.
     #[serde(skip)]
-    pub is_offline: bool,
+    pub network: Option<Network>,
     /// The first command's home, which gets a layer as its caller's does.
     #[serde(skip)]
     pub home: Option<PathBuf>,

@@ -20,6 +20,7 @@ mod request;
 #[cfg(any())]
 mod main_static;
 
+pub use program::egress;
 pub use program::process_tree::{Found, Killer};
 pub use program::sandbox::{GREETING_BYTES_MAX, NAME as SANDBOX_INIT_NAME};
 pub use program::wire::{Order, Report, Size, Step, VERSION};

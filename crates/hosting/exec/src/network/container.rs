@@ -17,10 +17,8 @@ use rustix::thread::{UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
 use super::reach::{Reach, is_metadata};
 use super::routes::Routes;
-use super::{GATEWAY, RESOLVER, RESOLVER_SETTINGS, SUBNET, arrivals, departures, filter};
-use super::{
-    name_server_in, prepare_namespace, resolver_settings_without, start_helper, through_helper,
-};
+use super::{GATEWAY, RESOLVER, RESOLVER_SETTINGS, SUBNET, arrivals, departures, filter, guard};
+use super::{name_server_in, prepare_namespace, resolver_settings, start_helper, through_helper};
 use crate::process::exited;
 
 const INTERFACE: &CStr = c"eth0";
@@ -41,18 +39,21 @@ impl ContainerNetwork {
         if *network == Network::None {
             return Ok(None);
         }
-        let reach = Reach::of(network)?;
+        let reach = Reach::of(network);
         let routes = make_namespace(path)?;
         let (lifeline, held) = io::pipe()?;
         let interface = OsStr::from_bytes(INTERFACE.to_bytes());
         let target = ["--netns-type=path".as_ref(), path.as_os_str(), interface];
-        let helper = start_helper(&target, lifeline).map_err(io::Error::other)?;
+        let become_guarded = guard::start(network)?;
+        let helper = in_new_thread(|| {
+            become_guarded()?;
+            start_helper(&target, lifeline).map_err(io::Error::other)
+        })?;
         filter::attach(helper, &reach)?;
         let arrivals =
             (!reach.is_open()).then(|| filter_arrivals(path, &reach.allowed)).transpose()?;
         // With these a refused connection fails at once, where the filter would let it time out.
         routes.remove_default(GATEWAY)?;
-        reach.refused.into_iter().try_for_each(|network| routes.refuse(network))?;
         for network in reach.allowed.into_iter().filter(|it| !is_metadata(*it)) {
             routes.add(network, GATEWAY)?;
         }
@@ -78,9 +79,9 @@ impl ContainerNetwork {
     /// it names a server only if the list has the helper's.
     pub fn resolver_settings(network: &Network) -> io::Result<String> {
         let machines = fs::read_to_string(RESOLVER_SETTINGS).unwrap_or_default();
-        let reach = Reach::of(network)?;
+        let reach = Reach::of(network);
         if reach.is_open() {
-            return Ok(resolver_settings_without(&machines, &reach.refused).unwrap_or(machines));
+            return Ok(resolver_settings(&machines).unwrap_or(machines));
         }
         Ok(match reach.allowed.iter().any(|it| it.contains(&RESOLVER)) {
             true => through_helper(&machines, |line| name_server_in(line).is_some()),

@@ -51,7 +51,7 @@ pub fn attach(helper: Pid, reach: &Reach) -> io::Result<()> {
     }
 }
 
-fn program(Reach { allowed, refused }: &Reach) -> Vec<sock_filter> {
+fn program(Reach { allowed }: &Reach) -> Vec<sock_filter> {
     let step = |code: u32, k| sock_filter { code: code as u16, jt: 0, jf: 0, k };
     let skip_next_unless = |value| sock_filter { jf: 1, ..step(BPF_JMP | BPF_JEQ, value) };
     let skip_next_if = |value| sock_filter { jt: 1, ..step(BPF_JMP | BPF_JEQ, value) };
@@ -62,7 +62,7 @@ fn program(Reach { allowed, refused }: &Reach) -> Vec<sock_filter> {
         skip_next_if(libc::ETH_P_IP as u32),
         step(BPF_RET, DROP),
     ];
-    let dropped = NEVER.iter().chain(&METADATA).chain(refused);
+    let dropped = NEVER.iter().chain(&METADATA);
     let rules = dropped.map(|it| (it, DROP)).chain(allowed.iter().map(|it| (it, PASS)));
     for (network, verdict) in rules {
         program.extend([
@@ -85,8 +85,8 @@ mod tests {
     /// The kernel runs the filter on a pair of local sockets, so no packet goes to any network.
     fn passes(allowed: &str, protocol: libc::c_int, destination: &str) -> bool {
         let (sender, receiver) = UnixDatagram::pair().unwrap();
-        let [allowed, refused] = [allowed, "203.0.113.7/32"].map(|it| vec![it.parse().unwrap()]);
-        let mut program = program(&Reach { allowed, refused });
+        let allowed = vec![allowed.parse().unwrap()];
+        let mut program = program(&Reach { allowed });
         let program = libc::sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
         let (fd, size) = (receiver.as_raw_fd(), size_of_val(&program) as u32);
         let program = (&raw const program).cast();
@@ -113,7 +113,7 @@ mod tests {
         for never in ["169.254.0.1", "169.254.255.255", "127.0.0.1", "0.0.0.0", "224.0.0.251"] {
             assert!(!passes(all, libc::ETH_P_IP, never), "{never}");
         }
-        for refused in ["100.100.100.200", "168.63.129.16", "192.0.0.192", "203.0.113.7"] {
+        for refused in ["100.100.100.200", "168.63.129.16", "192.0.0.192"] {
             assert!(!passes(all, libc::ETH_P_IP, refused), "{refused}");
         }
         for other in [libc::ETH_P_IPV6, libc::ETH_P_8021Q] {

@@ -1,12 +1,14 @@
 //! The network of a sandbox or a container: a loopback, and a way out through slirp4netns.
 //!
 //! Routes say where a command may connect, and no command has the capability to change them. A
-//! container's root has raw sockets, which ignore routes, so its packets also pass a [`filter`].
+//! container's root has raw sockets, which ignore routes, so its packets also pass a [`filter`]. The
+//! machine's own addresses can change, so a [`guard`] checks each destination for those.
 
 mod arrivals;
 mod container;
 mod departures;
 mod filter;
+mod guard;
 mod reach;
 mod routes;
 mod sandbox;
@@ -98,16 +100,8 @@ fn start_helper(target: &[&OsStr], lifeline: PipeReader) -> Result<Pid, String> 
 /// The settings that a sandbox needs in place of the machine's, if those name a server that it cannot
 /// reach: one on the machine's loopback, as systemd's is, or at a metadata address, as some clouds' are.
 pub fn resolver_settings(machines: &str) -> Option<String> {
-    resolver_settings_without(machines, &[])
-}
-
-fn resolver_settings_without(machines: &str, refused: &[Ipv4Net]) -> Option<String> {
     let is_out_of_reach = |server: IpAddr| match server {
-        IpAddr::V4(server) => {
-            server.is_loopback()
-                || is_metadata(server.into())
-                || refused.iter().any(|it| it.contains(&server))
-        }
+        IpAddr::V4(server) => server.is_loopback() || is_metadata(server.into()),
         IpAddr::V6(server) => server.is_loopback(),
     };
     let is_replaced = |line: &str| name_server_in(line).is_some_and(is_out_of_reach);
@@ -131,15 +125,13 @@ mod tests {
     #[test]
     fn only_a_resolver_that_is_out_of_reach_is_replaced() {
         assert_eq!(resolver_settings("nameserver 192.0.2.1\n# nameserver 127.0.0.1\n"), None);
-        let own = ["192.0.2.9/32".parse().unwrap()];
         for servers in [
             "nameserver\t127.0.0.53\r\nnameserver ::1",
             "nameserver 169.254.20.10",
             "nameserver 168.63.129.16",
-            "nameserver 192.0.2.9",
         ] {
             assert_eq!(
-                resolver_settings_without(&format!("{servers}\nsearch lab\n"), &own).unwrap(),
+                resolver_settings(&format!("{servers}\nsearch lab\n")).unwrap(),
                 "nameserver 192.88.99.3\nsearch lab\n"
             );
         }

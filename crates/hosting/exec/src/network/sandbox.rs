@@ -6,9 +6,11 @@ use std::io::{self, PipeReader};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::PathBuf;
 
+use forklog_protocol::api::Network;
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use super::guard;
 use super::routes::Routes;
 use super::{GATEWAY, HELPER, MTU, OWN_ADDRESS, SANDBOX_INTERFACE, SUBNET, helper_arguments};
 use crate::init;
@@ -39,19 +41,28 @@ impl Link {
         Ok(Self([interface, namespace("net")?, namespace("user")?]))
     }
 
-    /// Connects it to the machine's network, apart from its loopback, until the other end of
-    /// `lifeline` closes. The process must have one thread, and be in the machine's namespaces.
-    pub fn connect(self, helper: PathBuf, is_roots: bool, lifeline: PipeReader) -> io::Result<()> {
+    /// Connects it to what the machine can reach, and to those of its own addresses that `reached` names,
+    /// until the other end of `lifeline` closes. The process must have one thread, and be in the machine's
+    /// namespaces. It must make no connection of its own afterwards.
+    pub fn connect(
+        self,
+        helper: PathBuf,
+        reached: &Network,
+        is_roots: bool,
+        lifeline: PipeReader,
+    ) -> io::Result<()> {
         let [interface, network, user] = &self.0;
         let path = |fd: &OwnedFd| format!("/proc/self/fd/{}", fd.as_raw_fd());
-        for fd in self.0.iter().map(AsFd::as_fd).chain([lifeline.as_fd()]) {
+        let calls = guard::hold_calls()?;
+        for fd in self.0.iter().map(AsFd::as_fd).chain([lifeline.as_fd(), calls.as_fd()]) {
             fcntl_setfd(fd, FdFlags::empty())?;
         }
         // The helper takes a descriptor for each of the sandbox's connections.
         let most = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
         let (mut standby, _program) = init::command("standby")?;
-        standby.args([interface.as_raw_fd(), lifeline.as_raw_fd()].map(|fd| fd.to_string()));
+        let fds = [interface.as_raw_fd(), lifeline.as_raw_fd(), calls.as_raw_fd()];
+        standby.args(fds.map(|fd| fd.to_string())).arg(guard::exceptions(reached));
         standby.arg(helper).args(helper_arguments(&lifeline));
         standby.args((!is_roots).then(|| format!("--userns-path={}", path(user))));
         standby.args(["--netns-type=path", &path(network), SANDBOX_INTERFACE]);

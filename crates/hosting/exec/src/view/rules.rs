@@ -193,13 +193,20 @@ impl Rules {
         Ok(())
     }
 
-    /// A cover on the machine's own name would go when that is replaced, as a token is at its renewal.
-    /// A layer's names are the view's already. Returns the directory that shows the name.
+    /// A cover on the machine's own name would go when that is replaced, as a token is at its renewal,
+    /// or when any directory above it is. A layer's names are the view's already. Returns the directory that shows the name.
     fn keep_name_covered<'a>(&mut self, secret: &'a Path) -> Option<&'a Path> {
         let dir = self.dir_that_shows(secret)?;
-        if self.nearest(dir).1 == Rule::ReadOnly && can_stand_in(dir) {
-            self.by_path.insert(dir.to_owned(), Rule::ReadOnly);
-            self.stand_ins.insert(dir.to_owned());
+        for above in dir.ancestors().take_while(|it| *it != Path::new("/dev")) {
+            match self.nearest(above).1 {
+                Rule::ReadOnly if can_stand_in(above) => {
+                    self.by_path.insert(above.to_owned(), Rule::ReadOnly);
+                    self.stand_ins.insert(above.to_owned());
+                }
+                // The machine does not replace its temporary directories.
+                Rule::Empty | Rule::Run | Rule::Proc => break,
+                _ => {}
+            }
         }
         Some(dir)
     }

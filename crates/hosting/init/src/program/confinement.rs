@@ -4,6 +4,8 @@
 //! keyrings it could read their keys, and pass notes to its siblings. A new session keyring would not
 //! do, since any process of a user can link that user's other keyring by its number.
 //!
+//! It also gets no file lease, which the host would break with `SIGIO` when it opens the file to save it.
+//!
 //! A second filter keeps a container's command that has no cgroup from shedding its mark.
 
 use super::sys::{self, Instruction, Result};
@@ -11,6 +13,7 @@ use super::sys::{self, Instruction, Result};
 const TIOCSTI: u32 = 0x5412;
 /// On a virtual console this can paste a selection.
 const TIOCLINUX: u32 = 0x541c;
+const F_SETLEASE: u32 = 1024;
 
 /// One way of making system calls. A 64-bit kernel takes those of 32-bit programs too.
 struct Convention {
@@ -19,43 +22,47 @@ struct Convention {
     ioctl: [u32; 2],
     /// That of `add_key`, which `request_key` and `keyctl` follow.
     add_key: u32,
+    /// A 32-bit program also has `fcntl64`.
+    fcntl: [u32; 2],
 }
 
 const CONVENTIONS: [Convention; 2] = if cfg!(target_arch = "x86_64") {
     [
-        Convention { architecture: 0xc000_003e, ioctl: [16, 514], add_key: 248 },
-        Convention { architecture: 0x4000_0003, ioctl: [54, 54], add_key: 286 },
+        Convention { architecture: 0xc000_003e, ioctl: [16, 514], add_key: 248, fcntl: [72, 72] },
+        Convention { architecture: 0x4000_0003, ioctl: [54, 54], add_key: 286, fcntl: [55, 221] },
     ]
 } else {
     [
-        Convention { architecture: 0xc000_00b7, ioctl: [29, 29], add_key: 217 },
-        Convention { architecture: 0x4000_0028, ioctl: [54, 54], add_key: 309 },
+        Convention { architecture: 0xc000_00b7, ioctl: [29, 29], add_key: 217, fcntl: [25, 25] },
+        Convention { architecture: 0x4000_0028, ioctl: [54, 54], add_key: 309, fcntl: [55, 221] },
     ]
 };
 const X32_BIT: u32 = 0x4000_0000;
 
 /// Where `seccomp_data` has these. The kernel ignores the upper half of an ioctl's request.
-const NUMBER_AT: u32 = 0;
+pub const NUMBER_AT: u32 = 0;
 const ARCHITECTURE_AT: u32 = 4;
 const REQUEST_AT: u32 = 24;
 
-const LOAD: u16 = 0x20;
+pub const LOAD: u16 = 0x20;
 const AND: u16 = 0x54;
-const IF_EQUAL: u16 = 0x15;
+pub const IF_EQUAL: u16 = 0x15;
 const IF_AT_LEAST: u16 = 0x35;
-const RETURN: u16 = 0x06;
-const ALLOW: u32 = 0x7fff_0000;
+pub const RETURN: u16 = 0x06;
+pub const ALLOW: u32 = 0x7fff_0000;
 /// With `EPERM`, as under Docker.
 const REFUSE: u32 = 0x5_0001;
+/// With `EAGAIN`, as if another process had the file open.
+const REFUSE_LEASE: u32 = 0x5_000b;
+/// Without it, kernels before 5.16 slow a filtered process down against speculation.
+pub const FLAG_SPEC_ALLOW: usize = 4;
 
 /// It holds for this process and whatever it starts. The process needs `CAP_SYS_ADMIN`, since
 /// set-id programs are to go on working.
 pub fn confine() -> Result {
-    const FILTER: [[Instruction; 14]; 3] =
-        [part_for(&CONVENTIONS[0]), part_for(&CONVENTIONS[1]), [step(RETURN, REFUSE); 14]];
-    /// Without it, kernels before 5.16 slow a filtered process down against speculation.
-    const FLAG_SPEC_ALLOW: usize = 4;
-    sys::add_call_filter(FILTER.as_flattened(), FLAG_SPEC_ALLOW)
+    const FILTER: [[Instruction; 20]; 3] =
+        [part_for(&CONVENTIONS[0]), part_for(&CONVENTIONS[1]), [step(RETURN, REFUSE); 20]];
+    sys::add_call_filter(FILTER.as_flattened(), FLAG_SPEC_ALLOW).map(drop)
 }
 
 /// From now on, setting the limit that is the [mark](super::process_tree::mark_as) changes nothing. It
@@ -67,9 +74,6 @@ pub fn keep_mark() -> Result {
     const RLIMIT_RSS: u32 = 5;
     const PRETEND: u32 = 0x5_0000;
     const CALLS: [u32; 2] = if cfg!(target_arch = "x86_64") { [160, 302] } else { [164, 261] };
-    const fn argument(index: u32, half: u32) -> Instruction {
-        step(LOAD, 16 + 8 * index + 4 * half)
-    }
     let [setrlimit, prlimit] = CALLS;
     let filter = [
         step(LOAD, NUMBER_AT),
@@ -92,16 +96,22 @@ pub fn keep_mark() -> Result {
         step(RETURN, ALLOW),
         step(RETURN, REFUSE),
     ];
-    sys::add_call_filter(&filter, 0)
+    sys::add_call_filter(&filter, 0).map(drop)
 }
 
 /// A call of another convention goes on past its end.
-const fn part_for(convention: &Convention) -> [Instruction; 14] {
+const fn part_for(convention: &Convention) -> [Instruction; 20] {
     [
         step(LOAD, ARCHITECTURE_AT),
-        jump(IF_EQUAL, convention.architecture, 0, 12),
+        jump(IF_EQUAL, convention.architecture, 0, 18),
         step(LOAD, NUMBER_AT),
         step(AND, !X32_BIT),
+        jump(IF_EQUAL, convention.fcntl[0], 1, 0),
+        jump(IF_EQUAL, convention.fcntl[1], 0, 4),
+        step(LOAD, REQUEST_AT),
+        jump(IF_EQUAL, F_SETLEASE, 1, 0),
+        step(RETURN, ALLOW),
+        step(RETURN, REFUSE_LEASE),
         jump(IF_EQUAL, convention.ioctl[0], 4, 0),
         jump(IF_EQUAL, convention.ioctl[1], 3, 0),
         jump(IF_AT_LEAST, convention.add_key, 0, 5),
@@ -115,11 +125,15 @@ const fn part_for(convention: &Convention) -> [Instruction; 14] {
     ]
 }
 
-const fn step(code: u16, value: u32) -> Instruction {
+pub const fn argument(index: u32, half: u32) -> Instruction {
+    step(LOAD, 16 + 8 * index + 4 * half)
+}
+
+pub const fn step(code: u16, value: u32) -> Instruction {
     jump(code, value, 0, 0)
 }
 
-const fn jump(code: u16, value: u32, skip_if_so: u8, skip_if_not: u8) -> Instruction {
+pub const fn jump(code: u16, value: u32, skip_if_so: u8, skip_if_not: u8) -> Instruction {
     Instruction { code, skip_if_so, skip_if_not, value }
 }
 

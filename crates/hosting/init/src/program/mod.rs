@@ -3,6 +3,7 @@
 mod command;
 mod confinement;
 mod container;
+pub mod egress;
 mod job;
 mod joiner;
 pub mod process_tree;
@@ -21,7 +22,8 @@ use core::ffi::CStr;
 /// [container DIRECTORY]                    a container's first process
 /// sandbox LEASE [root]                     a sandbox's
 /// join CALLER [INIT NAMESPACES]            the parent of a command of `enter`
-/// standby INTERFACE LIFELINE HELPER ...    the parent of a sandbox's network helper
+/// standby INTERFACE LIFELINE CALLS
+///     EXCEPTIONS HELPER ...                the parent of a sandbox's network helper
 /// ```
 ///
 /// # Safety
@@ -40,8 +42,9 @@ pub unsafe fn main(words: &[usize]) -> ! {
             Some(joiner::join(number(2)?, number(3).zip(number(4).map(|it| it as usize))))
         }
         Some(b"standby") => {
+            let (fds, exceptions) = ([number(2)?, number(3)?, number(4)?], word(5)?.to_bytes());
             // SAFETY: as above.
-            Some(unsafe { standby::stand_by(number(2)?, number(3)?, word(4)?, &words[4..]) })
+            Some(unsafe { standby::stand_by(fds, exceptions, word(6)?, &words[6..]) })
         }
         _ if sys::getpid() != 1 => None,
         Some(b"sandbox") => Some(sandbox::serve(word(2)?, word(3).is_some())),

@@ -3,12 +3,13 @@
 //! It holds the interface meanwhile, so programs see a link that is up. The first packet is a query
 //! for the gateway's address. That is lost, and the kernel repeats it until the helper answers.
 //!
-//! It then stays as the helper's parent. What a program has sent before its exit may still be in the
+//! It then stays as the helper's parent and [`guard`]. What a program has sent before its exit may still be in the
 //! sandbox's kernel buffers or in the helper, so that must outlast the sandbox.
 
 use core::ffi::CStr;
 use core::sync::atomic::AtomicI32;
 
+use super::egress::guard;
 use super::process_tree::{each_name, number};
 use super::sys::{self, Fd, Pid, Polled, Result};
 
@@ -21,7 +22,12 @@ const LINGER_PAUSE_MS: u32 = 100;
 ///
 /// # Safety
 /// `words` must hold pointers to C strings, and then a null pointer.
-pub unsafe fn stand_by(interface: Fd, lifeline: Fd, helper: &CStr, words: &[usize]) -> Result {
+pub unsafe fn stand_by(
+    [interface, lifeline, calls]: [Fd; 3],
+    exceptions: &[u8],
+    helper: &CStr,
+    words: &[usize],
+) -> Result {
     sys::prctl(sys::PR_SET_NAME, c"forklog-network".as_ptr() as usize)?;
     let mut polled = [interface, lifeline].map(Polled::readable);
     sys::poll(&mut polled, None);
@@ -33,13 +39,15 @@ pub unsafe fn stand_by(interface: Fd, lifeline: Fd, helper: &CStr, words: &[usiz
     let [helpers_lifeline, _held] = sys::pipe()?;
     let id = sys::fork(&AtomicI32::new(0))?;
     if id == 0 {
+        // With a copy of its own, its calls would wait for ever for a guard that has died.
+        sys::close(calls);
         sys::dup_to(helpers_lifeline, lifeline)?;
         sys::block_signals(false);
         // SAFETY: the caller vouches for the words.
         return Err(unsafe { sys::execve(helper, words, &[0]) });
     }
     let pidfd = sys::pidfd_of(id)?;
-    sys::poll(&mut [pidfd, lifeline].map(Polled::readable), None);
+    guard(calls, exceptions, [pidfd, lifeline], None);
     let deadline = sys::milliseconds() + LINGER_MAX_MS;
     loop {
         let (mut is_sending, is_late) = (false, sys::milliseconds() > deadline);
@@ -55,7 +63,7 @@ pub unsafe fn stand_by(interface: Fd, lifeline: Fd, helper: &CStr, words: &[usiz
         if !is_sending || is_late {
             return Ok(());
         }
-        sys::poll(&mut [], Some(LINGER_PAUSE_MS));
+        guard(calls, exceptions, [-1; 2], Some(LINGER_PAUSE_MS));
     }
 }
 

@@ -70,6 +70,7 @@ numbers! {
     SYS_rt_sigprocmask = 14, 135;
     SYS_ioctl = 16, 29;
     SYS_getpid = 39, 172;
+    SYS_socket = 41, 198;
     SYS_sendto = 44, 206;
     SYS_sendmsg = 46, 211;
     SYS_recvmsg = 47, 212;
@@ -108,6 +109,7 @@ numbers! {
     SYS_pipe2 = 293, 59;
     SYS_prlimit64 = 302, 261;
     SYS_setns = 308, 268;
+    SYS_process_vm_readv = 310, 270;
     SYS_seccomp = 317, 277;
     SYS_pidfd_open = 434, 434;
     SYS_close_range = 436, 436;
@@ -264,10 +266,56 @@ pub struct Instruction {
     pub value: u32,
 }
 
-pub fn add_call_filter(filter: &[Instruction], flags: usize) -> Result {
+/// It returns a descriptor only if the `flags` ask for one.
+pub fn add_call_filter(filter: &[Instruction], flags: usize) -> Result<Fd> {
     const SET_MODE_FILTER: usize = 1;
     let program = [filter.len(), filter.as_ptr() as usize];
-    syscall!(SYS_seccomp, SET_MODE_FILTER, flags, &raw const program).map(drop)
+    syscall!(SYS_seccomp, SET_MODE_FILTER, flags, &raw const program).map(|fd| fd as Fd)
+}
+
+/// A `seccomp_notif`.
+#[repr(C)]
+#[derive(Default)]
+pub struct HeldCall {
+    id: u64,
+    pub thread: Pid,
+    flags: u32,
+    number: u32,
+    architecture: u32,
+    instruction: u64,
+    pub arguments: [u64; 6],
+}
+
+impl HeldCall {
+    pub fn is_sendto(&self) -> bool {
+        self.number as usize == number::SYS_sendto
+    }
+}
+
+pub fn take_held_call(calls: Fd) -> Result<HeldCall> {
+    const SECCOMP_IOCTL_NOTIF_RECV: usize = 0xc050_2100;
+    let mut held = HeldCall::default();
+    syscall!(SYS_ioctl, calls, SECCOMP_IOCTL_NOTIF_RECV, &raw mut held).map(|_| held)
+}
+
+/// Fails the call with `errno`, or lets it go on if that is 0.
+pub fn release_held_call(calls: Fd, held: &HeldCall, errno: Errno) {
+    const SECCOMP_IOCTL_NOTIF_SEND: usize = 0xc018_2101;
+    const GO_ON: u64 = 1 << 32;
+    let answer = [held.id, 0, if errno == 0 { GO_ON } else { u64::from(-errno as u32) }];
+    let _ = syscall!(SYS_ioctl, calls, SECCOMP_IOCTL_NOTIF_SEND, &raw const answer);
+}
+
+pub fn read_memory(process: Pid, place: u64, buffer: &mut [u8]) -> Result {
+    let [own, theirs] = [buffer.as_mut_ptr() as usize, place as usize].map(|it| [it, buffer.len()]);
+    let len = syscall!(SYS_process_vm_readv, process, &raw const own, 1, &raw const theirs, 1)?;
+    if len == buffer.len() { Ok(()) } else { Err(EINVAL) }
+}
+
+pub fn routing_socket() -> Result<Fd> {
+    const AF_NETLINK: usize = 16;
+    const SOCK_RAW: usize = 3;
+    syscall!(SYS_socket, AF_NETLINK, SOCK_RAW | O_CLOEXEC).map(|fd| fd as Fd)
 }
 
 pub fn block_signals(blocks: bool) {
@@ -512,6 +560,10 @@ impl Polled {
 
     pub fn writable(fd: Fd) -> Self {
         Self { fd, wanted: 4, seen: 0 }
+    }
+
+    pub fn has_input(self) -> bool {
+        self.seen & 1 != 0
     }
 
     /// A descriptor whose other end has closed is ready too.

@@ -1,0 +1,116 @@
+//! Keeps the network's helper from the machine's own addresses.
+//!
+//! The helper makes a command's connections from the machine's namespace, so it can reach the machine
+//! itself. A list of addresses to refuse would go stale. So a filter holds each call in which the helper
+//! names a destination, while a *guard* asks the kernel where that address leads just now.
+//!
+//! The helper refuses the loopback by itself, and needs it for the machine's resolver.
+
+use super::confinement::{ALLOW, IF_EQUAL, LOAD, NUMBER_AT, argument, jump, step};
+use super::confinement::{FLAG_SPEC_ALLOW, RETURN};
+use super::sys::{self, Fd, HeldCall, Polled, Result};
+
+const AF_INET: u8 = 2;
+const ECONNREFUSED: sys::Errno = 111;
+const EXCEPTION_BYTES: usize = 20;
+
+/// Destinations on the machine that may be reached. A port of 0 stands for every port.
+pub struct Exception {
+    pub first: u32,
+    pub last: u32,
+    pub port: u16,
+}
+
+/// A guard takes these texts one after another, since that fits in a program's argument.
+impl core::fmt::Display for Exception {
+    fn fmt(&self, out: &mut core::fmt::Formatter<'_>) -> core::fmt::Result {
+        write!(out, "{:08x}{:08x}{:04x}", self.first, self.last, self.port)
+    }
+}
+
+/// Holds those calls of this thread, and of whatever it starts. Returns the descriptor for [`guard`].
+pub fn hold_calls() -> Result<Fd> {
+    const HOLD: u32 = 0x7fc0_0000;
+    const FLAG_NEW_LISTENER: usize = 8;
+    const PR_SET_NO_NEW_PRIVS: usize = 38;
+    let [connect, sendto] = if cfg!(target_arch = "x86_64") { [42, 44] } else { [203, 206] };
+    let filter = [
+        step(LOAD, NUMBER_AT),
+        jump(IF_EQUAL, connect, 3, 0),
+        jump(IF_EQUAL, sendto, 0, 3),
+        // A stream's data goes with an address of no length.
+        argument(5, 0),
+        jump(IF_EQUAL, 0, 1, 0),
+        step(RETURN, HOLD),
+        step(RETURN, ALLOW),
+    ];
+    sys::prctl(PR_SET_NO_NEW_PRIVS, 1)?;
+    sys::add_call_filter(&filter, FLAG_NEW_LISTENER | FLAG_SPEC_ALLOW)
+}
+
+/// Answers the held `calls` until one of `ends` is ready, no call has come for so many `milliseconds`,
+/// or none can come any more. With a time given, it answers one call at most.
+pub fn guard(calls: Fd, exceptions: &[u8], ends: [Fd; 2], milliseconds: Option<u32>) {
+    loop {
+        let mut polled = [calls, ends[0], ends[1]].map(Polled::readable);
+        sys::poll(&mut polled, milliseconds);
+        if !polled[0].has_input() || polled[1].is_ready() || polled[2].is_ready() {
+            return;
+        }
+        // The caller may have been killed meanwhile.
+        if let Ok(call) = sys::take_held_call(calls) {
+            let errno = if is_allowed(&call, exceptions) == Ok(true) { 0 } else { ECONNREFUSED };
+            sys::release_held_call(calls, &call, errno);
+        }
+        if milliseconds.is_some() {
+            return;
+        }
+    }
+}
+
+/// The helper has one thread and is trusted, so the address does not change after it is read.
+fn is_allowed(call: &HeldCall, exceptions: &[u8]) -> Result<bool> {
+    let mut name = [0; 8];
+    let place = call.arguments[if call.is_sendto() { 4 } else { 1 }];
+    sys::read_memory(call.thread, place, &mut name)?;
+    let [family, _, high, low, address @ ..] = name;
+    let (number, port) = (u32::from_be_bytes(address), u32::from_be_bytes([0, 0, high, low]));
+    let covers = |text: &[u8; EXCEPTION_BYTES]| {
+        let digit = |it: &u8| char::from(*it).to_digit(16).unwrap_or(0);
+        let value = |part: &[u8]| part.iter().fold(0, |sum, it| sum << 4 | digit(it));
+        (value(&text[..8])..=value(&text[8..16])).contains(&number)
+            && [0, port].contains(&value(&text[16..]))
+    };
+    if family != AF_INET || address[0] == 127 || exceptions.as_chunks().0.iter().any(covers) {
+        return Ok(true);
+    }
+    leads_away(address)
+}
+
+/// Asks what `ip route get` does. A broadcast or a multicast would reach the machine too.
+fn leads_away(address: [u8; 4]) -> Result<bool> {
+    const RTM_NEWROUTE: u8 = 24;
+    const RTM_GETROUTE: u8 = 26;
+    const NLM_F_REQUEST: u8 = 1;
+    const RTA_DST: u8 = 1;
+    const RTN_UNICAST: u8 = 1;
+    /// These are the places of a message's type and of its route's. Both architectures are little-endian.
+    const TYPES_AT: [usize; 2] = [4, 23];
+    // It is a header of four words, a route of three, and one attribute.
+    let request = [
+        [36, 0, 0, 0],
+        [RTM_GETROUTE, 0, NLM_F_REQUEST, 0],
+        [0; 4],
+        [0; 4],
+        [AF_INET, 32, 0, 0],
+        [0; 4],
+        [0; 4],
+        [8, 0, RTA_DST, 0],
+        address,
+    ];
+    let (socket, mut reply) = (sys::routing_socket()?, [0; 32]);
+    let asked =
+        sys::write(socket, request.as_flattened()).and_then(|_| sys::read(socket, &mut reply));
+    sys::close(socket);
+    asked.map(|_| TYPES_AT.map(|at| reply[at]) == [RTM_NEWROUTE, RTN_UNICAST])
+}
