@@ -14,6 +14,8 @@
 
 **Cost.** A repeat sends its archive again, and takes a turn among the transfers. A first import hashes its data once more. Neither was timed.
 
-**What stays.** `forklog import DIR --key K` still answers its own token's repeat without reading `DIR`: its request is the path. A base from before format 4 has no digest, so its key takes any archive.
+**The same with a directory.** `forklog import DIR --key K` answered a repeat without reading `DIR`, since its request was the path. The client now hashes the bytes that it reads anyway, and the commit records the digest in a row of its own. A repeat reads `DIR`, stores nothing, and compares. An image in a layout is known by its configuration and its layers' digests. Putting the digest into the request would have read every directory twice, and refused the retries of stored keys. `scenarios/stores/test_repeated_starts.py` has the tests.
+
+**What stays.** A base from before format 4 has no digest, so its key takes any archive.
 
 **Tests.** `test_a_key_stands_for_the_files_of_one_archive` and `test_no_other_token_finishes_an_import` in `scenarios/confinement/test_trusting_tokens.py`.

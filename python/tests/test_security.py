@@ -16,7 +16,7 @@ READS = """list show log graph list-bases show-base ls cat diff check export hos
     cluster/status files/open files/chunks pack/read du get check/progress show-lease
     cluster/strangers is-own-mount"""
 WRITES = """create resume sync pause fork spawn merge delete delete-base trim gc
-    import import/begin import/write import/touch import/finish
+    import import/begin import/write import/touch import/finish import/finish-local import/files
     import/share import/index pull commit renew renew-many
     exec exec/read exec/write exec/control exec/kill services forward put"""
 BETWEEN_NODES = ("server/", "host/", "mount/", "cache/")

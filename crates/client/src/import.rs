@@ -8,7 +8,9 @@ use async_trait::async_trait;
 use forklog_core::{BaseId, ChunkRef, Error, ErrorKind, Result};
 use forklog_disk::{Catalog, Digest, GitOwner, ImportOptions, Progress, Selection};
 use forklog_protocol::api::{BeginImport, FinishImport, ImportBegun, TouchImport};
-use forklog_protocol::api::{DIGESTS_MAX, IndexImport, ShareImport};
+use forklog_protocol::api::{
+    DIGESTS_MAX, FinishLocalImport, ImportedFiles, IndexImport, ShareImport,
+};
 use forklog_tree::{Chunks, FixedPath, PackWriter};
 
 use crate::packs::ImportPacks;
@@ -73,7 +75,9 @@ impl Client {
         };
         let source = if no_share { source + " unshared" } else { source };
         let begin = BeginImport { source, name, from, key: key.unwrap_or_else(fresh_key) };
-        let build = async |writer, options| {
+        let read = OnceLock::new();
+        let build = async |writer, options: ImportOptions| {
+            read.get_or_init(|| options.files_read.clone());
             let options = ImportOptions { no_share, refresh_git_index, progress, ..options };
             match kind {
                 Source::Directory => forklog_disk::import(&path, &writer, options).await,
@@ -82,7 +86,27 @@ impl Client {
                 }
             }
         };
-        self.import_with(begin, at, build).await
+        let base = self.import_with(begin.clone(), at, build).await?;
+
+        // The key may have made the base earlier, or in a race with this call.
+        let Some(first) = self.call(&ImportedFiles { base, key: begin.key }).await? else {
+            return Ok(base);
+        };
+        let now = match (read.get().and_then(|files| files.get()), kind) {
+            (Some(files), _) => *files,
+            // A script may remove what it has imported, and then be run again.
+            (None, _) if path.try_exists().is_ok_and(|exists| !exists) => first,
+            (None, Source::Directory) => forklog_disk::digest_directory(&path).await?,
+            (None, Source::Image(selection)) => {
+                forklog_disk::digest_image(&path, selection).await?
+            }
+        };
+        if now != first {
+            let message = format!("this key made base {base} when {path:?} held other files");
+            return Err(Error::new(ErrorKind::KeyReused, message)
+                .with_hint("give each import a key of its own"));
+        }
+        Ok(base)
     }
 
     /// `build` stores a tree, given the options that say what it may share and where it is shown. It
@@ -110,10 +134,10 @@ impl Client {
             import: touch.clone(),
             offered: OnceLock::new(),
         });
-        let build = build(
-            writer,
-            ImportOptions { from, catalog: Some(hints.clone()), at, ..ImportOptions::default() },
-        );
+        let options =
+            ImportOptions { from, catalog: Some(hints.clone()), at, ..ImportOptions::default() };
+        let files_read = options.files_read.clone();
+        let build = build(writer, options);
         let built = tokio::select! {
             biased;
             built = build => built,
@@ -125,7 +149,13 @@ impl Client {
         }
         let root = built?;
         // The server walks the whole tree.
-        let base = self.call_long(&FinishImport { upload, root, key: key.clone() }).await?.base;
+        let imported = match (files_read.get().copied(), key.clone()) {
+            (Some(files), key) => {
+                self.call_long(&FinishLocalImport { upload, root, key, files }).await
+            }
+            (None, key) => self.call_long(&FinishImport { upload, root, key }).await,
+        };
+        let base = imported?.base;
         // Another copy of this import may have finished first, with other files under the same key.
         if let Some(digests) = hints.offered.get().filter(|_| base.0 == upload.family) {
             // The base is whole without its hints.

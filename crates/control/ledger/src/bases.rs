@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::history::SnapshotRef;
 use crate::keys::{self, IdempotencyKey, Outcome, Scope};
 use crate::layout::{BASES, Key};
-use crate::origins::Origin;
+use crate::origins::{LocalFiles, Origin};
 use crate::pins::{self, Use};
 use crate::uploads::{self, Hold, Purpose, Upload};
 use crate::{Reader, Row, Writer, families, mirrors};
@@ -314,6 +314,7 @@ pub async fn name_of(from: &impl Reader, base: &Base) -> Result<Option<String>> 
 pub async fn delete(txn: &mut Txn, base: &Base) -> Result<()> {
     txn.unset::<Base>(base.id);
     txn.unset::<Origin>(base.id);
+    txn.unset::<LocalFiles>(base.id);
     crate::contents::remove(txn, base.id).await?;
     // Another base may have taken the key over.
     let IdempotencyKey { scope, key, request } = base.import.call_key;

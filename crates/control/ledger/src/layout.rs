@@ -22,7 +22,7 @@ use crate::keys::{Digest, Outcome, Scope};
 use crate::leases::{Lost, Released, Terms};
 use crate::limits::Asked;
 use crate::mirrors::{Mirror, Mirrored, Proxy};
-use crate::origins::{Origin, PulledName};
+use crate::origins::{LocalFiles, Origin, PulledName};
 use crate::pins::{Pin, Use};
 use crate::private::{Event, Owned, Pending, Private};
 use crate::repair::Repaired;
@@ -54,6 +54,7 @@ pub const PENDING: u8 = b'q';
 const MIRRORED: u8 = b'r';
 pub(crate) const NAMESPACES: u8 = b't';
 const LABELS: u8 = b'x';
+const LOCAL_FILES: u8 = b'y';
 
 // After a family's number.
 pub const FAMILY: u8 = 0;
@@ -207,6 +208,7 @@ macro_rules! rows {
 rows! {
     Base: |base: BaseId| Key::new(BASES).number(base.0.number);
     BaseName: |name: String| Key::new(NAMES).bytes(name.as_bytes());
+    LocalFiles: |base: BaseId| Key::new(LOCAL_FILES).number(base.0.number);
     Origin: |base: BaseId| Key::new(ORIGINS).number(base.0.number);
     PulledName: |name: String| Key::new(PULLED_NAMES).bytes(name.as_bytes());
     Hint: |(digest, base): (contents::Digest, BaseId)|

@@ -17,6 +17,14 @@ pub(crate) struct Origin {
     archive: Option<[u8; 32]>,
 }
 
+/// A client's digest of the directory or image that it made a base of. Only clients compare it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LocalFiles(pub [u8; 32]);
+
+pub fn record_local_files(txn: &mut Txn, base: BaseId, digest: [u8; 32]) {
+    txn.set(base, &LocalFiles(digest));
+}
+
 pub fn record(txn: &mut Txn, base: BaseId, author: Author) {
     let archive = match author.archive {
         Archive::Read(digest) => Some(digest),

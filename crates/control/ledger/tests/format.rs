@@ -196,6 +196,16 @@ async fn the_row_of_a_startup_is_frozen() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn the_digest_of_a_local_import_is_frozen() -> Result<()> {
+    let shard = Shard::in_memory(ShardId(0)).await;
+    let txn = &mut shard.begin(0).await?;
+    origins::record_local_files(txn, "b-0-1".parse()?, [0x22; 32]);
+    let rows = txn.scan(Bytes::new()..Bytes::from_static(&[0xff]), usize::MAX).await?;
+    assert_eq!(rows, frozen_rows(format!("790101 01{}", "22".repeat(32)).leak()));
+    Ok(())
+}
+
 /// An older server reads a family's row before it forks or resumes, and refuses this version of it.
 #[tokio::test]
 async fn a_family_with_limits_has_a_row_of_version_2() -> Result<()> {

@@ -14,7 +14,7 @@ use futures::TryStreamExt;
 
 use crate::root::{Place, Root};
 use crate::scan::{Found, scan, xattrs_of};
-use crate::{Digest, batches, in_parallel};
+use crate::{Digest, Xattrs, batches, in_parallel};
 
 /// Blocks of zeros are left out of a digest, so it is the same wherever the disk keeps holes.
 const BLOCK_BYTES: u64 = 64 << 10;
@@ -74,7 +74,7 @@ impl Scanned {
     }
 }
 
-fn add_name(hasher: &mut Hasher, found: &Found) {
+pub(super) fn add_name(hasher: &mut Hasher, found: &Found) {
     add(hasher, &found.parent.to_le_bytes());
     add(hasher, found.name().map_or(&[], |name| name));
 }
@@ -96,18 +96,22 @@ fn add_inode(hasher: &mut Hasher, found: &Found, place: Place, block: &mut [u8])
         }
         xattrs_of(file)
     };
-    let mut xattrs = match &found.xattrs {
+    let xattrs = match &found.xattrs {
         Some(xattrs) if found.data.is_empty() => xattrs.clone(),
         _ => found.with_file(place, read)?,
     };
+    add_xattrs(hasher, xattrs);
+    Ok(())
+}
+
+pub(super) fn add_xattrs(hasher: &mut Hasher, mut xattrs: Xattrs) {
     xattrs.sort();
     for (name, value) in xattrs {
         add(hasher, &name);
         add(hasher, &value);
     }
-    Ok(())
 }
 
-fn add(hasher: &mut Hasher, field: &[u8]) {
+pub(super) fn add(hasher: &mut Hasher, field: &[u8]) {
     hasher.update(&field.len().to_le_bytes()).update(field);
 }

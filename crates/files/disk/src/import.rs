@@ -6,13 +6,14 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use forklog_core::{ChunkRef, Error, Reservation, Result, Timestamp, compute};
 use forklog_git::Hash;
 use futures::TryStreamExt;
 
+use super::digest::{self, DirectoryDigest};
 use super::draft::Draft;
 use super::finish::{self, Contents, Replacements};
 use super::git_index::{GitOwner, Tracked};
@@ -40,6 +41,8 @@ pub struct ImportOptions {
     /// a mount that shows this owner.
     pub refresh_git_index: Option<GitOwner>,
     pub progress: Option<OnProgress>,
+    /// An import from a path sets this to a digest of what it read there.
+    pub files_read: Arc<OnceLock<Digest>>,
 }
 
 /// What is on disk, once for each inode, in the order of their numbers in the tree.
@@ -56,7 +59,8 @@ pub async fn import(dir: &Path, writer: &PackWriter, options: ImportOptions) -> 
     let job = Reservation::unlimited();
     let (found, mut shared) =
         futures::try_join!(scan(&root), Shared::new(&options, writer.chunks(), &job))?;
-    let (mut draft, inodes) = compute(move || draft_of(found)).await;
+    let (mut digest, (mut draft, inodes)) =
+        compute(move || (DirectoryDigest::of_names(&found), draft_of(found))).await;
     let source = Arc::new(Source { root, inodes });
     let samples = source.samples().await?;
     let (replacements, ()) = futures::try_join!(
@@ -69,8 +73,9 @@ pub async fn import(dir: &Path, writer: &PackWriter, options: ImportOptions) -> 
 
     let describe = compute(move || Ok(draft.into_items()));
     let store =
-        store_data(&source, replacements, shared.known.clone(), writer, options.progress.clone());
+        store_data(&source, replacements, shared.known.clone(), writer, &options, &mut digest);
     let (extents, mut items) = futures::try_join!(store, describe)?;
+    options.files_read.get_or_init(|| digest.finish());
     items.extend(
         extents.into_iter().chain(replaced).chain(options.at.as_ref().map(FixedPath::item)),
     );
@@ -78,7 +83,7 @@ pub async fn import(dir: &Path, writer: &PackWriter, options: ImportOptions) -> 
 }
 
 /// Also returns the first name that was found for each inode.
-fn draft_of(all: Vec<Found>) -> (Draft, Vec<Found>) {
+pub(super) fn draft_of(all: Vec<Found>) -> (Draft, Vec<Found>) {
     let attributes = |found: &Found| Attributes {
         inode: found.inode,
         xattrs: found.xattrs.clone().unwrap_or_default(),
@@ -187,15 +192,39 @@ impl Contents for Arc<Source> {
 }
 
 /// Up to `BATCH_BYTES` of one file.
-struct Part {
-    ino: Ino,
-    range: Range<u64>,
+pub(super) struct Part {
+    pub ino: Ino,
+    pub range: Range<u64>,
     is_last: bool,
 }
 
 impl Part {
-    fn len(&self) -> u64 {
+    /// Those of all the files, in order.
+    pub fn all_of(inodes: &[Found]) -> Vec<Self> {
+        let mut parts = Vec::new();
+        for (ino, found) in Draft::inos().zip(inodes) {
+            for Range { start, end: data_end } in found.data.iter().cloned() {
+                for start in (start..data_end).step_by(BATCH_BYTES as usize) {
+                    let end = data_end.min(start + BATCH_BYTES);
+                    let is_last = found.data.last().is_some_and(|last| last.end == end);
+                    parts.push(Self { ino, range: start..end, is_last });
+                }
+            }
+        }
+        parts
+    }
+
+    pub fn len(&self) -> u64 {
         self.range.end - self.range.start
+    }
+
+    /// Fills `data`. With a file's first part, it returns those of its xattrs that the scan left.
+    pub fn read(&self, found: &Found, place: Place, data: &mut [u8]) -> io::Result<Xattrs> {
+        let start = self.range.start;
+        found.with_file(place, |file: &File| {
+            file.read_exact_at(data, start)?;
+            if found.xattrs.is_none() && start == 0 { xattrs_of(file) } else { Ok(Xattrs::new()) }
+        })
     }
 }
 
@@ -205,18 +234,10 @@ async fn store_data(
     replacements: Replacements,
     known: Arc<Known>,
     writer: &PackWriter,
-    on_progress: Option<OnProgress>,
+    options: &ImportOptions,
+    digest: &mut DirectoryDigest,
 ) -> Result<Vec<Item>> {
-    let mut parts = Vec::new();
-    for (ino, found) in Draft::inos().zip(&source.inodes) {
-        for Range { start, end: data_end } in found.data.iter().cloned() {
-            for start in (start..data_end).step_by(BATCH_BYTES as usize) {
-                let end = data_end.min(start + BATCH_BYTES);
-                let is_last = found.data.last().is_some_and(|last| last.end == end);
-                parts.push(Part { ino, range: start..end, is_last });
-            }
-        }
-    }
+    let parts = Part::all_of(&source.inodes);
     let mut progress = Progress {
         files_total: parts.iter().filter(|part| part.is_last).count() as u64,
         bytes_total: parts.iter().map(Part::len).sum(),
@@ -229,7 +250,8 @@ async fn store_data(
     let mut written = Known::new();
     let mut items = Vec::new();
     while let Some(batch) = read.try_next().await? {
-        for (part, pieces, xattrs) in batch {
+        for (part, pieces, xattrs, part_digest) in batch {
+            digest.add_part(&part_digest);
             let (ino, mut offset) = (part.ino, part.range.start);
             let xattr = |(name, value)| (Key::Xattr { ino, name }.encode(), value);
             items.extend(xattrs.into_iter().filter(|it| can_hold(Kind::File, it)).map(xattr));
@@ -241,13 +263,13 @@ async fn store_data(
             progress.files += u64::from(part.is_last);
             progress.bytes += part.len();
         }
-        on_progress.iter().for_each(|report| report(progress));
+        options.progress.iter().for_each(|report| report(progress));
     }
     Ok(items)
 }
 
-/// A part's pieces, and with the first part those of the file's xattrs that the scan left.
-type Read = (Part, Vec<Piece>, Xattrs);
+/// A part's pieces, what [`Part::read`] returned, and its digest.
+type Read = (Part, Vec<Piece>, Xattrs, Digest);
 
 fn read_parts(
     source: &Source,
@@ -258,15 +280,11 @@ fn read_parts(
     let (mut cursor, mut cutter) = (source.root.cursor(), Cutter::new(known));
     let mut buffer = vec![0; parts.iter().map(Part::len).max().unwrap_or(0) as usize];
     let read = |part: Part| {
-        let (found, start) = (source.found(part.ino), part.range.start);
-        let data = &mut buffer[..part.len() as usize];
-        let read = |file: &File| {
-            file.read_exact_at(data, start)?;
-            if found.xattrs.is_none() && start == 0 { xattrs_of(file) } else { Ok(Xattrs::new()) }
-        };
-        let xattrs = cursor.at(&found.location, |place| found.with_file(place, read))?;
+        let (found, data) = (source.found(part.ino), &mut buffer[..part.len() as usize]);
+        let xattrs = cursor.at(&found.location, |place| part.read(found, place, data))?;
+        let digest = digest::of_part(&part, data, &xattrs);
         let pieces = if replacements.contains_key(&part.ino) { vec![] } else { cutter.cut(data) };
-        Ok((part, pieces, xattrs))
+        Ok((part, pieces, xattrs, digest))
     };
     parts.into_iter().map(read).collect()
 }

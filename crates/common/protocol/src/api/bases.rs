@@ -92,6 +92,25 @@ pub struct FinishImport {
 }
 call!(FinishImport => Imported, "import/finish", Binary, Write, |c| [c.upload.family]; import by key);
 
+/// As [`FinishImport`], with a digest of the files that the client read, for a repeat to compare.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FinishLocalImport {
+    pub upload: UploadId,
+    pub root: ChunkRef,
+    pub key: String,
+    pub files: [u8; 32],
+}
+call!(FinishLocalImport => Imported, "import/finish-local", Binary, Write, |c| [c.upload.family]; import by key);
+
+/// The digest that [`FinishLocalImport`] gave for a base, if that made it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ImportedFiles {
+    pub base: BaseId,
+    /// The one that it was imported with.
+    pub key: String,
+}
+call!(ImportedFiles => Option<[u8; 32]>, "import/files", Binary, Write, |c| [c.base.0]; import by key);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Imported {
     pub base: BaseId,

@@ -62,10 +62,34 @@ pub async fn import_image(
     match Layout::open(path).await? {
         Ok(layout) => {
             let image = manifest::read(&layout, selection).await?;
+            options.files_read.get_or_init(|| digest_of(&image));
             build(layout, image, Layers::new(&options, writer, job).await?, &options).await
         }
-        Err(stream) => Ok(import_image_archive(stream, selection, writer, options, job).await?.0),
+        Err(stream) => {
+            let files_read = options.files_read.clone();
+            let (root, files) =
+                import_image_archive(stream, selection, writer, options, job).await?;
+            files_read.get_or_init(|| files);
+            Ok(root)
+        }
     }
+}
+
+/// What [`import_image`] would give as [`ImportOptions::files_read`]. It stores nothing.
+pub async fn digest_image(path: &Path, selection: &Selection) -> Result<Digest> {
+    match Layout::open(path).await? {
+        Ok(layout) => Ok(digest_of(&manifest::read(&layout, selection).await?)),
+        Err(stream) => crate::digest_archive(stream, &Reservation::unlimited()).await,
+    }
+}
+
+/// A configuration is named by its own digest.
+fn digest_of(image: &Image) -> Digest {
+    let mut hasher = blake3::Hasher::new();
+    for layer in &image.layers {
+        hasher.update(&layer.diff_id);
+    }
+    hasher.update(image.config_name.as_bytes()).finalize().into()
 }
 
 /// As [`import_image`], from a tar stream. It charges `job` for what grows with the image.

@@ -11,8 +11,10 @@ use forklog_ledger::bases::{self, Base, Import};
 use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_ledger::{Reader, finish, origins, pins, uploads};
 use forklog_log::Txn;
-use forklog_protocol::api::{BASES_SHARD, BeginImport, FinishImport};
-use forklog_protocol::api::{ImportBegun, Imported, ReadPack, TouchImport, WritePack};
+use forklog_protocol::api::{BASES_SHARD, BeginImport, FinishImport, FinishLocalImport};
+use forklog_protocol::api::{
+    ImportBegun, Imported, ImportedFiles, ReadPack, TouchImport, WritePack,
+};
 use forklog_protocol::{author, namespace, while_wanted};
 use forklog_tree::{Ino, Tree};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -28,7 +30,12 @@ const UNRESERVED_BYTES_MAX: u64 = 4 << 20;
 
 pub fn register(routes: &mut Routes) {
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), begin_import);
-    routes.on_leader(touch_import).on_leader(finish_import).on_any(write_pack).on_work(read_pack);
+    routes.on_leader(touch_import).on_any(write_pack).on_work(read_pack);
+    routes.on_leader(|leader, call| finish_import(leader, call, None));
+    routes.on_leader(|leader, FinishLocalImport { upload, root, key, files }| {
+        finish_import(leader, FinishImport { upload, root, key }, Some(files))
+    });
+    routes.on_leader(imported_files);
 }
 
 async fn begin_import(leader: Arc<ShardLeader>, call: BeginImport) -> Result<ImportBegun> {
@@ -115,7 +122,22 @@ async fn read_pack(node: Arc<Node>, call: ReadPack) -> Result<Vec<Bytes>> {
     reads.buffered(READS_AT_ONCE).try_collect().await
 }
 
-async fn finish_import(leader: Arc<ShardLeader>, call: FinishImport) -> Result<Imported> {
+/// A base's digest never changes, so an answer needs no commit.
+async fn imported_files(leader: Arc<ShardLeader>, call: ImportedFiles) -> Result<Option<[u8; 32]>> {
+    let (ImportedFiles { base, key }, view) = (call, leader.shard.view());
+    match view.row::<Base>(base).await? {
+        Some(found) if found.import.call_key.has_key(base.0.namespace(), &key) => {
+            Ok(view.row::<origins::LocalFiles>(base).await?.map(|files| files.0))
+        }
+        _ => leader.confirmed(Ok(None)).await,
+    }
+}
+
+async fn finish_import(
+    leader: Arc<ShardLeader>,
+    call: FinishImport,
+    files: Option<[u8; 32]>,
+) -> Result<Imported> {
     let FinishImport { upload, root, key } = call;
     let checked = async {
         check_tree(&leader, upload, &own_import(&leader, upload, &key).await?, root).await
@@ -133,7 +155,7 @@ async fn finish_import(leader: Arc<ShardLeader>, call: FinishImport) -> Result<I
         // Somebody else who has the key has finished it.
         return finish(txn, Err(origins::other_files())).await;
     }
-    let outcome = publish(&mut txn, upload, root, leader.node.env.now()).await;
+    let outcome = publish(&mut txn, upload, root, files, leader.node.env.now()).await;
     let outcome = if outcome.as_ref().is_err_and(|error| !error.is_retryable()) {
         // The name that it found taken may become free before a late copy of the call arrives.
         txn.discard();
@@ -153,6 +175,7 @@ async fn publish(
     txn: &mut Txn,
     upload: UploadId,
     root: ChunkRef,
+    files: Option<[u8; 32]>,
     now: Timestamp,
 ) -> Result<Imported> {
     let (own, author) = (BaseId(upload.family), author()?);
@@ -164,6 +187,9 @@ async fn publish(
     if base == own {
         check_name(txn, name.as_deref()).await?;
         origins::record(txn, base, author);
+        if let Some(files) = files {
+            origins::record_local_files(txn, base, files);
+        }
     } else {
         origins::check_repeat(txn, base, author).await?;
     }
