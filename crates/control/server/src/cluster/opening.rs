@@ -3,6 +3,8 @@
 //! No server makes a cluster, since it could not tell an empty prefix from a mistyped one.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use forklog_core::retry::retry;
 use forklog_core::{Condition, Env, Error, ErrorKind, PutOutcome, Result, Store};
@@ -17,7 +19,7 @@ use super::{Cluster, START_TIMEOUT, STORE_TIMEOUT};
 
 const HEADS_AT_ONCE: usize = 32;
 
-/// Makes a cluster in an empty store, and says whether it was empty. One that exists is left as it is.
+/// Makes a cluster in an empty store, and says whether it did. One that exists is left as it is.
 pub async fn init(
     main: Arc<dyn Store>,
     log_bucket: Option<&LogBucket>,
@@ -27,19 +29,23 @@ pub async fn init(
     let store = log_bucket.map_or(main.clone(), |log| log.beside(main));
     let mut first = Roster::new(shards)?;
     (first.revision, first.log_bucket) = (1, log_bucket.map(|bucket| bucket.name.clone()));
-    if retry(START_TIMEOUT, || has_cluster(&*store, log_bucket)).await? {
+    if retry(START_TIMEOUT, || stored_roster(&*store, log_bucket)).await?.is_some() {
         return Ok(false);
     }
     require_sound_store(&*store, env).await?;
     if let Some(bucket) = log_bucket {
         require_sound_store(&*bucket.store, env).await?;
     }
+    let is_in_doubt = AtomicBool::new(false);
     let create = || async {
-        let outcome = store.put(roster::KEY, first.encode(), Condition::Absent).await?;
+        let outcome = store.put(roster::KEY, first.encode(), Condition::Absent).await;
+        if outcome.inspect_err(|_| is_in_doubt.store(true, Relaxed))? != PutOutcome::Refused {
+            return Ok(true);
+        }
         // A refusal may be due to a rival, to an earlier copy of this write, or to nothing at all.
-        match outcome != PutOutcome::Refused || has_cluster(&*store, log_bucket).await? {
-            true => Ok(true),
-            false => Err(Error::unavailable(format!("the store does not take {}", roster::KEY))),
+        match stored_roster(&*store, log_bucket).await? {
+            Some(found) => Ok(is_in_doubt.load(Relaxed) && found.initial_shards == shards),
+            None => Err(Error::unavailable(format!("the store does not take {}", roster::KEY))),
         }
     };
     retry(START_TIMEOUT, create).await
@@ -48,7 +54,7 @@ pub async fn init(
 /// Takes an operator's word that these addresses lead to the two buckets of one cluster.
 pub async fn adopt(main: Arc<dyn Store>, log_bucket: Option<&LogBucket>) -> Result<()> {
     let store = log_bucket.map_or(main.clone(), |log| log.beside(main));
-    if !retry(START_TIMEOUT, || has_cluster(&*store, log_bucket)).await? {
+    if retry(START_TIMEOUT, || stored_roster(&*store, log_bucket)).await?.is_none() {
         return Err(no_cluster());
     }
     let Some(bucket) = log_bucket else { return Ok(()) };
@@ -58,15 +64,18 @@ pub async fn adopt(main: Arc<dyn Store>, log_bucket: Option<&LogBucket>) -> Resu
 }
 
 /// `Corrupt` if the store has a cluster's data but not its roster.
-async fn has_cluster(store: &dyn Store, log_bucket: Option<&LogBucket>) -> Result<bool> {
+async fn stored_roster(
+    store: &dyn Store,
+    log_bucket: Option<&LogBucket>,
+) -> Result<Option<Roster>> {
     let read = || read_object(store, roster::KEY, STORE_TIMEOUT, Roster::decode);
     let (roster, _) = match read().await.map_err(for_good)? {
         Some(found) => found,
-        None if !has_data(store).await? => return Ok(false),
+        None if !has_data(store).await? => return Ok(None),
         // The cluster may have been made since the first read.
         None => read().await.map_err(for_good)?.ok_or_else(lost_roster)?,
     };
-    roster.require_log_bucket(log_bucket.map(|bucket| &*bucket.name)).map(|()| true)
+    roster.require_log_bucket(log_bucket.map(|bucket| &*bucket.name)).map(|()| Some(roster))
 }
 
 async fn has_data(store: &dyn Store) -> Result<bool> {
