@@ -1,6 +1,5 @@
 """What a command finds around it does not depend on its siblings or on its host."""
 
-import shutil
 import subprocess
 from pathlib import Path
 
@@ -36,27 +35,12 @@ def test_siblings_share_locks_and_fifos_as_any_read_only_binds_do(
 def test_a_container_survives_an_emptied_cache(cluster: Cluster) -> None:
     mount, flag = cluster.resume(), f"--image={cluster.image('echo sound > etc/data')}"
     cluster.exec(mount, "true", flag).ok()
-    copies = cluster.directory / "nodes/host-0/disk/images"
+    copies = cluster.directory / "nodes/host-0/disk"
     assert copies.is_dir()
     if TRIGGER:
-        shutil.rmtree(copies)
+        sh("rm -rf ./*; true", copies)
     done = cluster.exec(mount, "cat /etc/data", flag)
-    promise(done.code == 125 or done.out == "sound\n", done)
-
-
-def test_a_damaged_file_of_an_image_is_not_the_commands_doing(cluster: Cluster) -> None:
-    mount, flag = cluster.resume(), f"--image={cluster.image('echo sound > etc/data')}"
-    assert cluster.exec(mount, "echo own >> /etc/passwd; exit 3", flag).code == 3
-    (data,) = (cluster.directory / "nodes/host-0/disk/images").glob("*/root/etc/data")
-    # This changes its stamp, and nothing that a command can use.
-    data.chmod(data.stat().st_mode)
-    assert cluster.exec(mount, "exit 3").code == 3
-    if TRIGGER:
-        data.write_text("wrong\n")
-    done = cluster.exec(mount, "grep -q sound /etc/data", "--json")
-    promise(done.kind == ("interrupted" if TRIGGER else "ok"), done)
-    cluster.call("pause", mount.lease)
-    cluster.exec(cluster.resume(mount.session), "grep -q sound /etc/data", flag).ok()
+    promise(done.out == "sound\n", done)
 
 
 def test_a_session_has_one_limit_on_processes(cluster: Cluster) -> None:

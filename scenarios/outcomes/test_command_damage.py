@@ -1,12 +1,12 @@
 """A command that meets damage in the store does not fail by its own doing."""
 
-import mmap
+import hashlib
 import os
 from pathlib import Path
 
 import pytest
 
-from harness import TRIGGER, Cluster, Mount, Reply, Request, Scene, eventually, known_issue, promise
+from harness import TRIGGER, Cluster, Mount, Reply, Request, Scene, eventually, promise
 
 each_way = pytest.mark.parametrize("run", [Cluster.exec, Cluster.enter], ids=["exec", "enter"])
 
@@ -57,31 +57,34 @@ def test_damaged_accounts_interrupt_at_once(scene: Scene, place: str, before: in
     promise(done.kind == ("interrupted" if TRIGGER else "ok"), done)
 
 
-def test_a_success_on_a_damaged_image_is_not_scored(cluster: Cluster) -> None:
-    mount, flag = cluster.resume(), f"--image={cluster.image('echo sound > etc/data')}"
+def test_a_success_on_a_damaged_image_is_not_scored(scene: Scene) -> None:
+    cluster, own = damaged(scene)
+    mount, flag = cluster.resume(), f"--image={cluster.call('show', own.session)['base']}"
     cluster.exec(mount, "true", flag).ok()
-    (data,) = (cluster.directory / "nodes/host-0/disk/images").glob("*/root/etc/data")
-    if TRIGGER:
-        data.write_text("wrong\n")
-    done = cluster.exec(mount, "cat /etc/data", "--json")
+    done = cluster.exec(mount, "cat /data > /dev/null; true", "--json")
     promise(done.kind == ("interrupted" if TRIGGER else "ok"), done)
+    assert cluster.exec(mount, "exit 3").code == 3
+    assert cluster.exec(cluster.resume(), "exit 3", flag).code == 3
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A command is scored although the host's disk has changed bytes of its `--image` copy"
-    " since the lease's first command, if no file's `stat` shows that.",
-)
-def test_damage_by_the_disk_itself_is_not_scored(cluster: Cluster) -> None:
-    mount, flag = cluster.resume(), f"--image={cluster.image('echo sound > etc/data')}"
-    cluster.exec(mount, "true", flag).ok()
-    (data,) = (cluster.directory / "nodes/host-0/disk/images").glob("*/root/etc/data")
-    with data.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
-        # Only the first store to a page moves the file's times, and the second stands for the disk.
-        first = data.stat()
-        mapping[:5] = b"sound"
-        os.utime(data, ns=(first.st_atime_ns, first.st_mtime_ns))
-        cluster.exec(mount, "true").ok()
-        mapping[:5] = b"wrong" if TRIGGER else b"sound"
-        done = cluster.exec(mount, "cat /etc/data")
-    promise(done.code == 125 or done.out == "sound\n", done)
+def test_damage_by_the_disk_itself_is_not_scored(scene: Scene, cluster: Cluster) -> None:
+    data = os.urandom(1 << 20)
+    Path("data").write_bytes(data)
+    mark, sound = data[1000:1032], f"{hashlib.md5(data).hexdigest()}  /data\n"
+    mount, flag = cluster.resume(), f"--image={cluster.image(f'cp {scene.directory}/data .')}"
+    assert cluster.exec(mount, "md5sum /data", flag).out == sound
+
+    def copies() -> list[Path]:
+        files = (cluster.directory / "nodes/host-0/disk").rglob("*")
+        return [it for it in files if it.is_file() and mark in it.read_bytes()]
+
+    eventually(copies)
+    for copy in copies() if TRIGGER else []:
+        before = copy.stat()
+        with copy.open("r+b") as file:
+            os.pwrite(file.fileno(), b"wrong", file.read().index(mark))
+        os.utime(copy, ns=(before.st_atime_ns, before.st_mtime_ns))
+    promise(cluster.exec(mount, "md5sum /data").out == sound)
+    # A new host has nothing in memory, and so reads its disk.
+    cluster.call("cluster", "restart", "host-0")
+    promise(cluster.exec(cluster.resume(), "md5sum /data", flag).out == sound)

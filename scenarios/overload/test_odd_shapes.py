@@ -69,15 +69,11 @@ def test_evicting_a_deep_image_kills_no_host(cluster: Cluster) -> None:
     cluster.call("commit", deep.session, "--name=deep")
     assert run_in_image(cluster, "deep", plain) == 0
 
-    copies = cluster.directory / "nodes/host-0/disk/images"
-    (deep_copy,) = copies.iterdir()
     codes = [run_in_image(cluster, cluster.image(f"touch {n}"), plain) for n in range(7)]
     promise(codes == [0] * 7 and is_running(cluster, "host-0"), codes)
-    eventually(lambda: not any(copies.glob(f"{deep_copy.name}*")))
 
+    def mounts() -> int:
+        held = Path(f"/proc/{cluster.pid('host-0')}/fd").iterdir()
+        return sum(os.path.realpath(it) == "/dev/fuse" for it in held)
 
-def test_a_host_spares_what_is_not_its_own_among_its_images(cluster: Cluster) -> None:
-    own = cluster.directory / "nodes/host-0/disk/images/python-3.12"
-    own.mkdir(parents=True)
-    assert run_in_image(cluster, cluster.image(), cluster.base()) == 0
-    promise(own.exists())
+    eventually(lambda: mounts() == 4)

@@ -107,7 +107,7 @@ impl HostArgs {
         let mut servers = addresses(&self.servers.join(","))?;
         let credentials = self.listen.check()?;
         Registry::check(&self.secrets())?;
-        self.containers.open(None)?.map(|runtime| runtime.check()).transpose()?;
+        self.containers.open()?.map(|runtime| runtime.check()).transpose()?;
         if LiveUpgrade::accept_offer(&self.identity())? {
             // A successor that could not make a mount would stop, and end those it has inherited.
             let scratch = self.mount_dir.join(".trial");
@@ -191,7 +191,7 @@ impl HostArgs {
         let same_store = SameStore::of_host(&name, store.clone());
         let net = forklog_net::connect_node(&same_store, &credentials, &throttle);
         let cache = HostCache::new(store.clone(), net.clone(), address.clone(), self.cache.open());
-        let runtime = self.containers.open(self.cache.cache_dir.as_deref())?;
+        let runtime = self.containers.open()?;
         // An upgrade has had its trial, before the old program let go.
         runtime.as_ref().filter(|_| host_state.is_none()).map(|it| it.check()).transpose()?;
         let mount_dir = self.mount_dir.canonicalize().unwrap_or_else(|_| self.mount_dir.clone());
@@ -219,6 +219,7 @@ impl HostArgs {
         };
         let servers = Servers::new(net, seeds).with_outages(cache.outages());
         servers.learn_members(&LiveUpgrade::known_servers().unwrap_or_default());
+        let lowers = fuse.lowers();
         let parts = Parts {
             env: Env::real(),
             servers: servers.clone(),
@@ -247,7 +248,10 @@ impl HostArgs {
         let chunks = parts.chunks.clone();
         tracing::info!(name = config.name, address = %config.address, "starting a host");
         let host = match host_state {
-            Some(host_state) => Host::inherit(config, parts, host_state),
+            Some(host_state) => {
+                lowers.inherit(&host_state.shared_mounts, &chunks)?;
+                Host::inherit(config, parts, host_state)
+            }
             None => Host::start(config, parts),
         };
         tokio::spawn(meter.report_to(host.clone()));
@@ -257,7 +261,7 @@ impl HostArgs {
         let ports = super::ports::routes(mount_dir.clone(), credentials.clone());
         let mut router = Router::default();
         host.register(&mut router);
-        let containers = Relay::new(host.clone(), mount_dir, runtime, chunks, is_signalled)
+        let containers = Relay::new(host.clone(), mount_dir, runtime, chunks, lowers, is_signalled)
             .register(store, self.store.first_hop()?, &mut router)?;
         cache.serve(&mut router);
         same_store.register(&mut router);

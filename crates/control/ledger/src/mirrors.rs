@@ -13,11 +13,12 @@ use forklog_log::Txn;
 use serde::{Deserialize, Serialize};
 
 use crate::bases::{self, Base, Spelling};
+use crate::history::SnapshotRef;
 use crate::keys::Digest;
 use crate::layout::{Key, MIRRORS, PROXY_COUNTER, UPLOAD};
-use crate::pins::Use;
+use crate::pins::{self, Use};
 use crate::table::Row;
-use crate::uploads::{self, Open, Purpose, Upload};
+use crate::uploads::{self, Hold, Open, Purpose, Upload};
 use crate::{Reader, Writer};
 
 /// Proxies are numbered apart, so that they leave no gaps among the ids that people see.
@@ -61,6 +62,17 @@ pub async fn find(from: &impl Reader, base: &Spelling) -> Result<Option<Mirror>>
 pub async fn is_open(from: &impl Reader, mirror: &Mirror) -> Result<bool> {
     let uploads = from.rows(Key::of_family(mirror.proxy).tag(UPLOAD).range(), 1).await?;
     Ok(matches!(uploads[..], [Upload::Open(Open { purpose: Purpose::Mirror, .. })]))
+}
+
+/// Keeps the files of a mirror that `txn` has [found](find) for as long as `family` lasts.
+pub async fn pin_for(txn: &mut Txn, mirror: Mirror, family: FamilyId) -> Result<()> {
+    if pins::owners(txn, family).await?.contains(&mirror.proxy) {
+        return Ok(());
+    }
+    let user = uploads::allocate(txn, family).await?;
+    txn.set((mirror.proxy, user), &Use::WhileFamilyLasts);
+    let hold = Hold { point: None, snapshot_ref: SnapshotRef::of_root(mirror.root) };
+    pins::add(txn, mirror.proxy, user, hold).await
 }
 
 /// Up to `limit` of a shard's mirrors, open or not, and then where to go on from.

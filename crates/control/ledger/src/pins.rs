@@ -36,7 +36,7 @@ pub struct Run {
 /// How long a pin outlasts its upload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Use {
-    /// A family's base or its proxy, or a base that another shares data with.
+    /// A family's base or its proxy, the proxy of an image that it has run commands in, or a base that another shares data with.
     WhileFamilyLasts,
     /// A merge's source, for as long as a link names the pin.
     WhileLinked,
@@ -140,13 +140,18 @@ async fn note_loosened(txn: &mut Txn, owner: FamilyId) -> Result<()> {
     if is_kept { Ok(()) } else { families::mark_dirty(txn, owner).await }
 }
 
-/// A family with sessions that `user` is, or that it is a proxy for.
-pub async fn find_user(from: &impl Reader, user: FamilyId) -> Result<Option<FamilyId>> {
+/// A family with sessions that `user` is, or that it is a proxy for and that was made from `base`. One
+/// that only runs commands in that base keeps its data, but does not keep it from being deleted.
+pub async fn find_user(
+    from: &impl Reader,
+    base: FamilyId,
+    user: FamilyId,
+) -> Result<Option<FamilyId>> {
     let has_sessions = |family: &Family| family.sessions_left > 0;
     if from.row::<Proxy>(user).await?.is_none() {
         return Ok(from.row(user).await?.filter(has_sessions).map(|_| user));
     }
-    Ok(find_family(from, user, has_sessions).await?.map(|(id, _)| id))
+    Ok(find_family(from, user, |it| has_sessions(it) && it.base.0 == base).await?.map(|(id, _)| id))
 }
 
 /// The first wanted family that has pinned `owner`.

@@ -173,7 +173,7 @@ impl Mount {
 }
 
 /// Takes what [`PrivateFd::for_successor`](crate::self_calls::PrivateFd::for_successor) made.
-fn inherit_path(fd: RawFd) -> Option<OwnedFd> {
+pub fn inherit_path(fd: RawFd) -> Option<OwnedFd> {
     // SAFETY: neither call takes a pointer, and nothing else in the process holds a descriptor that
     // outlasts `exec`. Marking it keeps it from being inherited twice.
     let fd = unsafe {
@@ -183,7 +183,7 @@ fn inherit_path(fd: RawFd) -> Option<OwnedFd> {
     fcntl_setfd(&fd, FdFlags::CLOEXEC).ok().map(|()| fd)
 }
 
-fn inherit(fd: RawFd) -> Result<OwnedFd> {
+pub fn inherit(fd: RawFd) -> Result<OwnedFd> {
     // SAFETY: the call takes no pointer, and only fails if the descriptor is not open.
     let is_inherited = unsafe { libc::fcntl(fd, libc::F_GETFD) } == 0;
     // SAFETY: it is open, and nothing else in the process holds a descriptor that outlasts `exec`.

@@ -3,6 +3,7 @@
 //! | module | its job |
 //! |---|---|
 //! | `mounter`, `mount`, `blanks`, `handover` | making a mount, carrying it through an upgrade, and removing it |
+//! | `lower` | the read-only mount of a base that leases share |
 //! | `attach` | a mount's place in the machine: its directory, its loop device and the mount table |
 //! | `fuse` | the kernel's messages, and the device that carries them |
 //! | `connection` | serving one mount's requests |
@@ -18,6 +19,7 @@ mod fuse;
 mod git_caller;
 mod git_hook;
 mod handover;
+mod lower;
 mod mount;
 mod mounter;
 mod pages;
@@ -31,5 +33,6 @@ pub use attach::{
 };
 pub use context::would_save_on_syncfs;
 pub use handover::FROZEN_FORMAT;
+pub use lower::Lowers;
 pub use mounter::{Fuse, MountArgs};
 pub use priority::reset_new_thread;

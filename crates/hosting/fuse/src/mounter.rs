@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use crate::attach::check;
 use crate::blanks::Blanks;
 use crate::context::MountContext;
+use crate::lower::Lowers;
 use crate::mount::{Mount, blocking, poll_until};
 
 /// More would only take the threads for blocking calls, which every save needs too.
@@ -35,6 +36,7 @@ pub struct MountArgs {
 pub struct Fuse {
     context: Arc<MountContext>,
     blanks: Arc<Blanks>,
+    lowers: Arc<Lowers>,
     turns: Arc<Turns>,
 }
 
@@ -57,7 +59,12 @@ impl Fuse {
         let context = MountContext::start(&dir.into(), leases, &args)?;
         let [withdrawing, unmounting] = [UNMOUNTS_AT_ONCE; 2].map(Semaphore::new);
         let turns = Arc::new(Turns { withdrawing, unmounting });
-        Ok(Self { blanks: Blanks::new(context.clone()), context, turns })
+        let (blanks, lowers) = (Blanks::new(context.clone()), Lowers::new(context.clone()));
+        Ok(Self { blanks, lowers, context, turns })
+    }
+
+    pub fn lowers(&self) -> Arc<Lowers> {
+        self.lowers.clone()
     }
 
     /// Whether `syncfs` reaches the mounts. That takes root, and loop devices.
@@ -72,10 +79,11 @@ impl Fuse {
         make: impl FnOnce(&Arc<MountContext>) -> Result<Arc<Mount>> + Send + 'static,
     ) -> Result<Arc<dyn Mounted>> {
         let (context, turns) = (self.context.clone(), self.turns.clone());
+        let lowers = self.lowers();
         blocking(move || {
             let mount = make(&context)?;
             let path = mount.publish(lease)?;
-            Ok(Arc::new(Leased { path, mount: Mutex::new(Some(mount)), turns }) as _)
+            Ok(Arc::new(Leased { lease, path, mount: Mutex::new(Some(mount)), lowers, turns }) as _)
         })
         .await
     }
@@ -102,7 +110,16 @@ impl Mounter for Fuse {
     }
 
     async fn prepare_exec(&self) {
+        self.lowers.begin_hand_over();
         self.context.self_calls.reaper.finish().await;
+    }
+
+    async fn freeze_shared(&self) -> Result<Bytes> {
+        self.lowers.freeze().await
+    }
+
+    fn thaw_shared(&self) {
+        self.lowers.thaw();
     }
 
     async fn finish_self_calls(&self) {
@@ -115,16 +132,20 @@ impl Mounter for Fuse {
         workspace: Workspace,
         frozen: Bytes,
     ) -> Result<Arc<dyn Mounted>> {
+        self.lowers.adopt(lease, &workspace);
         self.publish(lease, move |context| Mount::adopt(context, lease, workspace, &frozen)).await
     }
 
     async fn disown(&self, lease: LeaseId, frozen: Bytes) {
         let context = self.context.clone();
         blocking(move || Mount::disown(&context, lease, &frozen)).await;
+        self.lowers.release(lease).await;
     }
 }
 
 struct Leased {
+    lease: LeaseId,
+    lowers: Arc<Lowers>,
     path: PathBuf,
     mount: Mutex<Option<Arc<Mount>>>,
     turns: Arc<Turns>,
@@ -166,7 +187,8 @@ impl Mounted for Leased {
     }
 
     fn waits(&self) -> Waits {
-        self.mount().map(|mount| mount.connection.waiting.waits()).unwrap_or_default()
+        let Ok(mount) = self.mount() else { return Waits::default() };
+        self.lowers.waits(self.lease, || mount.connection.waiting.waits())
     }
 
     async fn quiesce(&self) -> Result<()> {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_core::{Error, ErrorKind, LeaseId, Result};
 use forklog_protocol::node::Grant;
-use forklog_workspace::WorkspaceState;
+use forklog_workspace::{Mounter, WorkspaceState};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,7 @@ use crate::lease::Lease;
 use crate::table::Ending;
 
 /// Raise it with any change to the bytes of a [`HostState`], so that an upgrade across it is refused.
-pub const LEGACY_FORMAT: u8 = 3;
+pub const LEGACY_FORMAT: u8 = 4;
 /// A mount whose save takes longer than this is frozen before the others, which then do not wait
 /// for it.
 const SLOW_SAVE: Duration = Duration::from_millis(500);
@@ -55,6 +55,8 @@ pub struct HostState {
     pub(crate) held: Vec<(Grant, Frozen)>,
     pub(crate) ended: Vec<(LeaseId, Ending)>,
     pub(crate) drains: Drains,
+    /// What [`Mounter::freeze_shared`] returned.
+    pub shared_mounts: Bytes,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -86,6 +88,7 @@ impl HostState {
 /// While this lives, programs in mounts wait and servers' calls are `Unavailable`. Dropping it
 /// abandons the hand-over, and the host carries on.
 pub struct Standstill {
+    mounter: Arc<dyn Mounter>,
     leases: Vec<Arc<Lease>>,
     is_sealed: Arc<Mutex<bool>>,
     count: Arc<Mutex<Standstills>>,
@@ -129,6 +132,7 @@ impl Drop for Standstill {
         *self.is_sealed.lock() = false;
         let count = &mut *self.count.lock();
         *count = Standstills { past: count.total().0, since: None };
+        self.mounter.thaw_shared();
         self.leases.iter().for_each(|lease| lease.thaw());
     }
 }
@@ -164,13 +168,20 @@ pub async fn prepare(host: &Shared, patience: Duration) -> Result<(HostState, St
         host.mounter.expect_none().await;
         let (leases, is_sealed) = (host.table.leases(), host.is_sealed.clone());
         host.standstills.lock().since = Some(Instant::now());
-        let standstill = Standstill { leases, is_sealed, count: host.standstills.clone(), _calls };
+        let standstill = Standstill {
+            mounter: host.mounter.clone(),
+            leases,
+            is_sealed,
+            count: host.standstills.clone(),
+            _calls,
+        };
         let mut held = Vec::new();
         for is_slow in [true, false] {
             let due = standstill.leases.iter().filter(|lease| slow.contains(&lease.id) == is_slow);
             held.extend(try_join_all(due.map(|lease| lease.freeze())).await?);
         }
         standstill.seal(host).await;
+        let shared_mounts = host.mounter.freeze_shared().await?;
         let is_held = |(grant, _): &(Grant, Frozen)| host.table.get(grant.lease).is_some();
         let mut hand_overs = host.hand_overs.lock().clone();
         hand_overs.successors += 1;
@@ -182,6 +193,7 @@ pub async fn prepare(host: &Shared, patience: Duration) -> Result<(HostState, St
             held,
             ended: host.table.endings(),
             drains: host.drains.lock().clone(),
+            shared_mounts,
         };
         Ok((host_state, standstill))
     };

@@ -96,9 +96,10 @@ pub(crate) struct Shared {
 
 impl Host {
     pub fn start(config: Config, parts: Parts) -> Self {
-        let (hand_overs, draining, held, ended, drains) = Default::default();
+        let (hand_overs, draining, held, ended, drains, shared_mounts) = Default::default();
         let run = parts.env.random();
-        let host_state = HostState { run, hand_overs, draining, held, ended, drains };
+        let host_state =
+            HostState { run, hand_overs, draining, held, ended, drains, shared_mounts };
         Self::with(config, parts, host_state)
     }
 
@@ -110,7 +111,7 @@ impl Host {
     }
 
     fn with(config: Config, parts: Parts, host_state: HostState) -> Self {
-        let HostState { run, hand_overs, draining, held, ended, drains } = host_state;
+        let HostState { run, hand_overs, draining, held, ended, drains, .. } = host_state;
         let Parts { env, servers, chunks, mounter, sandboxes, peers } = parts;
         let (name, address) = (config.name.clone(), config.address.clone());
         let shared = Arc::new(Shared {

@@ -51,6 +51,15 @@ pub trait Mounter: Send + Sync + 'static {
     /// and such a one for an answer that would never come.
     async fn finish_self_calls(&self) {}
 
+    /// Stops serving what the leases share, and returns what a successor needs of it. It comes after
+    /// every lease is frozen, since a program may wait there with a lock that a lease's last save needs.
+    async fn freeze_shared(&self) -> Result<Bytes> {
+        Ok(Bytes::new())
+    }
+
+    /// Undoes [`freeze_shared`](Self::freeze_shared), finished or dropped.
+    fn thaw_shared(&self) {}
+
     /// Carries on with a mount that this process froze before its `exec`.
     async fn adopt(
         &self,

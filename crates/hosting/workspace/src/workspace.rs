@@ -1,7 +1,7 @@
 //! How operations reach a workspace's files: reads with no lock held, and changes one at a time.
 
 use std::panic::AssertUnwindSafe;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use forklog_core::{Error, ErrorKind, LeaseId, Position, Result, UploadId};
@@ -44,18 +44,26 @@ pub(crate) struct Shared {
     pub streams: Mutex<Streams>,
     /// How many operations have failed for damage in the store, and when the last did.
     damage: Mutex<Option<(u64, Instant)>>,
+    /// The workspaces whose programs also read these files, and so share their damage.
+    readers: Mutex<Vec<Weak<Shared>>>,
     owner: Owner,
 }
 
 impl Shared {
     fn new(view: View, owner: Owner) -> Arc<Self> {
         let view = RwLock::new(Arc::new(view));
-        let (write_lock, failure, streams, damage) = Default::default();
-        Arc::new(Self { view, write_lock, failure, streams, damage, owner })
+        let (write_lock, failure, streams, damage, readers) = Default::default();
+        Arc::new(Self { view, write_lock, failure, streams, damage, readers, owner })
     }
 
     pub fn damage(&self) -> Option<Damage> {
         self.damage.lock().map(|(count, last)| Damage { count, age: last.elapsed() })
+    }
+
+    fn note_damage(&self) {
+        let damage = &mut *self.damage.lock();
+        *damage = Some((damage.map_or(0, |(count, _)| count) + 1, Instant::now()));
+        self.readers.lock().iter().filter_map(Weak::upgrade).for_each(|it| it.note_damage());
     }
 
     pub fn view(&self) -> Arc<View> {
@@ -108,6 +116,22 @@ impl Workspace {
     /// Every change fails with `EROFS`.
     pub fn read_only(tree: Tree, owner: Owner) -> Self {
         Self { shared: Shared::new(View::new(tree), owner), saver: None }
+    }
+
+    /// From now on, damage that this workspace meets counts for `reader` too.
+    pub fn report_damage_to(&self, reader: &Self) {
+        let readers = &mut *self.shared.readers.lock();
+        readers.retain(|it| it.strong_count() > 0);
+        readers.push(Arc::downgrade(&reader.shared));
+    }
+
+    /// Counts an operation that has failed for damage in the store.
+    pub fn note_damage(&self) {
+        self.shared.note_damage();
+    }
+
+    pub fn damage_count(&self) -> u64 {
+        self.shared.damage().map_or(0, |it| it.count)
     }
 
     /// Has `mount` flush its mapped pages before every cut.
@@ -383,8 +407,7 @@ impl Workspace {
             }
             Fault::Store(cause) => {
                 Box::pin(self.explain_damage(cause)).await;
-                let damage = &mut *self.shared.damage.lock();
-                *damage = Some((damage.map_or(0, |(count, _)| count) + 1, Instant::now()));
+                self.note_damage();
                 Err(Errno::IO)
             }
         }

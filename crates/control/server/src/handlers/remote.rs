@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{Error, ErrorKind, LeaseId, Result, Snapshot};
-use forklog_ledger::{leases, limits};
+use forklog_ledger::{finish, leases, limits, mirrors};
 use forklog_protocol::api::{
     Base64, ControlCommand, Done, Exec, ExecProgress, ForwardPort, Get, KillCommand, Put,
     ReadOutput, StartServices, WriteInput,
@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use super::attempts::{first, mark};
 use super::leases::saves;
+use super::namespaces::spelling;
 use crate::{Routes, ShardLeader};
 
 /// A repeat waits up to 10 ms for more output, so it is of no use for a fresher answer.
@@ -51,12 +52,31 @@ async fn exec(leader: Arc<ShardLeader>, copy: Attempted<Exec>) -> Result<ExecPro
     // The host is asked first, since a container outlives the base that it was made from.
     let answer = match (pass_on_with(&leader, *lease, &copy, None).await, image) {
         (Err(error), Some(name)) if error.kind == ErrorKind::NotFound => {
-            let send = |files| pass_on_with(&leader, *lease, &copy, Some(files));
-            super::bases::catalog::with_files(&leader.node, name.clone(), send).await
+            match pin_image(&leader, *lease, name).await {
+                Ok(files) => pass_on_with(&leader, *lease, &copy, Some(files)).await,
+                Err(refusal) => Err(refusal),
+            }
         }
         (answer, _) => answer,
     };
     make_final(&leader, (*lease, key), &copy, answer, RefuseExec).await
+}
+
+/// Gives the files of an image once the lease's family has pinned them. Its host fetches them only as
+/// they are read, which may be long after the base was deleted.
+async fn pin_image(leader: &ShardLeader, lease: LeaseId, name: &str) -> Result<Snapshot> {
+    let (base, family) = (spelling(name)?, lease.session.family);
+    leader.mirror(&base).await?;
+    let mut txn = leader.begin(family).await?;
+    let pin = async {
+        leases::current(&txn, lease).await?;
+        let changed = || Error::unavailable(format!("base {name:?} has just changed; retry"));
+        let mirror = mirrors::find(&txn, &base).await?.ok_or_else(changed)?;
+        mirrors::pin_for(&mut txn, mirror, family).await?;
+        Ok(Snapshot::of_root(mirror.root))
+    };
+    let outcome = pin.await;
+    finish(txn, outcome).await
 }
 
 async fn read_output(leader: Arc<ShardLeader>, call: ReadOutput) -> Result<ExecProgress> {

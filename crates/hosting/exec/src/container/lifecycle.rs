@@ -4,24 +4,22 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use forklog_core::{Error, ErrorKind, Result};
-use forklog_disk::Digest;
 use forklog_init::{Ids, Request};
 use forklog_protocol::api::{Done, Exec, Network, TerminalSize};
 use forklog_protocol::call;
 use forklog_protocol::node::SessionStart;
 use forklog_tree::ImageConfig;
 use futures::FutureExt;
-use rustix::fs::{AtFlags, statat};
 use rustix::mount::{MountFlags, mount};
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
@@ -37,6 +35,7 @@ use super::runtime::{Runtime, no_runtime};
 use super::spec;
 use super::tenancy::{Channel, Container, Exit};
 use crate::clock::{Clock, Limits};
+use crate::file_systems::attach;
 use crate::mount::{check_all_told, check_undamaged};
 use crate::process::ErrorLog;
 use crate::shim::metrics::Event;
@@ -44,6 +43,7 @@ use crate::shim::process::Settings;
 use crate::shim::running::terminal_size;
 
 const INIT: &str = "/tmp/init";
+const IMAGE: &str = "/tmp/image";
 const LAYER: &str = "/tmp/layer";
 /// What a full layer leaves of the container's memory, for its processes and `/dev/shm`.
 const LAYER_HEADROOM_BYTES: u64 = 256 << 20;
@@ -53,16 +53,12 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 /// A name that is pushed out by this many others has to be looked up again.
 const IMAGE_NAMES_MAX: usize = 64;
 
-/// Names the unpacked image that is to be the root of a workspace that is not one.
+/// Says that the host has given the lease an image, as the root for a workspace that is not one.
 #[derive(Serialize, Deserialize)]
 pub struct UseImage {
     /// As the command names it.
     pub name: String,
-    pub dir: PathBuf,
     pub config: ImageConfig,
-    /// What it had when the host found it sound.
-    #[serde(default)]
-    pub stamp: Option<Digest>,
 }
 call!(UseImage => Done, "use-image", Json, Admin);
 
@@ -83,11 +79,9 @@ pub struct Containers {
     settings: Settings,
     registry: Arc<File>,
     children: Children,
-    /// The image that was named, and the lock that keeps it.
-    image: OnceLock<(UseImage, File)>,
-    /// When this process last began a check that found it sound, and its stamp then.
-    image_check: Mutex<Option<(Instant, Digest)>>,
-    is_image_damaged: AtomicBool,
+    /// The settings of the image that was named, once it is mounted.
+    image: OnceLock<ImageConfig>,
+    mounting_image: parking_lot::Mutex<()>,
     /// The latest names that were found to stand for it.
     image_names: parking_lot::Mutex<VecDeque<String>>,
     current: Mutex<Option<Arc<Container>>>,
@@ -102,14 +96,13 @@ pub struct Containers {
 impl Containers {
     pub fn new(settings: Settings, registry: File) -> io::Result<Arc<Self>> {
         let children = Children::watch()?;
-        let (image, image_check, is_image_damaged, image_names, current, loss) = Default::default();
+        let (image, mounting_image, image_names, current, loss) = Default::default();
         Ok(Arc::new(Self {
             settings,
             registry: registry.into(),
             children,
             image,
-            image_check,
-            is_image_damaged,
+            mounting_image,
             image_names,
             current,
             told_damage: Arc::default(),
@@ -144,26 +137,27 @@ impl Containers {
         self.current.try_lock().ok()?.clone().filter(|container| container.is_alive())
     }
 
-    pub fn use_image(&self, image: UseImage) -> Result<Done> {
-        let name = image.name.clone();
-        match self.image.get() {
-            Some((first, _)) if first.dir == image.dir => {}
-            Some(_) => {
-                return Err(Error::invalid("the lease's container has another image")
-                    .with_hint("a lease's first command fixes it; pause and resume to change it"));
-            }
-            None => {
-                let lock = images::hold(&image.dir).map_err(failed)?;
-                overlay(&lock, self.settings.container_limits()?.memory.bytes).map_err(failed)?;
-                self.image.get_or_init(|| (image, lock));
-            }
-        }
+    pub async fn use_image(self: Arc<Self>, UseImage { name, config }: UseImage) -> Result<Done> {
+        let this = self.clone();
+        blocking(move || this.mount_image(config)).await?;
         let names = &mut *self.image_names.lock();
         if !names.contains(&name) {
             names.truncate(IMAGE_NAMES_MAX - 1);
             names.push_front(name);
         }
         Ok(Done {})
+    }
+
+    /// Blocks.
+    fn mount_image(&self, config: ImageConfig) -> Result<()> {
+        let _turn = self.mounting_image.lock();
+        if self.image.get().is_none() {
+            let image = images::ask_host(&self.registry, self.settings.lease)
+                .map_err(|cause| Error::unavailable(format!("cannot get the image: {cause}")))?;
+            overlay(&image, self.settings.container_limits()?.memory.bytes).map_err(failed)?;
+            self.image.get_or_init(|| config);
+        }
+        Ok(())
     }
 
     async fn describe(&self, call: &Launch<'_>) -> Result<Request> {
@@ -236,29 +230,13 @@ impl Containers {
     /// Fails if forklog has failed the files of a command since it `started`. Damage that a background
     /// process has met since the last command counts too.
     pub async fn check_files(&self, started: Instant) -> Result<()> {
-        let (ended, told) = (Instant::now(), self.told_damage.clone());
+        let told = self.told_damage.clone();
         let is_news = move |count| told.fetch_max(count, Relaxed) < count;
-        blocking(move || check_all_told(WORKSPACE.as_ref(), started, is_news)).await?;
-        let Some((image, dir)) = self.image.get() else { return Ok(()) };
-        let last = &mut *self.image_check.lock().await;
-        self.check_image()?;
-        // Commands that end together share one look at every file.
-        if last.is_none_or(|(began, _)| began < ended) {
-            let dir = PathBuf::from(format!("/proc/self/fd/{}", dir.as_raw_fd()));
-            let (began, trusted) = (Instant::now(), last.map(|(_, stamp)| stamp).or(image.stamp));
-            let stamp = images::sound_stamp(&dir, trusted).await.map_err(|cause| {
-                Error::interrupted(format!("cannot check the lease's image: {cause}"))
-                    .with_hint("do not score the command")
-            })?;
-            self.is_image_damaged.store(stamp.is_none(), Relaxed);
-            *last = stamp.map(|stamp| (began, stamp));
-        }
-        self.check_image()
+        blocking(move || check_all_told(WORKSPACE.as_ref(), started, is_news)).await
     }
 
     /// The process that `call` asks for, and the container to run it in. Nothing has run if this fails.
     pub async fn prepare(&self, call: &Exec) -> Result<(Arc<Container>, Request)> {
-        self.check_image()?;
         // The server then looks the name up, and sends the call again with its base.
         if let Some(name) = call.image.as_ref().filter(|it| !self.image_names.lock().contains(it)) {
             return Err(Error::not_found(format!("the lease has no image {name:?}")));
@@ -313,19 +291,6 @@ impl Containers {
         prepared
     }
 
-    /// The host's cache may be emptied at any time, and the kernel then takes the image's files away.
-    fn check_image(&self) -> Result<()> {
-        let has_gone =
-            |(_, dir): &(UseImage, File)| statat(dir, images::ROOT, AtFlags::empty()).is_err();
-        match self.is_image_damaged.load(Relaxed) || self.image.get().is_some_and(has_gone) {
-            true => Err(Error::interrupted(
-                "the host's copy of the lease's image was removed or damaged",
-            )
-            .with_hint("do not score the command; pause and resume to run more")),
-            false => Ok(()),
-        }
-    }
-
     pub fn note_loss(&self, loss: Error) {
         *self.loss.lock() = Some(loss);
     }
@@ -359,11 +324,9 @@ impl Containers {
             (Some(own), _) => {
                 Ok(Layout { root: WORKSPACE.as_ref(), image: own, seen_at: "/".as_ref() })
             }
-            (None, Some((image, _))) => Ok(Layout {
-                root: OVERLAY.as_ref(),
-                image: &image.config,
-                seen_at: &self.settings.fixed_path,
-            }),
+            (None, Some(image)) => {
+                Ok(Layout { root: OVERLAY.as_ref(), image, seen_at: &self.settings.fixed_path })
+            }
             (None, None) => {
                 Err(Error::invalid("the workspace is not an image, so it has no programs to run")
                     .with_hint("give the lease's first command an --image"))
@@ -439,7 +402,7 @@ fn write_init() -> io::Result<()> {
 
 /// Puts a writable layer in memory over an image. It counts towards the container's memory, but no
 /// kill would free it. So it is full, with `ENOSPC`, while there is still room to run `rm`.
-fn overlay(image: &File, memory_bytes: u64) -> io::Result<()> {
+fn overlay(image: &OwnedFd, memory_bytes: u64) -> io::Result<()> {
     let bytes = memory_bytes.saturating_sub(LAYER_HEADROOM_BYTES).max(memory_bytes / 2);
     // An inode takes about a kilobyte of the kernel's memory, beside its pages.
     let (size, inodes) = (bytes / 8 * 7, bytes / 8 / 1024);
@@ -447,14 +410,13 @@ fn overlay(image: &File, memory_bytes: u64) -> io::Result<()> {
     fs::create_dir_all(LAYER)?;
     mount("tmpfs", LAYER, "tmpfs", MountFlags::NODEV, limits.as_c_str())?;
     let [upper, work] = ["upper", "work"].map(|name| format!("{LAYER}/{name}"));
-    for dir in [OVERLAY, &upper, &work] {
+    for dir in [IMAGE, OVERLAY, &upper, &work] {
         fs::create_dir_all(dir)?;
         fs::set_permissions(dir, fs::Permissions::from_mode(0o755))?;
     }
-    // The image's own path could have a comma or a colon in it.
-    let lower = format!("/proc/self/fd/{}/{}", image.as_raw_fd(), images::ROOT);
+    attach(image, IMAGE.as_ref())?;
     let options =
-        std::ffi::CString::new(format!("lowerdir={lower},upperdir={upper},workdir={work}"))?;
+        std::ffi::CString::new(format!("lowerdir={IMAGE},upperdir={upper},workdir={work}"))?;
     Ok(mount("overlay", OVERLAY, "overlay", MountFlags::NODEV, options.as_c_str())?)
 }
 

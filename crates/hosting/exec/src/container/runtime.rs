@@ -1,8 +1,7 @@
 //! The OCI runtime that a host's operator names.
 
-use std::fs::{self, DirBuilder};
+use std::fs;
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -50,12 +49,11 @@ pub struct Runtime {
     arguments: Vec<String>,
     pub offer: Offer,
     pub(crate) processes: u32,
-    pub(crate) image_dir: Option<PathBuf>,
 }
 
 impl RuntimeArgs {
-    /// `None` if no runtime is named. Images are kept below `cache_dir`.
-    pub fn open(&self, cache_dir: Option<&Path>) -> Result<Option<Runtime>> {
+    /// `None` if no runtime is named.
+    pub fn open(&self) -> Result<Option<Runtime>> {
         let Some(program) = &self.runtime else { return Ok(None) };
         if !forklog_fuse::may_mount() {
             return Err(Error::invalid("only a host that runs as root can have a --runtime"));
@@ -63,11 +61,6 @@ impl RuntimeArgs {
         if self.offer.container_network {
             find(Path::new(crate::network::HELPER))?;
         }
-        // Images hold set-id programs, which no user of this machine may reach.
-        let image_dir = cache_dir.map(|dir| dir.join("images")).and_then(|dir| {
-            DirBuilder::new().recursive(true).mode(0o700).create(&dir).ok()?;
-            dir.canonicalize().ok()
-        });
         let found = find(program)?;
         Ok(Some(Runtime {
             kind: kind_of(&found)?,
@@ -75,7 +68,6 @@ impl RuntimeArgs {
             arguments: self.runtime_arg.clone(),
             offer: self.offer.offer(program, self.container_processes),
             processes: self.container_processes,
-            image_dir,
         }))
     }
 }
@@ -214,7 +206,7 @@ impl Runtime {
 
     /// What it needs of the machine, wherever that lies.
     pub(crate) fn paths(&self) -> impl Iterator<Item = PathBuf> {
-        [&self.program].into_iter().chain(&self.image_dir).cloned()
+        std::iter::once(self.program.clone())
     }
 }
 

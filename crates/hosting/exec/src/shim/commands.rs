@@ -97,7 +97,7 @@ impl Commands {
             let containers = containers.clone();
             async move { containers.running().await.map(|_| Done {}) }
         });
-        router.on(move |call| std::future::ready(commands.containers.use_image(call)));
+        router.on(move |call| commands.containers.clone().use_image(call));
     }
 
     async fn exec(self: Arc<Self>, copy: Attempted<Exec>) -> Result<ExecProgress> {

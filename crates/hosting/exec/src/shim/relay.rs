@@ -11,12 +11,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::{Error, LeaseId, Result, Snapshot, Store};
+use forklog_fuse::Lowers;
 use forklog_host::Host;
 use forklog_protocol::api::{Base64, Exec, ExecOutcome, ExecProgress, Limits, ReadOutput};
 use forklog_protocol::node::{SessionStart, StartContainers, ToShim};
 use forklog_protocol::version::{NODE_VERSION, UPGRADE_STEPS};
 use forklog_protocol::{Attempted, Call, Router, Wire, while_wanted};
-use forklog_tree::{Chunks, Kind, Tree};
+use forklog_tree::{Chunks, Kind, Tree, native_architecture, runs_on};
 use parking_lot::Mutex;
 use rustix::process::{Signal, geteuid};
 use serde::Deserialize;
@@ -30,7 +31,7 @@ use super::WAIT_MAX;
 use super::metrics::ContainerMetrics;
 use super::process as shim;
 use crate::container::bundle::COVERED_PATHS;
-use crate::container::images::Images;
+use crate::container::images;
 use crate::container::lifecycle::{StartContainer, UseImage};
 use crate::container::runtime::{Runtime, no_runtime};
 use crate::pace::Pace;
@@ -57,7 +58,7 @@ pub struct Relay {
     is_signalled: fn() -> bool,
     mount_dir: PathBuf,
     runtime: Option<Runtime>,
-    images: Option<Arc<Images>>,
+    lowers: Arc<Lowers>,
     chunks: Chunks,
     /// The first shim waits for it, so that an upgrade need not.
     filter: OnceCell<Option<Base64>>,
@@ -73,15 +74,15 @@ impl Relay {
         mount_dir: PathBuf,
         runtime: Option<Runtime>,
         chunks: Chunks,
+        lowers: Arc<Lowers>,
         is_signalled: fn() -> bool,
     ) -> Self {
-        let images = runtime.as_ref().and_then(|it| it.image_dir.clone()).map(Images::new);
         Self {
             host,
             is_signalled,
             mount_dir,
             runtime,
-            images,
+            lowers,
             chunks,
             filter: OnceCell::new(),
             starts: Mutex::default(),
@@ -98,6 +99,7 @@ impl Relay {
     ) -> Result<ContainerMetrics> {
         let pace = Pace::watch(store, first_hop);
         let metrics = clock::serve(self.host.clone(), pace, &self.mount_dir)
+            .and_then(|()| images::serve(self.lowers.clone(), &self.mount_dir))
             .and_then(|()| ContainerMetrics::listen(&self.mount_dir))
             .map_err(|cause| Error::unavailable(format!("cannot listen for commands: {cause}")))?;
         let relay = Arc::new(self);
@@ -171,7 +173,7 @@ impl Relay {
         self.send(lease, &tree, &terms, StartContainer::NAME, b"{}").await.map(drop)
     }
 
-    /// Returns false if the image has not yet arrived.
+    /// Returns false if the image's settings have not yet arrived.
     async fn bring_image(
         &self,
         Attempted { call: Exec { lease, image: name, time_limit, .. }, .. }: Attempted<Exec>,
@@ -179,21 +181,24 @@ impl Relay {
         terms: &Terms,
         image: &Snapshot,
     ) -> Result<bool> {
-        let images = self.images.as_ref().ok_or_else(|| match self.runtime {
-            Some(_) => Error::invalid("this host has no --cache-dir to keep images in"),
-            None => no_runtime(),
-        })?;
+        self.runtime.as_ref().ok_or_else(no_runtime)?;
         if workspace.image().await?.is_some() {
             return Err(Error::invalid("the workspace is an image, and so is its own root")
                 .with_hint("leave out --image"));
         }
         let tree = Tree::open(self.chunks.clone(), image);
-        let unpack = async {
-            let config = tree.image().await?.unwrap_or_default();
-            images.get(tree, image.root).await.map(|unpacked| (config, unpacked))
+        let read = async {
+            let own = native_architecture();
+            if let Some(needed) = tree.architecture().await?.filter(|it| !runs_on(it, own)) {
+                return Err(Error::invalid(format!(
+                    "the image is for {needed}, and the host is {own}"
+                ))
+                .with_hint(format!("import the image with --platform linux/{own}")));
+            }
+            tree.image().await
         };
         let outages = self.host.outages().total();
-        let Ok(unpacked) = timeout(WAIT_MAX, unpack).await else {
+        let Ok(config) = timeout(WAIT_MAX, read).await else {
             // A call with a time limit must return, and the caller's timeout sees to that.
             return match time_limit.is_some()
                 && self.host.outages().total() > outages + WAIT_MAX / 2
@@ -202,9 +207,15 @@ impl Relay {
                 false => Ok(false),
             };
         };
-        let (config, (dir, _in_use)) = unpacked?;
-        let (name, stamp) = (name.unwrap_or_default(), images.stamp_of(&dir));
-        let call = UseImage::WIRE.encode(&UseImage { name, dir, config, stamp });
+        let config = config?.unwrap_or_default();
+        let (lowers, chunks, root) = (self.lowers.clone(), self.chunks.clone(), image.root);
+        let files = self.host.live_workspace(lease).await?;
+        let given = tokio::task::spawn_blocking(move || lowers.give(lease, &files, &chunks, root));
+        if !given.await.map_err(|panic| Error::internal(panic.to_string()))?? {
+            return Err(Error::invalid("the lease's container has another image")
+                .with_hint("a lease's first command fixes it; pause and resume to change it"));
+        }
+        let call = UseImage::WIRE.encode(&UseImage { name: name.unwrap_or_default(), config });
         self.send(lease, workspace, terms, UseImage::NAME, &call).await.map(|_| true)
     }
 

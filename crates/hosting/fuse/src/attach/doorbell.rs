@@ -22,11 +22,7 @@ use bytes::Bytes;
 use forklog_core::Result;
 use parking_lot::Mutex;
 use rustix::io::{Errno, FdFlags, fcntl_setfd};
-use rustix::mount::{
-    FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_flag,
-    fsconfig_set_string, fsmount, fsopen,
-};
-use rustix::process::{getegid, geteuid};
+use rustix::mount::MountAttrFlags;
 use serde::{Deserialize, Serialize};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -34,7 +30,7 @@ use tokio::sync::OwnedMutexGuard;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::loop_device::LoopDevice;
-use super::syscalls::open_device;
+use super::syscalls::{mount_detached, open_device};
 use crate::connection::Connection;
 use crate::fuse::abi::{self, Args, InHeader, opcode};
 use crate::fuse::{Answer, Device, REQUEST_BYTES_MAX, answer_with};
@@ -180,18 +176,7 @@ impl Doorbell {
 
 /// A FUSE mount whose root is a file. It is in no mount table, and lasts while the file is open.
 fn mount_file(device: &OwnedFd) -> io::Result<OwnedFd> {
-    let settings = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
-    for (name, value) in [
-        ("fd", device.as_raw_fd().to_string()),
-        ("rootmode", format!("{FILE_MODE:o}")),
-        ("user_id", geteuid().as_raw().to_string()),
-        ("group_id", getegid().as_raw().to_string()),
-    ] {
-        fsconfig_set_string(&settings, name, value)?;
-    }
-    fsconfig_set_flag(&settings, "allow_other")?;
-    fsconfig_create(&settings)?;
-    Ok(fsmount(&settings, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?)
+    mount_detached(device.as_fd(), FILE_MODE, &[], MountAttrFlags::empty())
 }
 
 struct Served(Arc<Bell>);

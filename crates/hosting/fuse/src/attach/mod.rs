@@ -16,4 +16,4 @@ pub use doorbell::{Doorbell, FrozenDoorbell};
 pub use lease_dir::{LeaseDir, MOUNT_POINT, mount_dir_of};
 pub use loop_device::LoopDevice;
 pub use mount_table::mount_table;
-pub use syscalls::{check, may_mount, open_device};
+pub use syscalls::{check, may_mount, mount_read_only, open_device};

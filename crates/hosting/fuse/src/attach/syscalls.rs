@@ -3,7 +3,7 @@
 use std::ffi::CString;
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -11,7 +11,10 @@ use std::process::{Command, Stdio};
 use forklog_core::{Error, Result};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
-use rustix::mount::{MountFlags, UnmountFlags};
+use rustix::mount::{
+    FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, UnmountFlags, fsconfig_create,
+    fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen,
+};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use rustix::process::{getegid, geteuid};
 use rustix::thread::CapabilitySet;
@@ -51,6 +54,37 @@ pub fn attach(path: &Path, disk: Option<&str>) -> Result<OwnedFd> {
     rustix::mount::mount(source, path, kind, flags, options.as_c_str())
         .map_err(|errno| Error::internal(format!("cannot mount {}: {errno}", path.display())))?;
     Ok(device)
+}
+
+/// A read-only mount that is in no mount table. All those of one `device` share their superblock.
+pub fn mount_read_only(device: BorrowedFd<'_>) -> io::Result<OwnedFd> {
+    let attributes = MountAttrFlags::MOUNT_ATTR_RDONLY
+        | MountAttrFlags::MOUNT_ATTR_NOSUID
+        | MountAttrFlags::MOUNT_ATTR_NODEV;
+    mount_detached(device, libc::S_IFDIR, &["ro", "default_permissions"], attributes)
+}
+
+/// A FUSE mount that is in no mount table, and lasts while anything has it open. Only root can make one.
+pub fn mount_detached(
+    device: BorrowedFd<'_>,
+    root_mode: u32,
+    flags: &[&str],
+    attributes: MountAttrFlags,
+) -> io::Result<OwnedFd> {
+    let settings = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
+    for (name, value) in [
+        ("fd", device.as_raw_fd().to_string()),
+        ("rootmode", format!("{root_mode:o}")),
+        ("user_id", geteuid().as_raw().to_string()),
+        ("group_id", getegid().as_raw().to_string()),
+    ] {
+        fsconfig_set_string(&settings, name, value)?;
+    }
+    for flag in flags.iter().chain(&["allow_other"]) {
+        fsconfig_set_flag(&settings, *flag)?;
+    }
+    fsconfig_create(&settings)?;
+    Ok(fsmount(&settings, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?)
 }
 
 /// Takes the mount off `path` at once, even if it is in use or its daemon is dead.

@@ -9,9 +9,7 @@ use forklog_ledger::keys::Scope;
 use forklog_ledger::{Reader, finish, pins};
 use forklog_log::{Txn, View};
 use forklog_protocol::api::{BASES_SHARD, BaseInfo, BasePage, DeleteBase, Deleted, ImageInfo};
-use forklog_protocol::api::{
-    HealthcheckInfo, ListBases, OpenFiles, OpenedFiles, ShowBase, Subject,
-};
+use forklog_protocol::api::{HealthcheckInfo, ListBases, ShowBase};
 use forklog_protocol::{Attempt, Call, namespace};
 use forklog_tree::{Healthcheck, ImageConfig, ImageDetails, Tree};
 use futures::future::try_join_all;
@@ -28,27 +26,6 @@ pub fn register(routes: &mut Routes) {
     routes.on_attempt(|_| Scope::Shard, delete_base);
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), list_bases);
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), show_base);
-}
-
-/// Runs `read` on a base's files. Nothing holds them meanwhile, so a chunk that is missing is damage
-/// only if the base is still there.
-pub(crate) async fn with_files<T, F: Future<Output = Result<T>>>(
-    node: &Node,
-    base: String,
-    read: impl FnOnce(Snapshot) -> F,
-) -> Result<T> {
-    let open = OpenFiles { at: Subject::Base(base) };
-    let OpenedFiles { at, snapshot } = node.call(BASES_SHARD, &open).await?;
-    match read(snapshot).await {
-        Err(damage) if damage.kind == ErrorKind::Corrupt => {
-            // If its name has moved on to another base, a retry finds that one.
-            match node.call(BASES_SHARD, &open).await? {
-                now if now.at == at => Err(damage),
-                _ => Err(Error::unavailable(format!("base {at} was replaced during the call"))),
-            }
-        }
-        outcome => outcome,
-    }
 }
 
 async fn list_bases(leader: Arc<ShardLeader>, call: ListBases) -> Result<BasePage> {

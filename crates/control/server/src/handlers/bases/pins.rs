@@ -111,7 +111,7 @@ async fn pin_point(
 async fn ask_pin(leader: Arc<ShardLeader>, AskPin { owner, user }: AskPin) -> Result<PinReport> {
     let txn = leader.begin(user.family).await?;
     let standing = pins::standing(&txn, owner, user).await?;
-    let used_by = pins::find_user(&leader.shard.view(), user.family).await?;
+    let used_by = pins::find_user(&leader.shard.view(), owner, user.family).await?;
     finish(txn, Ok(PinReport { standing, used_by })).await
 }
 

@@ -1,0 +1,316 @@
+//! A *lower*: one read-only mount of a base, which a host's leases share under their overlays.
+//!
+//! It fetches lazily and checks each chunk's hash, as a lease's mount does, and the kernel keeps one
+//! copy of its pages for all. It is in no mount table: each user is given a mount of its own for the
+//! same superblock. So nobody can reach it by a path, and a dead host leaves nothing to clear.
+//!
+//! The kernel does not say for whom it reads a shared page. So whatever a lower waits for, and any
+//! damage that it meets, counts for every lease that uses it.
+
+use std::collections::{HashMap, VecDeque};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use forklog_core::{ChunkRef, Error, LeaseId, Namespace, Result, Snapshot};
+use forklog_protocol::api::Owner;
+use forklog_tree::{Chunks, Tree};
+use forklog_workspace::{Waits, Workspace};
+use parking_lot::Mutex;
+use rustix::io::{FdFlags, fcntl_setfd};
+use serde::{Deserialize, Serialize};
+
+use crate::attach::{mount_read_only, open_device};
+use crate::connection::{Connection, Cookies, Reader, Request};
+use crate::context::MountContext;
+use crate::fuse::Device;
+use crate::handover::{inherit, inherit_path};
+use crate::mount::{blocking, check_descriptors, failed};
+
+/// How many lowers keep their cached pages after their last lease has ended.
+const UNUSED_MAX: usize = 4;
+
+/// Namespaces share no lower, since its cache would show one what another has read.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Key {
+    namespace: Namespace,
+    root: ChunkRef,
+}
+
+struct Lower {
+    key: Key,
+    files: Workspace,
+    connection: Arc<Connection>,
+    reader: Reader,
+    /// A mount that keeps the superblock, and so the kernel's caches, while no lease has one.
+    anchor: OwnedFd,
+    /// The count of its errors for damage when the last hand-over began.
+    damage_handed_over: AtomicU64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct FrozenLower {
+    key: Key,
+    device: RawFd,
+    anchor: RawFd,
+    requests: Vec<Request>,
+    cookies: Cookies,
+    leases: Vec<LeaseId>,
+}
+
+impl Lower {
+    fn new(context: &MountContext, chunks: &Chunks, key: Key) -> Result<Arc<Self>> {
+        check_descriptors()?;
+        let device = open_device()?;
+        let anchor = mount_read_only(device.as_fd()).map_err(failed)?;
+        let device = Device::greet(device, context.queue_limit)?;
+        Self::serve(
+            Connection::new(device, context.self_calls.clone(), false),
+            anchor,
+            chunks,
+            key,
+            &[],
+        )
+    }
+
+    fn adopt(context: &MountContext, chunks: &Chunks, frozen: FrozenLower) -> Result<Arc<Self>> {
+        let (anchor, device) = (inherit_path(frozen.anchor), Device(inherit(frozen.device)?));
+        let anchor = anchor.ok_or_else(|| Error::invalid("an image came without its mount"))?;
+        let connection = Connection::new(device, context.self_calls.clone(), false);
+        *connection.cookies.lock() = frozen.cookies;
+        Self::serve(connection, anchor, chunks, frozen.key, &frozen.requests)
+    }
+
+    fn serve(
+        connection: Arc<Connection>,
+        anchor: OwnedFd,
+        chunks: &Chunks,
+        key: Key,
+        requests: &[Request],
+    ) -> Result<Arc<Self>> {
+        let tree = Tree::open(chunks.clone(), &Snapshot::of_root(key.root));
+        let files = Workspace::read_only(tree, Owner { uid: 0, gid: 0 });
+        connection.inherit(files.clone(), requests);
+        let reader = Reader::start(connection.clone()).map_err(failed)?;
+        Ok(Arc::new(Self { key, files, connection, reader, anchor, damage_handed_over: 0.into() }))
+    }
+
+    async fn freeze(&self, leases: Vec<LeaseId>) -> Result<FrozenLower> {
+        self.reader.pause().await;
+        let requests = self.connection.freeze().await.unwrap_or_default();
+        // The leases were frozen earlier, and their successors would not know of it.
+        if self.files.damage_count() != self.damage_handed_over.load(Relaxed) {
+            return Err(Error::unavailable("a command met damaged data during the hand-over"));
+        }
+        self.set_flags(FdFlags::empty()).map_err(|errno| failed(errno.into()))?;
+        Ok(FrozenLower {
+            key: self.key,
+            device: self.connection.device.as_fd().as_raw_fd(),
+            anchor: self.anchor.as_raw_fd(),
+            requests,
+            cookies: self.connection.cookies.lock().clone(),
+            leases,
+        })
+    }
+
+    fn thaw(&self) {
+        let _ = self.set_flags(FdFlags::CLOEXEC);
+        self.connection.thaw();
+        self.reader.resume();
+    }
+
+    fn set_flags(&self, flags: FdFlags) -> rustix::io::Result<()> {
+        fcntl_setfd(&self.connection.device, flags).and(fcntl_setfd(&self.anchor, flags))
+    }
+}
+
+impl Drop for Lower {
+    fn drop(&mut self) {
+        self.connection.close();
+    }
+}
+
+/// One lease's use of a lower.
+struct Use {
+    lower: Arc<Lower>,
+    /// When the waits were last read, with those of the lease's own mount and of the lower then.
+    read: (Instant, Option<Waits>, Waits),
+    /// The waits in either mount.
+    waits: Waits,
+}
+
+impl Use {
+    fn new(lower: Arc<Lower>) -> Self {
+        let read = (Instant::now(), None, lower.connection.waiting.waits());
+        Self { lower, read, waits: Waits::default() }
+    }
+
+    /// Waits in the two mounts may overlap, so together they grow no faster than time passes.
+    fn add_to(&mut self, own: Waits) -> Waits {
+        let shared = self.lower.connection.waiting.waits();
+        let (then, own_then, shared_then) =
+            std::mem::replace(&mut self.read, (Instant::now(), Some(own), shared));
+        let (sum, own_then) = own_then.map_or((own, own), |own_then| (self.waits, own_then));
+        let grown = |of: fn(Waits) -> Duration| {
+            let growth = of(own).saturating_sub(of(own_then)) + (of(shared) - of(shared_then));
+            of(sum) + growth.min(then.elapsed())
+        };
+        self.waits = Waits {
+            total: grown(|it| it.total),
+            overdue: grown(|it| it.overdue),
+            late_answers: own.late_answers + shared.late_answers,
+            longest: own.longest.max(shared.longest),
+        };
+        self.waits
+    }
+}
+
+/// The lowers of one host.
+pub struct Lowers {
+    context: Arc<MountContext>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The one that was last asked for comes first.
+    all: VecDeque<Arc<Lower>>,
+    uses: HashMap<LeaseId, Use>,
+    is_frozen: bool,
+}
+
+impl State {
+    fn leases_of(&self, key: Key) -> impl Iterator<Item = LeaseId> {
+        self.uses.iter().filter(move |(_, it)| it.lower.key == key).map(|(lease, _)| *lease)
+    }
+}
+
+impl Lowers {
+    pub(crate) fn new(context: Arc<MountContext>) -> Arc<Self> {
+        Arc::new(Self { context, state: Mutex::default() })
+    }
+
+    /// Gives a lease the lower of the base with this `root` until its `workspace` ends. The lease's
+    /// family must have pinned the base. It returns false if the lease has another lower. Blocks.
+    pub fn give(
+        self: &Arc<Self>,
+        lease: LeaseId,
+        workspace: &Workspace,
+        chunks: &Chunks,
+        root: ChunkRef,
+    ) -> Result<bool> {
+        let key = Key { namespace: lease.session.family.namespace(), root };
+        let state = &mut *self.state.lock();
+        if let Some(first) = state.uses.get(&lease) {
+            return Ok(first.lower.key == key);
+        }
+        if state.is_frozen {
+            return Err(Error::unavailable("the host is being upgraded"));
+        }
+        let found =
+            state.all.iter().position(|it| it.key == key).and_then(|at| state.all.remove(at));
+        let lower = found.map_or_else(|| Lower::new(&self.context, chunks, key), Ok)?;
+        state.all.push_front(lower.clone());
+        self.follow(lease, workspace, &lower);
+        state.uses.insert(lease, Use::new(lower));
+        Ok(true)
+    }
+
+    /// A new mount of the lease's lower, which is not yet attached anywhere. Blocks.
+    pub fn mount_for(&self, lease: LeaseId) -> Result<OwnedFd> {
+        let lower = self.of(lease).ok_or_else(|| Error::lease_ended(lease))?;
+        mount_read_only(lower.connection.device.as_fd()).map_err(failed)
+    }
+
+    /// Carries on with the lowers that this process froze before its `exec`. Blocks.
+    pub fn inherit(&self, frozen: &[u8], chunks: &Chunks) -> Result<()> {
+        let frozen: Vec<FrozenLower> = postcard::from_bytes(frozen)
+            .map_err(|error| Error::corrupt(format!("the frozen images: {error}")))?;
+        let state = &mut *self.state.lock();
+        for mut frozen in frozen {
+            let leases = std::mem::take(&mut frozen.leases);
+            let lower = Lower::adopt(&self.context, chunks, frozen)?;
+            state.uses.extend(leases.into_iter().map(|lease| (lease, Use::new(lower.clone()))));
+            state.all.push_back(lower);
+        }
+        Ok(())
+    }
+
+    /// Connects an inherited lease to the lower that it had, which is being served already.
+    pub(crate) fn adopt(self: &Arc<Self>, lease: LeaseId, workspace: &Workspace) {
+        if let Some(lower) = self.of(lease) {
+            self.follow(lease, workspace, &lower);
+            if lower.files.damage_count() > 0 {
+                workspace.note_damage();
+            }
+        }
+    }
+
+    /// Adds the waits in a lease's lower, if it has one, to those in its `own` mount.
+    pub(crate) fn waits(&self, lease: LeaseId, own: impl FnOnce() -> Waits) -> Waits {
+        match self.state.lock().uses.get_mut(&lease) {
+            Some(used) => used.add_to(own()),
+            None => own(),
+        }
+    }
+
+    /// Call it before any lease is frozen.
+    pub(crate) fn begin_hand_over(&self) {
+        for lower in &self.state.lock().all {
+            lower.damage_handed_over.store(lower.files.damage_count(), Relaxed);
+        }
+    }
+
+    pub(crate) async fn freeze(&self) -> Result<Bytes> {
+        let all = {
+            let state = &mut *self.state.lock();
+            state.is_frozen = true;
+            Vec::from_iter(
+                state.all.iter().map(|it| (it.clone(), state.leases_of(it.key).collect())),
+            )
+        };
+        let mut frozen = Vec::new();
+        for (lower, leases) in all {
+            frozen.push(lower.freeze(leases).await?);
+        }
+        Ok(postcard::to_stdvec(&frozen).expect("a Vec has room").into())
+    }
+
+    pub(crate) fn thaw(&self) {
+        let state = &mut *self.state.lock();
+        state.is_frozen = false;
+        state.all.iter().for_each(|lower| lower.thaw());
+    }
+
+    pub(crate) async fn release(&self, lease: LeaseId) {
+        let evicted = {
+            let state = &mut *self.state.lock();
+            state.uses.remove(&lease);
+            let is_unused = |at: &usize| state.leases_of(state.all[*at].key).next().is_none();
+            let unused = Vec::from_iter((0..state.all.len()).filter(is_unused));
+            // A successor has been promised the descriptors of all that are frozen.
+            let kept = if state.is_frozen { unused.len() } else { UNUSED_MAX };
+            Vec::from_iter(
+                unused.into_iter().skip(kept).rev().filter_map(|at| state.all.remove(at)),
+            )
+        };
+        // The last reference to a superblock frees all that the kernel has cached of it.
+        blocking(move || drop(evicted)).await;
+    }
+
+    fn of(&self, lease: LeaseId) -> Option<Arc<Lower>> {
+        self.state.lock().uses.get(&lease).map(|it| it.lower.clone())
+    }
+
+    fn follow(self: &Arc<Self>, lease: LeaseId, workspace: &Workspace, lower: &Lower) {
+        lower.files.report_damage_to(workspace);
+        let (lowers, workspace) = (self.clone(), workspace.clone());
+        tokio::spawn(async move {
+            workspace.failed().await;
+            lowers.release(lease).await;
+        });
+    }
+}
