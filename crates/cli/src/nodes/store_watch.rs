@@ -1,40 +1,9 @@
-//! Tells the servers while this host cannot use the store, so that they give it no new sessions.
-//!
-//! Callers abandon the sessions of such a host, which would make it the emptiest and draw more. It then
-//! has no requests that could show that the store is back, so it tries a write of its own.
+//! Has a host try its store with the write that its proofs use.
 
-use std::time::Duration;
-
-use forklog_core::Service;
 use forklog_core::retry::FOREVER;
 use forklog_host::Host;
 use forklog_net::SameStore;
-use tokio::time::sleep;
-
-const OF_THE_STORE: [Service; 3] =
-    [Service::StoreReads, Service::StoreWrites, Service::RefusedWrites];
-const INTERVAL: Duration = Duration::from_millis(250);
-/// A store that throttles fails some requests, but answers others in between.
-const FAILING_LOOKS: u32 = 6;
-const PAUSE_BEFORE_TRIAL: Duration = Duration::from_secs(1);
 
 pub async fn watch_store(host: Host, same_store: SameStore) {
-    let outages = host.outages();
-    let is_failing = || outages.is_failing(|it| OF_THE_STORE.contains(&it));
-    let mut time_lost = outages.subscribe();
-    'calm: while time_lost.changed().await.is_ok() {
-        for _ in 0..FAILING_LOOKS {
-            sleep(INTERVAL).await;
-            if !is_failing() {
-                continue 'calm;
-            }
-        }
-        tracing::warn!("this host cannot use the store, and asks for no new sessions");
-        host.set_has_lost_store(true);
-        while is_failing() || same_store.try_store(FOREVER).await.is_err() {
-            sleep(PAUSE_BEFORE_TRIAL).await;
-        }
-        tracing::info!("this host can use the store again");
-        host.set_has_lost_store(false);
-    }
+    forklog_host::watch_store(host, || same_store.try_store(FOREVER)).await;
 }

@@ -10,6 +10,7 @@ mod hints;
 mod host;
 mod lease;
 mod sandboxes;
+mod store_watch;
 mod table;
 
 pub use forklog_workspace::Limits;
@@ -17,3 +18,4 @@ pub use hand_over::{HostState, LEGACY_FORMAT, Standstill};
 pub use hints::Peers;
 pub use host::{Config, Host, Parts};
 pub use sandboxes::Sandboxes;
+pub use store_watch::watch_store;

@@ -121,6 +121,8 @@ pub struct FailureDetector {
     /// The revision with a doubt in it, and for how long it has stood.
     doubted: (u64, u32),
     was_member: bool,
+    /// As of the last tick.
+    is_in_roster: bool,
     pub is_leaving: bool,
 }
 
@@ -144,6 +146,7 @@ impl FailureDetector {
             log_sound_for: u32::MAX,
             doubted,
             was_member,
+            is_in_roster: false,
             is_leaving,
         }
     }
@@ -284,9 +287,11 @@ impl FailureDetector {
         let has_stood = self.doubted.0 == roster.revision && self.store.sound > 0;
         self.doubted =
             (roster.revision, if has_stood { self.doubted.1.saturating_add(1) } else { 0 });
-        if self.is_member(roster) {
-            self.was_member = true;
+        let is_member = self.is_member(roster);
+        if std::mem::replace(&mut self.is_in_roster, is_member) && !is_member && !self.is_leaving {
+            tracing::warn!("this server was dropped from the cluster");
         }
+        self.was_member |= is_member;
     }
 
     pub fn is_member(&self, roster: &Roster) -> bool {

@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use forklog_cache::HostCache;
+use forklog_core::retry::FOREVER;
 use forklog_core::{Env, LeaseId, Result, Store};
-use forklog_host::{Config, Host, Limits, Parts};
+use forklog_host::{Config, Host, Limits, Parts, watch_store};
 use forklog_net::{Credentials, Listener, SameStore, Throttle, connect, connect_node, routes};
 use forklog_protocol::api::Owner;
 use forklog_protocol::{Address, Net, Router, Servers};
@@ -16,6 +17,7 @@ use forklog_workspace::{Mounted, Mounter, Workspace};
 use parking_lot::Mutex;
 
 use super::commands::Shims;
+use super::health::{Health, Switch};
 use crate::system::Context;
 
 /// Small, since one machine holds thousands, but large enough for the working set.
@@ -25,6 +27,7 @@ pub const OWNER: Owner = Owner { uid: 0, gid: 0 };
 
 pub struct Fleet {
     pub names: Vec<String>,
+    switches: HashMap<String, Switch>,
     table: Arc<Table>,
 }
 
@@ -59,14 +62,20 @@ impl Machine {
         }
     }
 
-    pub fn start_host(&self, number: usize) -> (Host, HostCache, SameStore) {
+    pub fn start_host(&self, number: usize) -> (Host, HostCache, SameStore, Switch) {
+        let switch = Switch::default();
+        let store = switch.before_store(self.store.clone());
         let name = format!("{}-{number}", self.name);
         let address = Address(format!("{}/{name}", self.address).into());
         let blocks =
             forklog_cache::Config { memory_bytes: BLOCK_CACHE_BYTES, ..Default::default() };
-        let cache =
-            HostCache::new(self.store.clone(), self.to_peers.clone(), address.clone(), blocks);
-        let same_store = SameStore::of_host(&name, self.store.clone());
+        let cache = HostCache::new(
+            store.clone(),
+            switch.before_net(self.to_peers.clone()),
+            address.clone(),
+            blocks,
+        );
+        let same_store = SameStore::of_host(&name, store);
         let config = Config {
             offer: None,
             power: None,
@@ -81,33 +90,51 @@ impl Machine {
         let net = connect_node(&same_store, &self.credentials, &Throttle::default());
         let parts = Parts {
             env: Env::real(),
-            servers: Servers::new(net, self.servers.clone()),
+            servers: Servers::new(switch.before_net(net), self.servers.clone())
+                .with_outages(cache.outages()),
             chunks: Chunks::new(Arc::new(cache.clone()), CHUNK_CACHE_BYTES),
             mounter: self.table.clone(),
             sandboxes: Vec::new(),
             peers: Some(Arc::new(cache.clone())),
         };
-        (Host::start(config, parts), cache, same_store)
+        (Host::start(config, parts), cache, same_store, switch)
     }
 }
 
 impl Fleet {
     pub async fn start(count: usize, machine: Machine, listener: Listener) -> Self {
         let (mut hosts, mut names, mut all_routes) = (Vec::new(), Vec::new(), axum::Router::new());
-        for (host, cache, same_store) in (0..count).map(|number| machine.start_host(number)) {
+        let mut switches = HashMap::new();
+        for (host, cache, same_store, switch) in (0..count).map(|number| machine.start_host(number))
+        {
             let (name, mut router) = (host.status().name, Router::default());
             host.register(&mut router);
             cache.serve(&mut router);
             same_store.register(&mut router);
             Shims::register(host.clone(), &mut router);
             let routes = routes(Arc::new(router), &machine.credentials, &Throttle::default());
-            all_routes = all_routes.nest_service(&format!("/{name}"), same_store.guard(routes));
-            hosts.push(host);
+            let routes = switch.before_routes(same_store.guard(routes));
+            all_routes = all_routes.nest_service(&format!("/{name}"), routes);
+            switches.insert(name.clone(), switch);
+            hosts.push(host.clone());
+            tokio::spawn(async move { watch_store(host, || same_store.try_store(FOREVER)).await });
             names.push(name);
         }
         tokio::spawn(listener.serve(all_routes));
         futures::future::join_all(hosts.iter().map(Host::ready)).await;
-        Self { names, table: machine.table }
+        Self { names, switches, table: machine.table }
+    }
+
+    pub fn strike_one_in(&self, count: usize, health: Health) {
+        // The second of two faults thus strikes hosts that the first has not emptied.
+        let first = usize::from(health == Health::Silent);
+        for name in self.names.iter().skip(first).step_by(count) {
+            self.switches[name].set(health);
+        }
+    }
+
+    pub fn health(&self, host: &str) -> Health {
+        self.switches.get(host).map(Switch::get).unwrap_or_default()
     }
 
     pub fn workspace(&self, lease: LeaseId) -> Result<Workspace> {

@@ -2,6 +2,7 @@
 
 mod commands;
 pub(crate) mod fleet;
+mod health;
 pub mod idle;
 pub mod recovery;
 mod resident;
@@ -44,6 +45,7 @@ const PARENTS: usize = 5000;
 const FORKS: usize = 16;
 /// The cluster's own placement could choose hosts of another process, which this one cannot check.
 const HOSTS_PER_FORK: usize = 4;
+const SAVE_BYTES: RangeInclusive<usize> = 4096..=4096;
 const SECONDS_BETWEEN_SYNCS: f64 = 20.0;
 /// A command that ends this shortly before the storm may have its answer caught in it.
 const BEFORE_STORM: Duration = Duration::from_millis(500);
@@ -229,7 +231,7 @@ async fn settle(
         let (client, fleet, files) = (client.clone(), fleet.clone(), files.clone());
         let started = tokio::spawn(async move {
             let host = &fleet.names[number % fleet.names.len()];
-            let resident = Resident::start(&client, &fleet, base, host).await?;
+            let resident = Resident::start(&client, &fleet, base, host, SAVE_BYTES).await?;
             files.read(&resident.workspace, number as u64).await.map(|()| resident)
         });
         started.await.doing("starting a session")?.map(Arc::new)
