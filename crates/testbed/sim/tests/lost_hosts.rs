@@ -7,7 +7,7 @@ use std::time::Duration;
 use forklog_client::Client;
 use forklog_core::{ErrorKind, LeaseId, Result};
 use forklog_protocol::api::{KillCommand, Resume, Resumed, Save, Show, Spawn};
-use forklog_protocol::{Address, Call};
+use forklog_protocol::{Address, Call, Servers};
 use forklog_sim::fleet::{Fleet, OWNER, Shape};
 use forklog_sim::world::{Life, Process, World};
 use forklog_workspace::NewFile;
@@ -500,6 +500,53 @@ fn a_killed_hosts_leases_lapse_beside_a_server_that_keeps_stalling() {
             let refusal = rig.client.call(&Save { lease: rig.mount.lease }).await.unwrap_err();
             assert_eq!(refusal.kind, ErrorKind::Fenced, "seed {seed}");
             assert!(killed.elapsed() < 10 * SECOND, "seed {seed}: {:?}", killed.elapsed());
+        });
+    }
+}
+
+#[test]
+fn a_killed_hosts_leases_lapse_soon_in_a_split() {
+    for seed in 0..8 {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 3).await;
+            let doomed = rig.fleet.host_names().find(|it| *it != rig.mount.host).unwrap();
+            let from = format!("{}@saved", rig.mount.session).parse().unwrap();
+            let child = rig.client.fork(from, 1).await.unwrap().children[0];
+            let lease = rig.client.resume(child, Some(&doomed)).await.unwrap().lease;
+            leave_the_host_an_outsider(&rig, 2).await;
+            sleep(5 * SECOND).await;
+            rig.fleet.kill(&doomed);
+            let (killed, net) = (Instant::now(), Process::new(&world, "caller").net());
+            let client = Client::new(Servers::new(net, vec![rig.leader.clone()]));
+            assert_eq!(client.call(&Save { lease }).await.unwrap_err().kind, ErrorKind::Fenced);
+            println!("seed {seed}: fenced after {:.1?}", killed.elapsed());
+            assert!(killed.elapsed() < 12 * SECOND);
+            assert_held_for(&rig, 10 * SECOND).await;
+        });
+    }
+}
+
+/// A firewall that rejects makes a live host's port look vacant.
+#[test]
+fn a_host_that_members_find_refusing_keeps_its_leases_through_an_outsider() {
+    for (seed, tenths) in (0..9).zip([0, 3, 8].into_iter().cycle()) {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 3).await;
+            let (mut members, host) = (addresses(rig.fleet.server_names()), &*rig.mount.host);
+            members.sort_by_key(|it| *it != rig.leader);
+            let (outsider, host) = (members.pop().unwrap(), Address(host.into()));
+            let part = |near: &Address| {
+                let both_ways =
+                    |it: &Address| [(near.clone(), it.clone()), (it.clone(), near.clone())];
+                rig.cut(members.iter().flat_map(both_ways));
+            };
+            part(&outsider);
+            sleep(20 * SECOND).await;
+            world.store_weather.lock().delay = tenths * SECOND / 10;
+            part(&host);
+            let rejected = members.iter().map(|it| (it.clone(), host.clone()));
+            world.net_weather.lock().rejected_calls.extend(rejected);
+            assert_never_taken(&rig, 45 * SECOND).await;
         });
     }
 }

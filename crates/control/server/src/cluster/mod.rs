@@ -38,7 +38,7 @@ pub use roster::KEY as ROSTER_KEY;
 pub(crate) use roster::Member;
 use roster::Roster;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use crate::{Config, Routes, ShardLeader};
 
@@ -70,8 +70,7 @@ pub struct Cluster {
     pub terms: watch::Sender<BTreeMap<ShardId, Result<Arc<ShardLeader>>>>,
     detector: Mutex<FailureDetector>,
     departures: Mutex<Departures>,
-    /// What outsiders were last found to have written, and when.
-    outsiders: tokio::sync::Mutex<Option<(Instant, outsiders::Words)>>,
+    outsiders: tokio::sync::Mutex<outsiders::Reading>,
     /// It has lost the store, and the others have changed the roster since, probably to drop it.
     is_left_behind: AtomicBool,
 }

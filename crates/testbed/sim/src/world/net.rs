@@ -29,6 +29,8 @@ pub struct NetWeather {
     pub cuts: BTreeSet<(Address, Address)>,
     /// The first of each pair cannot call the second, but can answer it, as behind a firewall.
     pub blocked_calls: BTreeSet<(Address, Address)>,
+    /// The first of each pair is told that nothing listens at the second.
+    pub rejected_calls: BTreeSet<(Address, Address)>,
     /// The nodes whose own link is slow, for calls and for the store.
     pub links: BTreeMap<Address, Arc<Link>>,
 }
@@ -118,7 +120,10 @@ impl Transport for Process {
             return failed();
         }
         let other = &listener.process;
-        if other.life() == Life::Dead && !self.is_cut_from(other) && !other.is_cut_from(self) {
+        let is_cut = self.is_cut_from(other) || other.is_cut_from(self);
+        if other.life() == Life::Dead && !is_cut
+            || world.net_weather.lock().rejected_calls.contains(&(self.address.clone(), to.clone()))
+        {
             sleep(2 * world.latency(LATENCY)).await;
             return Err(Error::refused(format!("nothing listens at {to}")));
         }

@@ -38,7 +38,7 @@ impl ShardLeader {
         let is_sure = async || {
             let silence = node.hosts.silence_of(&host.name);
             node.is_replaced(host)
-                || !node.cluster.may_be_heard_elsewhere(&host.name, silence).await
+                || !node.cluster.may_be_heard_elsewhere(&host.name, silence, is_gone()).await
         };
         if is_gone() {
             return is_sure().await && is_gone();

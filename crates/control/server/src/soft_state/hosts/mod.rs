@@ -145,10 +145,11 @@ impl Hosts {
         state.by_name.get(name).map_or(state.started, |host| host.heard).elapsed()
     }
 
-    pub fn heard_within(&self, span: Duration) -> BTreeSet<String> {
+    /// The hosts that were heard within `span`, each with its silence since.
+    pub fn silences_within(&self, span: Duration) -> BTreeMap<String, Duration> {
         let state = self.state.lock();
         let heard = state.by_name.values().filter(|host| host.heard.elapsed() < span);
-        heard.map(|host| host.beat.host.name.clone()).collect()
+        heard.map(|host| (host.beat.host.name.clone(), host.heard.elapsed())).collect()
     }
 
     /// When this run's last heartbeat arrived, unless another run has taken its name since.
