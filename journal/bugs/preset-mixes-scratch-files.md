@@ -12,6 +12,6 @@ Also, two forks that filled one cache with different bytes could not be merged. 
 
 **What would not do.** Taking each scratch directory from one side, as for ignored files, would cure both with one rule. But it would again drop `/tmp/result` whenever the target had written any other file in `/tmp`.
 
-**What is left.** Outside the scratch directories every path merges by itself, as it did in 0.5, and so do the files of other databases inside them. The manual now says so. Thousands of conflicts right in `/tmp` can still be too many to record, and the refusal names `--exclude`.
+**What is left.** [A later rule](merge-mixes-database-and-log.md) replaced both cases. Thousands of conflicts right in `/tmp` can still be too many to record, and the refusal names `--exclude`.
 
 **Tests.** `test_the_preset_gives_no_database_the_other_sides_log` and `test_the_preset_merges_images_that_both_filled_a_cache` in `scenarios/merges/test_merged_builds.py`.

@@ -4,7 +4,7 @@
 //!
 //! 1. `table` finds the rows, and `verdict` decides each by itself, strictly.
 //! 2. `git` decides the insides of repositories, and `scratch`, `ignored` and `resolve` apply the
-//!    policy.
+//!    policy. `databases` keeps any of that from parting a database from its log.
 //! 3. `structure` makes sure that every path lies in a directory.
 //! 4. `dates` chooses the files' times.
 //! 5. `inodes` gathers paths into inodes, and `write` turns those into edits of the target.
@@ -14,6 +14,7 @@
 mod ancestors;
 mod batches;
 mod changes;
+mod databases;
 mod dates;
 mod exclusion;
 mod file;
@@ -201,6 +202,7 @@ async fn run_passes(inputs: &Inputs<'_, impl Ancestry>) -> Result<Plan> {
     if policy.merges_lines() {
         lines::merge_texts(&mut table.rows, &git, job).await?;
     }
+    refused.extend(Box::pin(databases::keep_whole(&mut table)).await?);
     if policy.is_for_code() {
         scratch::settle(&mut table, &git, &mut kept).await?;
     }
