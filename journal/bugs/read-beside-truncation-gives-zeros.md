@@ -10,7 +10,18 @@
 
 **What failed.** With only that, the test passed on Linux 7.3 and failed in 2 of 4 runs under 6.1 and 6.12 in QEMU. This cause is from reading `filemap_read`, and was not traced. The reader unlocks its page of zeros, which wakes the truncating thread, and reads the size only afterwards. If it loses its processor in between, the file can be written again by then. So a file does not grow until each thread that got a short read since its truncation sleeps or has run, as `/proc` shows.
 
-**What is left.** That wait ends after 5 s, or 0.1 s for a thread that the host cannot see. A second reader that finds the page just before it is dropped, and then loses its processor, is unknown to the host. ext4 has a race of that kind too: the tester saw trailing zeros there 4 times in 3.6 million reads.
+**What is left.** That wait ends after 5 s, or 0.1 s for a thread that the host cannot see. A second reader that finds the page just before it is dropped, and then loses its processor, is unknown to the host.
+
+A truncation to the middle of a page has a race of its own, on any file system. The kernel zeroes the rest of that page in place, while a reader that has already looked at the size copies from it with no lock. The host hears of neither.
+
+**The comparison.** [truncation-race.c](../experiments/truncation-race.c) counts reads with a zero byte. These are runs of 8 to 20 s with one to six readers, on Linux 7.3 at a load of 20 to 45 on 32 cores, with a debug build.
+
+| the writer | ext4 | forklog |
+|---|---|---|
+| empties the file, as `echo >` does | 0 of 28.6 million | 0 of 1.26 million |
+| cuts it to 4 of its 8 bytes | 50 of 9.1 million | 3 of 203,463 |
+
+So the only zeros that we can bring about are those that ext4 gives too. The race of the second reader is known from reading the kernel, and has not been seen.
 
 | Option | Why not |
 |---|---|
