@@ -1,13 +1,19 @@
-# Files of 0.1.0 have large inode numbers (open)
+# Files of 0.1.0 had large inode numbers
 
 **Found by** our own review of [inode numbers](../inode-numbers.md#version-1).
 
 **How it showed.** A file that 0.1.0 made in a session shows a number above 2^52, which gives a 32-bit program `EOVERFLOW`.
 
-**Why no fix is possible.** It would break another promise, that a file keeps its number through forks and resumes. Releases since 0.1.0 have shown exactly these numbers, at positions that are saved, in mounts that an upgrade keeps, and in git indexes, which hold their low 32 bits. A number cannot both stay above 2^52 and fit in 32 bits, and of two files that share one, neither may change. `cli/old_stores` compares the numbers at every position with those recorded.
+**Fix.** A lease gives such a file its tree's next number before a lookup or a listing first shows it, and saves that as any change. Times stay as they are, and old positions are not rewritten.
 
-Even without that promise, no function of the id could do. A tree can hold any two of more than 2^32 ids, so some pair would share a number, and programs take that for a hard link. A table would have to be written into every old tree at its first resume. No code was written.
+| option | why not |
+|---|---|
+| Compute a small number from the id | A tree can hold any two of more than 2^32 ids, so some pair would share a number, and programs take that for a hard link. |
+| Keep a table in each mount | The numbers would change at every resume. |
+| Renumber the whole tree at a resume | Nothing stored says which trees have such files, so every mount would read more nodes to find out. From shard 256 on, old ids also lie among new ones. |
 
-A copy of such a file has a small number.
+**A wrong judgement.** We first held that no fix was possible, since a file keeps its number through forks and resumes. That is so, and this fix gives it up once for each such file. We now judge that the smaller harm: git reads the file again, where before two files could pass for one.
 
-**Test.** `test_the_first_releases_files_have_small_inode_numbers` in `scenarios/stores/test_old_releases.py` is the expected failure.
+**Cost.** Looking at such a file makes a new position, and two forks of an old position may number it differently. Other trees pay one comparison for each lookup.
+
+**Test.** `test_the_first_releases_files_have_small_inode_numbers` in `scenarios/stores/test_old_releases.py`.

@@ -1,4 +1,4 @@
-# A store to a mapped file does not move its `mtime` at once (open within one command)
+# A store to a mapped file did not move its `mtime` at once
 
 **Found by** our own review of mappings, and shown by the independent test of mounts.
 
@@ -24,6 +24,17 @@ A third attempt, which was not kept, had the host hold a descriptor of each file
 
 **The fix between commands.** `exec`, `enter` and `run` have the mount write back its mapped pages before each command starts. An agent's step therefore sees the time of every store that was made before it, by an earlier step's daemon too. That costs one request to the mount, and a flush only if some file is open for reading and writing. With such a file, a command's start waits for the dirty pages, and in an outage for room to keep them.
 
-**What is left.** A command that stores, keeps the mapping, and runs `make` within 4 s with no save between, still sees the old time. POSIX allows that, since it asks for the new time only by the next `msync`, but ext4 moves it at the first store.
+**The fix within a command.** All three attempts wrote back for the program that had the file open, which asks often and wants only the size. The program that wants the time is another one, and asks seldom. So the attributes of a file that is open for reading and writing, and is not empty, still expire at once, but:
 
-**Test.** `test_a_command_sees_the_time_of_an_earlier_store` in `scenarios/mounts/test_lone_mapped_stores.py`. `test_a_mapped_store_moves_mtime` there is the expected failure.
+| who asks | what happens |
+|---|---|
+| a thread that opened the file, or the kernel for a `read` or `lseek` | It is answered at once. |
+| any other | The host reads the openers' `/proc/PID/maps`. It writes the mount back if one has a shared mapping of the file, or has ended. |
+
+That write-back is the one that runs every 4 s anyway, so the host holds no descriptor, and a `stat` of a file that is not mapped waits for no page. After 32 answers in 0.1 s a file is cached for one clock tick, which keeps a database's `fstat` in each query off the host.
+
+**What is left, and why.** The opener's own `stat` sees the time after its `msync` or `munmap`, which is what POSIX asks, or within 4 s. So does everyone if the mapping is in a process that was only handed the descriptor. The kernel sends nothing for `mmap`, so to be exact there, every `fstat` of every such file would have to look, at the costs above. A `stat` of a dirty mapping waits in an outage if there is no room for its pages.
+
+No program can rely on more on ext4 either. On Linux 7.3 we wrote to a mapped page, waited 1 s and wrote to it again. ext4 and tmpfs kept the first write's time, even after `msync` and `munmap`.
+
+**Tests.** `test_a_mapped_store_moves_mtime` and `test_a_command_sees_the_time_of_an_earlier_store` in `scenarios/mounts/test_lone_mapped_stores.py`.

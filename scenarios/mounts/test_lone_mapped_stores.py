@@ -3,6 +3,7 @@
 Any `sync` on the machine writes the page back and hides the fault, so each test tries many times.
 """
 
+import mmap
 import os
 import subprocess
 import sys
@@ -10,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TRIGGER, Cluster, Scene, known_issue, promise, within
+from harness import TRIGGER, Cluster, Scene, promise, within
 
 TRIES = 100 if TRIGGER else 3
 STORE = """
@@ -42,11 +43,6 @@ def test_a_lone_mapped_store_is_saved_within_seconds(scene: Scene, cluster: Clus
     promise(all(is_saved() for _ in range(min(TRIES, 20))))
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Within one command, a store to a file that stays mapped can take 4 s to move its `mtime`,"
-    " so a `make` in that command misses the edit. The next command sees the new time.",
-)
 def test_a_mapped_store_moves_mtime(scene: Scene, cluster: Cluster) -> None:
     mount = cluster.resume(cluster.create(cluster.base(FILES)))
 
@@ -56,6 +52,14 @@ def test_a_mapped_store_moves_mtime(scene: Scene, cluster: Cluster) -> None:
         return path.stat().st_mtime != 1000
 
     promise(all(moves(mount.path / str(name)) for name in range(TRIES)))
+
+
+def test_a_program_sees_the_time_of_its_own_store_after_msync(cluster: Cluster) -> None:
+    path = cluster.resume(cluster.create(cluster.base(FILES))).path / "0"
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[:] = b"new"
+        mapping.flush()
+        promise(path.stat().st_mtime != 1000)
 
 
 @pytest.mark.parametrize("way", ["exec", "enter"])

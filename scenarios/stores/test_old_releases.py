@@ -6,15 +6,10 @@ import shutil
 from pathlib import Path
 
 from buckets import Bucket
-from harness import TRIGGER, Cluster, Scene, known_issue, promise, sh
+from harness import TRIGGER, Cluster, Scene, promise, sh
 from rig import REPOSITORY
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Files that 0.1.0 made in a session can have inode numbers of over 32 bits, which give a"
-    " 32-bit program `EOVERFLOW`. Two that it merged from different shards can share a number.",
-)
 def test_the_first_releases_files_have_small_inode_numbers(scene: Scene) -> None:
     bucket = Bucket(scene)
     objects = REPOSITORY / "crates/cli/tests/stores/0.1.0-merges/objects"
@@ -23,9 +18,15 @@ def test_the_first_releases_files_have_small_inode_numbers(scene: Scene) -> None
     cluster = bucket.up("old", shards=2)
     (main,) = cluster.call("list", "--label=role=main")["sessions"]
     mount = cluster.resume(cluster.call("fork", f"{main['session']}@saved")["children"][0])
+    promise((mount.path / "picky").stat().st_ino < 1 << 32)
     (mount.path / "new").touch()
-    number = (mount.path / ("picky" if TRIGGER else "new")).stat().st_ino
-    promise(number < 1 << 32, number)
+    listing = "find . -printf '%i %n %T@ %C@ %p\\n' | sort"
+    seen = sh(listing, mount.path)
+    files = [[int(it) for it in line.split()[:2]] for line in seen.splitlines()]
+    numbers = [number for number, _ in files]
+    promise(all(it < 1 << 32 and numbers.count(it) <= links for it, links in files), seen)
+    child = cluster.resume(cluster.call("fork", mount.session)["children"][0])
+    promise(sh(listing, child.path) == seen)
 
 
 def signed_again(cluster: Cluster, token: str, *left_out: str) -> str:

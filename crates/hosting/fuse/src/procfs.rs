@@ -74,6 +74,18 @@ pub fn progress_of(thread: u32) -> Option<Progress> {
     Some(Progress::Runnable { switches, run_time })
 }
 
+/// Whether the process of `thread` has a shared mapping of any file with this inode number, or `None`
+/// if we cannot see it. This blocks while the process changes its mappings.
+pub fn has_shared_mapping(thread: u32, number: u64) -> Option<bool> {
+    // A process that has ended has none, and a child of it may live on.
+    let maps = read_of_thread(thread, "maps").filter(|maps| !maps.is_empty())?;
+    let number = number.to_string();
+    Some(String::from_utf8_lossy(&maps).lines().any(|line| {
+        let mut fields = line.split(' ');
+        fields.nth(1).is_some_and(|mode| mode.ends_with('s')) && fields.nth(2) == Some(&number)
+    }))
+}
+
 fn read_of_thread(thread: u32, file: &str) -> Option<Vec<u8>> {
     fs::read(path_of_thread(thread, file)?).ok()
 }

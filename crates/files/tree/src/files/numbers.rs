@@ -21,6 +21,11 @@ const FIRST_COUNTED: u64 = 1 << 30;
 const FIRST_FOLDED: u64 = 1 << 52;
 
 impl Inode {
+    /// Whether it shows a number of over 32 bits that comes from an id of version 1.
+    pub fn has_large_number(&self, Ino(id): Ino) -> bool {
+        self.number.is_none() && id >= FIRST_COUNTED
+    }
+
     /// The inode number that programs see. It is below 2^53.
     pub fn shown_number(&self, Ino(id): Ino) -> u64 {
         match self.number {

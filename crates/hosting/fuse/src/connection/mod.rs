@@ -37,7 +37,8 @@ use crate::fuse::{Answer, Device, answer_with, ino_of};
 use crate::git_hook::GitHook;
 use crate::mount::Mount;
 use crate::pages::{
-    AliasNames, BackgroundRequests, Evictors, OpenFiles, StalePages, Truncations, WriteOrder,
+    AliasNames, BackgroundRequests, Evictors, MappedTimes, OpenFiles, StalePages, Truncations,
+    WriteOrder,
 };
 use crate::self_calls::SelfCalls;
 
@@ -62,6 +63,7 @@ pub struct Connection {
     pub cookies: Mutex<Cookies>,
     name_requests: AtomicU64,
     pub open_files: Mutex<OpenFiles>,
+    pub mapped_times: MappedTimes,
     has_doorbell: bool,
     pub alias_names: AliasNames,
     pub evictors: Evictors,
@@ -101,6 +103,7 @@ impl Connection {
             cookies: Mutex::default(),
             name_requests: AtomicU64::default(),
             open_files: Mutex::default(),
+            mapped_times: MappedTimes::default(),
             has_doorbell,
             alias_names: AliasNames::default(),
             evictors: Evictors::default(),

@@ -23,6 +23,8 @@ use crate::git_hook::needs_lookup;
 
 const BLOCK_BYTES: u32 = 4096;
 const NAME_BYTES_MAX: u32 = 255;
+/// Set where the kernel asks for a `read` or an `lseek`, which wants only the size.
+const GETATTR_FH: u32 = 1;
 const DONE: Answer = Ok(Vec::new());
 
 /// One request, with what is needed to answer it.
@@ -54,8 +56,14 @@ impl Operation<'_> {
         let (files, ino) = (self.files, self.ino());
         match self.header.opcode {
             opcode::LOOKUP => self.look_up().await,
-            opcode::GETATTR => attributes(self.current_attributes().await?),
-            opcode::STATX => extended_attributes(self.current_attributes().await?),
+            opcode::GETATTR => {
+                let attr = self.current_attributes().await?;
+                attributes(attr, self.connection.validity_of(&attr))
+            }
+            opcode::STATX => {
+                let attr = self.current_attributes().await?;
+                extended_attributes(attr, self.connection.validity_of(&attr))
+            }
             opcode::SETATTR => {
                 let request: abi::SetattrIn = self.args.take()?;
                 // An earlier store's write-back would undo the time. A truncation holds those back.
@@ -65,7 +73,8 @@ impl Operation<'_> {
                     files.take_in_mmap_writes().await?;
                 }
                 let change = self.connection.set_ids.complete(self.header, change(request), files);
-                attributes(files.setattr(ino, change.await?).await?)
+                let attr = files.setattr(ino, change.await?).await?;
+                attributes(attr, self.connection.validity_of(&attr))
             }
             opcode::READLINK => Ok(vec![files.readlink(ino).await?]),
             opcode::READDIRPLUS => self.list().await,
@@ -147,6 +156,12 @@ impl Operation<'_> {
     }
 
     async fn current_attributes(&self) -> Result<Attr, Errno> {
+        if self.connection.may_have_stores(self.header.node) && { self.args }.take::<u32>()?
+            & GETATTR_FH
+            == 0
+        {
+            Box::pin(self.connection.date_mmap_writes(self.header, self.files)).await?;
+        }
         let get = || self.files.getattr(self.ino());
         let look = || async { get().await.map(|attr| (attr, Some(attr.size))) };
         self.connection.in_step_with_kernel(self.header, look).await
@@ -165,7 +180,8 @@ impl Operation<'_> {
         self.connection.lookups.lock().add(attr.ino);
         // Others wait for this answer, unless they come by another name.
         let has_other_names = attr.nlink > 1 && !FileType::from_raw_mode(attr.mode).is_dir();
-        answer_with(if has_other_names { slow_entry_out(attr) } else { entry_out(attr) })
+        let entry = if has_other_names { slow_entry_out(attr) } else { entry_out(attr) };
+        answer_with(self.connection.limit_validity(entry, &attr))
     }
 
     async fn look_up(mut self) -> Answer {
@@ -185,7 +201,7 @@ impl Operation<'_> {
             opcode::TMPFILE => self.files.make_unnamed(dir, new).await?,
             _ => self.files.make(dir, self.args.name()?, new).await?,
         };
-        let opened = self.connection.opened(node_of(attr.ino), flags)?;
+        let opened = self.connection.opened(node_of(attr.ino), self.header.thread, flags)?;
         Ok([self.entry(attr)?, opened].concat())
     }
 
@@ -234,7 +250,8 @@ impl Operation<'_> {
             }
             let (name_len, kind) = (name.len() as u32, attr.mode >> 12);
             let is_bare = wants_only_names && !FileType::from_raw_mode(attr.mode).is_dir();
-            let mut entry = if is_bare { abi::EntryOut::default() } else { slow_entry_out(attr) };
+            let entry = if is_bare { abi::EntryOut::default() } else { slow_entry_out(attr) };
+            let mut entry = self.connection.limit_validity(entry, &attr);
             entry.entry_valid *= u64::from(!needs_lookup(name));
             let cookie = cookie.unwrap_or_else(|| self.connection.cookies.lock().issue(name));
             let dirent = abi::DirentPlus { entry, ino: attr.number, cookie, name_len, kind };

@@ -1,6 +1,7 @@
 //! An inode's attributes, to and from the forms that they have in the kernel's messages.
 
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use forklog_core::Timestamp;
 use forklog_workspace::{Attr, SetAttr, SetTime};
@@ -64,12 +65,13 @@ pub fn slow_entry_out(attr: Attr) -> abi::EntryOut {
     abi::EntryOut { attr_valid, ..entry_out(attr) }
 }
 
-pub fn attributes(attr: Attr) -> Answer {
-    answer_with(abi::AttrOut { valid: FOREVER_SECONDS, attr: attr_out(attr), ..Default::default() })
+pub fn attributes(attr: Attr, validity: Duration) -> Answer {
+    let (valid, valid_nanos) = (validity.as_secs(), validity.subsec_nanos());
+    answer_with(abi::AttrOut { valid, valid_nanos, attr: attr_out(attr), ..Default::default() })
 }
 
 /// As [`attributes`], with the birth time if it is known.
-pub fn extended_attributes(attr: Attr) -> Answer {
+pub fn extended_attributes(attr: Attr, validity: Duration) -> Answer {
     let abi::Attr { ino, size, blocks, mode, nlink, uid, gid, rdev, blksize, .. } = attr_out(attr);
     let time = |Timestamp { seconds, nanos }| abi::Time { seconds, nanos, padding: 0 };
     let mut known = StatxFlags::BASIC_STATS;
@@ -92,7 +94,8 @@ pub fn extended_attributes(attr: Attr) -> Answer {
         rdev_minor: minor(rdev.into()),
         ..Default::default()
     };
-    answer_with(abi::StatxOut { valid: FOREVER_SECONDS, stat, ..Default::default() })
+    let (valid, valid_nanos) = (validity.as_secs(), validity.subsec_nanos());
+    answer_with(abi::StatxOut { valid, valid_nanos, stat, ..Default::default() })
 }
 
 pub fn change(request: abi::SetattrIn) -> SetAttr {

@@ -95,7 +95,8 @@ impl Connection {
             opcode::SETATTR if header.node == abi::ROOT && self.is_self_call(header) => {
                 let _running = self.evictions.try_read();
                 let _ = self.has_locked_top.set(());
-                Some(files.getattr(abi::ROOT).await.and_then(attributes))
+                let root = files.getattr(abi::ROOT).await;
+                Some(root.and_then(|attr| attributes(attr, self.validity_of(&attr))))
             }
             opcode::SETATTR if self.is_self_call(header) => {
                 let ino = ino_of(header.node);

@@ -6,7 +6,7 @@
 //! kernel drop them. `ending` takes all pages away when a lease ends. `reads` refuses the pages that would
 //! do harm, and `lone_stores` finds the stores that no other change brings to a save. `truncations` keeps a
 //! read from getting ahead of the kernel. They know the files that may be mapped from `open_files`, and
-//! reach them by `aliases`.
+//! reach them by `aliases`. `mapped_times` has such a file dated before a program sees its times.
 
 mod aliases;
 mod background;
@@ -16,6 +16,7 @@ mod flush;
 mod held_pages;
 mod invalidator;
 mod lone_stores;
+mod mapped_times;
 mod open_files;
 mod reads;
 mod stale;
@@ -27,6 +28,7 @@ pub use aliases::{AliasNames, takes_handles};
 pub use background::{BackgroundRequests, queue_limit};
 pub use eviction::{Evictors, evict_stale_files};
 pub use lone_stores::look_for_lone_stores;
+pub use mapped_times::MappedTimes;
 pub use open_files::OpenFiles;
 pub use stale::{FrozenStalePages, StalePages};
 pub use truncations::Truncations;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::connection::Connection;
 use crate::fuse::abi::{self, Args, InHeader};
-use crate::fuse::{Answer, answer_with};
+use crate::fuse::{Answer, answer_with, ino_of};
 
 /// A self-call that opens a file with this flag, which means nothing to a reader, drops its pages.
 pub const DROPS_PAGES: OFlags = OFlags::APPEND;
@@ -25,6 +25,10 @@ impl OpenFiles {
         self.0.keys().copied().collect()
     }
 
+    pub fn has(&self, node: u64) -> bool {
+        self.0.contains_key(&node)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -36,18 +40,25 @@ impl Connection {
         if flags & DROPS_PAGES.bits() != 0 && self.is_self_call(header) {
             return answer_with(abi::OpenOut { flags: abi::FOPEN_NOFLUSH, ..Default::default() });
         }
-        self.opened(header.node, flags)
+        let answer = self.opened(header.node, header.thread, flags);
+        if may_be_mapped(flags) {
+            // The kernel may have attributes that it was told to keep for ever.
+            let _ = self.device.invalidate_attributes(ino_of(header.node));
+        }
+        answer
     }
 
     /// Whether `node` is known to be open in a way that lets it be mapped for stores.
     pub fn may_have_stores(&self, node: u64) -> bool {
-        self.open_files.lock().0.contains_key(&node)
+        self.open_files.lock().has(node)
     }
 
-    /// The answer for a file that is opened with `flags`. It keeps its cached pages.
-    pub fn opened(&self, node: u64, flags: u32) -> Answer {
+    /// The answer for a file that `thread` opens with `flags`. It keeps its cached pages.
+    pub fn opened(&self, node: u64, thread: u32, flags: u32) -> Answer {
         if may_be_mapped(flags) {
-            *self.open_files.lock().0.entry(node).or_default() += 1;
+            let OpenFiles(counts) = &mut *self.open_files.lock();
+            self.mapped_times.note_open(node, thread, !counts.contains_key(&node));
+            *counts.entry(node).or_default() += 1;
         }
         let flags = abi::FOPEN_KEEP_CACHE | abi::FOPEN_NOFLUSH;
         answer_with(abi::OpenOut { flags, ..Default::default() })
@@ -55,10 +66,11 @@ impl Connection {
 
     pub fn release(&self, header: InHeader, mut args: Args<'_>) -> Answer {
         let OpenFiles(counts) = &mut *self.open_files.lock();
-        if may_be_mapped(args.take::<abi::ReleaseIn>()?.flags)
-            && let Some(count @ 2..) = counts.remove(&header.node)
-        {
-            counts.insert(header.node, count - 1);
+        if may_be_mapped(args.take::<abi::ReleaseIn>()?.flags) {
+            match counts.remove(&header.node) {
+                Some(count @ 2..) => _ = counts.insert(header.node, count - 1),
+                _ => self.mapped_times.forget(header.node),
+            }
         }
         Ok(Vec::new())
     }

@@ -23,12 +23,15 @@ pub const COOKIES_END: u64 = FIRST_BUCKET_COOKIE + (1 << (63 - BUCKET_SHIFT));
 impl Workspace {
     pub async fn lookup(&self, dir: u64, name: &[u8]) -> FsResult<Option<Attr>> {
         ensure(name.len() <= NAME_BYTES_MAX, Errno::NAMETOOLONG)?;
-        self.query(|view| async move {
+        let found = self.query(|view| async move {
             let tree = &view.live.tree;
             let Some(entry) = tree.lookup(Ino(dir), name).await? else { return Ok(None) };
-            Ok(Some(self.attr(entry.ino, &tree.named_inode(entry.ino).await?)))
-        })
-        .await
+            Ok(Some((entry.ino, tree.named_inode(entry.ino).await?)))
+        });
+        match found.await? {
+            Some((ino, inode)) => self.first_attr(ino, &inode).await.map(Some),
+            None => Ok(None),
+        }
     }
 
     /// Offers the entries, which begin with `.` and `..`, until `take` refuses one.
@@ -56,10 +59,11 @@ impl Workspace {
                 Ok(view.live.tree.entries_plus_in(unlisted, BATCH_ENTRIES + 1).await?)
             });
             let batch = batch.await?;
-            let mut cookies = batch.iter().map(|(named, _)| cookie_of(&named.name)).peekable();
+            let cookies = Vec::from_iter(batch.iter().map(|(named, _)| cookie_of(&named.name)));
+            let mut cookies = cookies.into_iter().peekable();
             for (named, inode) in batch.iter().take(BATCH_ENTRIES) {
                 let cookie = cookies.next().filter(|own| cookies.peek() != Some(own));
-                let attr = self.attr(named.entry.ino, inode);
+                let attr = self.first_attr(named.entry.ino, inode).await?;
                 if !take(DirEntry { name: &named.name, cookie, attr }) {
                     return Ok(());
                 }

@@ -5,6 +5,7 @@ mod attrs;
 mod data;
 mod listing;
 mod names;
+mod old_numbers;
 mod xattrs;
 
 pub use listing::COOKIES_END;
