@@ -67,6 +67,13 @@ def test_every_call_answers_as_described(pulling, tree):
     login = dict(zip(("username", "password"), LOGIN, strict=True))
     image = call("pull", {"reference": reference, "login": login})["base"]
     call("show-base", {"base": image})
+    recipe = {"dockerfile": f"FROM {image}\nCOPY . /in\nLABEL a=b", "dockerignore": "*.o"}
+    call("build/plan", recipe)
+    build = {**recipe, "key": "b", "name": "built", "context": base}
+    while not (progress := call("build", build))["built"]:
+        build["after"] = progress["next"]
+    call("show-base", {"base": "built"})
+    call("build-cache", {})
     lease = {"lease": mounts[1]["lease"]}
     command = {**lease, "key": "x"}
     start = {**command, "command": ["cat"], "image": image, "stdin_open": True}

@@ -14,10 +14,11 @@ import forklog
 
 READS = """list show log graph list-bases show-base ls cat diff check export hosts unsaved
     cluster/status files/open files/chunks pack/read du get check/progress show-lease
-    cluster/strangers is-own-mount"""
+    build-cache cluster/strangers is-own-mount"""
 WRITES = """create resume sync pause fork spawn merge delete delete-base trim gc
     import import/begin import/write import/touch import/finish import/finish-local import/files
     import/share import/index pull commit renew renew-many
+    build build/plan
     exec exec/read exec/write exec/control exec/kill services forward put"""
 BETWEEN_NODES = ("server/", "host/", "mount/", "cache/")
 
@@ -108,6 +109,9 @@ def calls_on(session, lease, base):
         "commit": {"from": session, "name": "n", "key": "k"},
         "renew-many": {"leases": [lease]},
         "pull": {"reference": "127.0.0.1:1/none"},
+        "build": {"key": "k", "dockerfile": "FROM scratch", "name": "built"},
+        "build/plan": {"dockerfile": "FROM scratch"},
+        "build-cache": {},
         "du": {"by": "base"},
         "exec": {"lease": lease, "key": "k", "command": ["true"]},
         "exec/read": {"lease": lease, "key": "k", "stdout_offset": 0, "stderr_offset": 0},

@@ -40,6 +40,7 @@ def largest_calls(cluster: Cluster, registry: PacedRegistry) -> dict[str, dict |
     lease, key = {"lease": mount.lease}, "k" * 1000
     command = {"lease": container.lease, "key": key}
     script = f"head -c {PIECE_BYTES} /dev/zero | tee /dev/stderr; cat > /dev/null"
+    dockerfile = "FROM scratch\n" + f"ARG A={'a' * 500}\n" * 999
     return {
         "list": {"limit": 1000},
         "list-bases": {"limit": 1000},
@@ -59,6 +60,9 @@ def largest_calls(cluster: Cluster, registry: PacedRegistry) -> dict[str, dict |
         "gc": {},
         "import?key=k": archive,
         "pull": {"reference": registry.add("task", Path("layer"))},
+        "build/plan": {"dockerfile": dockerfile},
+        "build": {"dockerfile": dockerfile, "name": "built", "key": key},
+        "build-cache": {"limit": 1000},
         "exec": {**command, "command": ["sh", "-c", script], "stdin_open": True},
         "exec/read": {**command, "stdout_offset": 0, "stderr_offset": 0},
         "exec/write": {**command, "offset": 0, "data_base64": piece},

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use forklog_core::{BaseId, ChunkRef, Error, ErrorKind, Result};
-use forklog_disk::{Catalog, Digest, GitOwner, ImportOptions, Progress, Selection};
+use forklog_disk::{Catalog, Digest, GitOwner, ImportOptions, PathFilter, Progress, Selection};
 use forklog_protocol::api::{BeginImport, FinishImport, ImportBegun, TouchImport};
 use forklog_protocol::api::{
     DIGESTS_MAX, FinishLocalImport, ImportedFiles, IndexImport, ShareImport,
@@ -33,6 +33,8 @@ pub struct Import {
     /// Makes git's index in the base match a mount with this owner.
     pub refresh_git_index: Option<GitOwner>,
     pub progress: Option<Arc<dyn Fn(Progress) + Send + Sync>>,
+    /// As in [`ImportOptions`].
+    pub verbatim: Option<PathFilter>,
     /// By default, a fresh one.
     pub key: Option<String>,
 }
@@ -60,7 +62,8 @@ impl Client {
     }
 
     async fn import_path(&self, path: &Path, kind: Source<'_>, import: Import) -> Result<BaseId> {
-        let Import { name, from, no_share, at, refresh_git_index, progress, key } = import;
+        let Import { name, from, no_share, at, refresh_git_index, progress, verbatim, key } =
+            import;
         // The same relative path in another directory is another request.
         let path = std::path::absolute(path)
             .map_err(|cause| Error::invalid(format!("cannot import {path:?}: {cause}")))?;
@@ -78,7 +81,8 @@ impl Client {
         let read = OnceLock::new();
         let build = async |writer, options: ImportOptions| {
             read.get_or_init(|| options.files_read.clone());
-            let options = ImportOptions { no_share, refresh_git_index, progress, ..options };
+            let options =
+                ImportOptions { no_share, refresh_git_index, progress, verbatim, ..options };
             match kind {
                 Source::Directory => forklog_disk::import(&path, &writer, options).await,
                 Source::Image(selection) => {

@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use forklog_core::{BaseId, LeaseId, Result, SessionId};
 use forklog_protocol::api::{
-    At, Commit, Create, Delete, Fork, Forked, Fsync, Merge, Merged, Pause, Resume, Resumed, Save,
-    Saved, Spawn, When,
+    At, Commit, Create, Delete, Exec, Fork, Forked, Fsync, Merge, Merged, Pause, Resume, Resumed,
+    Save, Saved, Spawn, When,
 };
 use forklog_protocol::{Address, Call, Servers};
 
@@ -93,14 +93,38 @@ impl Client {
 
     /// `base` is an id or a name.
     pub async fn create(&self, base: impl ToString) -> Result<SessionId> {
-        let call = Create {
+        Ok(self.call(&Self::create_call(base)).await?.session)
+    }
+
+    /// A `create` to adjust and then send.
+    pub fn create_call(base: impl ToString) -> Create {
+        Create {
             base: base.to_string(),
             labels: Default::default(),
             startup: Default::default(),
             limits: Default::default(),
             key: fresh_key(),
-        };
-        Ok(self.call(&call).await?.session)
+        }
+    }
+
+    /// An `exec` with no input, to adjust and then send.
+    pub fn exec_call(lease: LeaseId, command: Vec<String>) -> Exec {
+        Exec {
+            lease,
+            key: fresh_key(),
+            command,
+            cwd: None,
+            env: Default::default(),
+            user: None,
+            time_limit: None,
+            timeout: None,
+            spares_daemons: false,
+            no_services: false,
+            image: None,
+            stdin_base64: Default::default(),
+            stdin_open: false,
+            terminal: None,
+        }
     }
 
     /// A resume on `host`, or else on this machine, to adjust and then send.
@@ -162,7 +186,8 @@ impl Client {
 
     /// Makes a base of `from`, copying no data.
     pub async fn commit(&self, from: At, name: &str) -> Result<BaseId> {
-        let call = Commit { from, name: name.to_owned(), key: fresh_key() };
+        let call =
+            Commit { from, name: name.to_owned(), image: Default::default(), key: fresh_key() };
         Ok(self.call_saving(&call, from.session).await?.base)
     }
 

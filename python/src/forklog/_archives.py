@@ -4,8 +4,9 @@ import contextlib
 import errno
 import io
 import os
+import stat
 import tarfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import IO, Any
 
@@ -19,12 +20,15 @@ LINUX_PATH_BYTES = 4096
 NO_ROOM_FOR_XATTR = (errno.ENOSPC, errno.E2BIG, errno.ERANGE, errno.ENOTSUP)
 END = bytes(2 * tarfile.BLOCKSIZE)
 
+# It is given a path from the top, and whether that is a directory's.
+Filter = Callable[[str, bool], bool]
 
-def pack(top: Path) -> Iterator[bytes]:
+
+def pack(top: Path, is_sent: Filter | None = None) -> Iterator[bytes]:
     """The archive, in parts of about a megabyte. It follows no symlink under `top`."""
     pending = bytearray()
     with _importing(top), tarfile.TarFile(fileobj=io.BytesIO(), mode="w") as describer:
-        for part in _members(describer, top.resolve(strict=True)):
+        for part in _members(describer, top.resolve(strict=True), is_sent):
             pending += part
             if len(pending) >= PART_BYTES:
                 yield bytes(pending)
@@ -54,14 +58,17 @@ def _importing(top: Path) -> Iterator[None]:
         raise kind(f"cannot import {top}: {cause}") from None
 
 
-def _members(describer: tarfile.TarFile, top: Path) -> Iterator[bytes]:
+def _members(describer: tarfile.TarFile, top: Path, is_sent: Filter | None) -> Iterator[bytes]:
     if not top.is_dir():
         raise Invalid(f"cannot import {top}: it is not a directory")
     paths, first_names = [top], dict[tuple[int, int], str]()
     listings = dict[Path, int]()
     while paths:
         path = paths.pop()
-        info = describer.gettarinfo(path, str(path.relative_to(top)))
+        name = str(path.relative_to(top))
+        if is_sent and path != top and not is_sent(name, stat.S_ISDIR(path.lstat().st_mode)):
+            continue
+        info = describer.gettarinfo(path, name)
         if info is None:
             continue  # A socket, which tar has no type for.
         before = path.lstat()

@@ -13,7 +13,7 @@ from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import IO, Any, Literal, Self, TypedDict, Unpack
 
-from . import _archives, _exec, _files, _logins, _ports, models
+from . import _archives, _builds, _exec, _files, _logins, _ports, models
 from ._config import StrPath, as_list, check_keywords, find_endpoint, key_or_fresh
 from ._files import Owner, owner_field, path_fields
 from ._output import CompletedCommand
@@ -160,9 +160,64 @@ class AsyncClient:
         body["login"] = login and {"username": login[0], "password": login[1]}
         return models.Pulled(**await self._servers.call("pull", body))
 
-    async def commit(self, at: At, *, name: str, key: str | None = None) -> str:
-        """Makes a base of a position, copying no data. With no position, the holder saves first."""
-        body = {"from": str(at), "name": name, "key": key_or_fresh(key)}
+    async def build(
+        self,
+        directory: StrPath,
+        *,
+        name: str,
+        file: StrPath | None = None,
+        build_args: Mapping[str, str] | None = None,
+        target: str | None = None,
+        platform: str | None = None,
+        no_cache: bool = False,
+        refresh_git_index: bool = False,
+        on_event: _builds.OnEvent | None = None,
+        **limits: Unpack[LimitOptions],
+    ) -> models.Built:
+        """Has the cluster make a base of the Dockerfile `file`, or else of the one in `directory`.
+
+        `on_event` hears of each step and its output, and must not block. A step that fails raises
+        `Invalid`, with its line and its last output. `LimitOptions` are those of each `RUN`.
+        """
+        top, dockerfile = Path.cwd() / directory, None if file is None else Path.cwd() / file
+        asked = {"args": dict(build_args or {}), "target": target, "platform": platform}
+        asked |= await asyncio.to_thread(_builds.read_files, top, dockerfile)
+        body = {**asked, **_limiting(limits), "key": key_or_fresh(None), "name": name}
+        body |= {"no_cache": no_cache, "refresh_git_index": refresh_git_index}
+        plan = await self._call("build/plan", asked)
+        body["logins"] = await asyncio.to_thread(_builds.logins_for, plan["images"])
+        if plan["context"] is None:
+            return await _builds.follow(self._servers, body, on_event)
+        pack = _builds.packer(plan["context"])
+        context = await self._import(top, pack, {"verbatim": "true"}, None)
+        try:
+            body |= {"context": context, "temporary_context": True}
+            return await _builds.follow(self._servers, body, on_event)
+        finally:
+            await self._servers.finish(self.delete_base(context))
+
+    async def commit(
+        self,
+        at: At,
+        *,
+        name: str,
+        env: Mapping[str, str] | None = None,
+        workdir: str | None = None,
+        user: str | None = None,
+        entrypoint: str | Sequence[str] | None = None,
+        key: str | None = None,
+    ) -> str:
+        """Makes a base of a position, copying no data. With no position, the holder saves first.
+
+        The other arguments change an image's settings as a Dockerfile's instructions would. So an
+        `entrypoint` is a list of words or a command for `/bin/sh`, and drops the image's command.
+        """
+        if isinstance(entrypoint, str):
+            entrypoint = ["/bin/sh", "-c", entrypoint] if entrypoint else []
+        body: dict[str, Any] = {"from": str(at), "name": name, "key": key_or_fresh(key)}
+        image = {"workdir": workdir, "user": user, "entrypoint": entrypoint}
+        if env or any(it is not None for it in image.values()):
+            body["image"] = {**image, "env": dict(env or {})}
         return str((await self._call_saving("commit", body, at))["base"])
 
     async def export(
@@ -441,6 +496,14 @@ class AsyncClient:
         async for page in self._pages("list-bases", {}, page_size):
             for base in page["bases"]:
                 yield models.BaseInfo(**base)
+
+    async def build_cache(
+        self, *, page_size: int | None = None
+    ) -> AsyncIterator[models.CachedStep]:
+        """The steps that builds have cached. `delete_base` frees one, and harms no other base."""
+        async for page in self._pages("build-cache", {}, page_size):
+            for step in page["steps"]:
+                yield models.CachedStep(**step)
 
     async def log(
         self, session: str, *, page_size: int | None = None

@@ -199,6 +199,34 @@ class ImageInfo(Model):
     env: list[str]
     working_dir: str
     user: str
+    shell: list[str] = []
+    labels: dict[str, str] = {}
+    exposed_ports: list[str] = []
+    volumes: list[str] = []
+
+
+class BuildEvent(Model):
+    step: int
+    steps: int
+    kind: str
+    """`started`, `output`, `note`, `done` or `cached`."""
+    text: str
+
+
+class BuiltStep(Model):
+    instruction: str
+    cached: bool
+
+
+class Built(Model):
+    base: str
+    steps: list[BuiltStep]
+
+
+class CachedStep(Model):
+    base: str
+    instruction: str
+    created: int
 
 
 class BaseInfo(Model):

@@ -67,6 +67,7 @@ impl ImportArgs {
             at: self.at,
             refresh_git_index: self.refresh_git_index.then_some(GitOwner { uid, gid }),
             progress: show_progress(&bar),
+            verbatim: None,
             key: None,
         };
         let dir = self.dir.unwrap_or_default();

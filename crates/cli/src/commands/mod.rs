@@ -1,5 +1,6 @@
 //! The subcommands, a file to a group.
 
+mod build;
 mod cluster;
 mod credentials;
 mod delete;
@@ -41,6 +42,10 @@ pub enum Command {
     Import(import::ImportArgs),
     /// Make a base of an image in a registry
     Pull(pull::PullArgs),
+    /// Make a base of a Dockerfile
+    Build(build::BuildArgs),
+    /// List or free the steps that builds have cached
+    BuildCache(build::CacheArgs),
     #[command(flatten)]
     Session(sessions::Command),
     /// Merge one session into another, three-way
@@ -97,6 +102,7 @@ impl Command {
         !matches!(
             self,
             Self::Import(_)
+                | Self::Build(_)
                 | Self::Export(_)
                 | Self::Node(_)
                 | Self::Demo(_)
@@ -116,6 +122,8 @@ impl Command {
             Self::Run(args) => args.run(cx).await,
             Self::Import(args) => args.run(cx).await,
             Self::Pull(args) => args.run(cx).await,
+            Self::Build(args) => args.run(cx).await,
+            Self::BuildCache(args) => args.run(cx).await,
             Self::Inspect(command) => command.run(cx).await,
             Self::Files(command) => command.run(cx).await,
             Self::Export(args) => args.run(cx).await,

@@ -8,6 +8,7 @@ use forklog_protocol::api::{
     At, Commit, Create, Fork, Fsync, Owner, Resume, Resumed, Saved, Spawn, Trim,
 };
 
+use super::build::ImageFlags;
 use super::delete::DeleteArgs;
 use super::enter::bound_at;
 use super::flags::{Key, Labels, LimitFlags, Ttl, fsync, owner};
@@ -57,6 +58,8 @@ pub enum Command {
         /// A name to use in place of the base's id
         #[arg(long, value_name = "N")]
         name: String,
+        #[command(flatten)]
+        image: ImageFlags,
         #[command(flatten)]
         key: Key,
     },
@@ -167,9 +170,11 @@ impl Command {
                 let renewed = client.renew(mount.lease(cx).await?).await?;
                 Report::new(&renewed, renewed.lease)
             }
-            Self::Commit { from, name, key } => {
-                let commit =
-                    async |key| client.call_saving(&Commit { from, name, key }, from.session).await;
+            Self::Commit { from, name, image, key } => {
+                let image = image.into();
+                let commit = async |key| {
+                    client.call_saving(&Commit { from, name, image, key }, from.session).await
+                };
                 let made = key.with(commit).await?;
                 Report::new(&made, made.base)
             }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use forklog_build::{Builds, describe_plan};
 use forklog_client::machine_name;
 use forklog_core::retry::FOREVER;
 use forklog_core::{Env, Result, WorkBudget, membership_thread};
@@ -99,8 +100,11 @@ impl ServerArgs {
         let log_store = config.log_bucket.as_ref().map(|bucket| bucket.store.clone());
         let same_store = SameStore::of_server(&config.name, store.clone(), log_store);
         let net = forklog_net::connect_node(&same_store, &credentials, &throttle);
-        let proofs = |router: &mut Router| same_store.register(router);
-        let starting = Server::start_with(config, Env::real(), store, net, proofs);
+        let more_calls = |router: &mut Router| {
+            same_store.register(router);
+            router.on_work(async |call| describe_plan(&call));
+        };
+        let starting = Server::start_with(config, Env::real(), store, net, more_calls);
         let Some(server) = signals.unless_stopped(starting).await.transpose()? else {
             return Ok(());
         };
@@ -111,6 +115,9 @@ impl ServerArgs {
         let pulls = Pulls::new(transfers.clone(), self.allow_registry);
         let puller = move |namespace, call| pulls.clone().pull(namespace, call).boxed();
         server.node().puller.get_or_init(|| Box::new(puller));
+        let builds = Builds::new(server.router());
+        let builder = move |bases, call| builds.clone().follow(bases, call).boxed();
+        server.node().builder.get_or_init(|| Box::new(builder));
         let chunks = server.node().chunks.clone();
         let routes = routes.merge(forklog_web::routes(transfers, &credentials, chunks));
         let net = server.node().net.clone();

@@ -8,8 +8,9 @@ use forklog_core::{Error, Namespace, Result};
 use crate::api::*;
 use crate::{Call, not_allowed};
 
-const SELF_CONFINING: [&str; 19] = [
+const SELF_CONFINING: &[&str] = &[
     BeginImport::NAME,
+    Build::NAME,
     Check::NAME,
     ClusterStatus::NAME,
     Commit::NAME,
@@ -19,10 +20,12 @@ const SELF_CONFINING: [&str; 19] = [
     DiskUsage::NAME,
     Exec::NAME,
     ListBases::NAME,
+    ListBuildCache::NAME,
     ListFiles::NAME,
     ListHosts::NAME,
     ListSessions::NAME,
     OpenFiles::NAME,
+    PlanBuild::NAME,
     Pull::NAME,
     ReadChunks::NAME,
     ReadFile::NAME,

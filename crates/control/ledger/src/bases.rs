@@ -11,6 +11,7 @@ use forklog_log::Txn;
 use forklog_protocol::api::{BASES_SHARD, Imported};
 use serde::{Deserialize, Serialize};
 
+use crate::builds::Built;
 use crate::history::SnapshotRef;
 use crate::keys::{self, IdempotencyKey, Outcome, Scope};
 use crate::layout::{BASES, Key};
@@ -261,7 +262,7 @@ pub async fn commit(
     publish(txn, upload, import, root, now).await
 }
 
-async fn publish(
+pub(crate) async fn publish(
     txn: &mut Txn,
     upload: UploadId,
     import: Import,
@@ -314,6 +315,7 @@ pub async fn name_of(from: &impl Reader, base: &Base) -> Result<Option<String>> 
 pub async fn delete(txn: &mut Txn, base: &Base) -> Result<()> {
     txn.unset::<Base>(base.id);
     txn.unset::<Origin>(base.id);
+    txn.unset::<Built>(base.id);
     txn.unset::<LocalFiles>(base.id);
     crate::contents::remove(txn, base.id).await?;
     // Another base may have taken the key over.

@@ -13,6 +13,7 @@ use forklog_protocol::api::Point;
 
 use crate::Row;
 use crate::bases::{Base, BaseName};
+use crate::builds::Built;
 use crate::contents::{self, Digests, Hint};
 use crate::endings::Ending;
 use crate::families::{Dirty, ShardCount};
@@ -42,6 +43,7 @@ pub const BASES: u8 = b'b';
 const COUNTERS: u8 = b'c';
 pub const DIRTY: u8 = b'd';
 const FAMILIES: u8 = b'f';
+pub(crate) const BUILT: u8 = b'g';
 const HOSTS: u8 = b'h';
 const HINTS: u8 = b'i';
 const DIGESTS: u8 = b'j';
@@ -209,6 +211,7 @@ rows! {
     Base: |base: BaseId| Key::new(BASES).number(base.0.number);
     BaseName: |name: String| Key::new(NAMES).bytes(name.as_bytes());
     LocalFiles: |base: BaseId| Key::new(LOCAL_FILES).number(base.0.number);
+    Built: |base: BaseId| Key::new(BUILT).number(base.0.number);
     Origin: |base: BaseId| Key::new(ORIGINS).number(base.0.number);
     PulledName: |name: String| Key::new(PULLED_NAMES).bytes(name.as_bytes());
     Hint: |(digest, base): (contents::Digest, BaseId)|

@@ -5,6 +5,7 @@
 
 pub mod answers;
 pub mod bases;
+pub mod builds;
 pub mod contents;
 pub mod endings;
 pub mod families;

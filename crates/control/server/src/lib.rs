@@ -20,6 +20,7 @@ pub use cluster::log_bucket::LogBucket;
 pub use cluster::store_check::require_sound_store;
 pub use cluster::{ROSTER_KEY, adopt, init};
 pub use collector::{Collection, Limits};
+pub use handlers::bases::builds::{BaseDraft, BaseFiles, BuildBases, StepName};
 pub use node::Node;
 use routes::Routes;
 pub use server::{Config, Server};

@@ -9,6 +9,7 @@ use forklog_protocol::{Address, Call, Net};
 use forklog_tree::Chunks;
 
 use crate::cluster::Cluster;
+use crate::handlers::bases::builds::Builder;
 use crate::handlers::bases::pulls::Puller;
 use crate::handlers::hosts::gossip::Relay;
 use crate::host_calls::HostLinks;
@@ -25,6 +26,8 @@ pub struct Node {
     pub work: WorkBudget,
     /// Set it before the server takes calls.
     pub puller: std::sync::OnceLock<Puller>,
+    /// Set it before the server takes calls.
+    pub builder: std::sync::OnceLock<Builder>,
     pub(crate) collection: Collection,
     pub(crate) default_limits: Limits,
     pub(crate) hosts: Hosts,

@@ -99,6 +99,7 @@ impl Server {
             pages: Default::default(),
             namespace_names: Default::default(),
             stalled_renewals: Outages::after_silence(handlers::leases::lifetimes::STALL_MIN),
+            builder: Default::default(),
             puller: Default::default(),
             leader_handlers: Default::default(),
             env,

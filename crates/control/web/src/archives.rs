@@ -54,6 +54,9 @@ pub struct ImportQuery {
     /// Updates the base's `.git/index` for mounts with this owner, given as `UID:GID`, so that git
     /// need not reread every file. An image keeps its own owners, and any ids will do.
     refresh_git_index: Option<String>,
+    /// Leaves repositories and virtual environments as they are, for the context of a `build`.
+    #[serde(default)]
+    verbatim: bool,
     /// Says that the archive is a container image: an OCI layout, or what `docker save` wrote.
     #[serde(default)]
     oci: bool,
@@ -120,7 +123,7 @@ impl Archives {
         unread: Turn,
     ) -> Result<Imported> {
         let ImportQuery { key, name, from, no_share, at, refresh_git_index, oci, .. } = query;
-        let ImportQuery { tag, platform, source, .. } = query;
+        let ImportQuery { tag, platform, source, verbatim, .. } = query;
         if (tag.is_some() || platform.is_some()) && !oci {
             return Err(Error::invalid(
                 "`tag` and `platform` are for an image, and need `oci=true`",
@@ -143,6 +146,9 @@ impl Archives {
         if no_share {
             begin.source += " unshared";
         }
+        if verbatim {
+            begin.source += " verbatim";
+        }
         let mut archive = Some((body, unread));
         let build = |writer, options| {
             let (transfers, digest) = (self.transfers.clone(), digest.clone());
@@ -151,7 +157,8 @@ impl Archives {
                 let input = StreamReader::new(transfers.turns.wait().await?.receive(body));
                 drop(unread);
                 let job = transfers.reserve_for_import().await?;
-                let options = ImportOptions { no_share, refresh_git_index, ..options };
+                let verbatim = verbatim.then(|| Arc::new(|_: &[u8], _| true) as _);
+                let options = ImportOptions { no_share, refresh_git_index, verbatim, ..options };
                 let (root, files) = match oci {
                     true => import_image_archive(input, &selection, &writer, options, &job).await?,
                     false => import_archive(input, &writer, options, &job).await?,

@@ -15,8 +15,9 @@ use forklog_core::{Error, Result};
 use forklog_net::Refusal;
 use forklog_protocol::Call;
 use forklog_protocol::api::{
-    DiffFiles, Exec, Get, Graph, ListBases, ListFiles, ListSessions, Log, Put, ReadChunks,
-    ReadFile, ReadOutput, ReadPack, RenewMany, StartServices, WriteInput, WritePack,
+    Build, DiffFiles, Exec, Get, Graph, ListBases, ListBuildCache, ListFiles, ListSessions, Log,
+    PlanBuild, Put, ReadChunks, ReadFile, ReadOutput, ReadPack, RenewMany, StartServices,
+    WriteInput, WritePack,
 };
 use forklog_protocol::node::ToShim;
 use futures::{StreamExt, stream};
@@ -44,7 +45,10 @@ const BYTES_PER_SECOND_MIN: u32 = 32 << 10;
 /// A reply is copied out in parts of this size, and one that is no larger is not counted.
 const PART_BYTES: usize = 64 << 10;
 
-const READS: [&str; 13] = [
+const READS: [&str; 16] = [
+    Build::NAME,
+    PlanBuild::NAME,
+    ListBuildCache::NAME,
     StartServices::NAME,
     ListSessions::NAME,
     ListBases::NAME,

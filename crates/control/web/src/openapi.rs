@@ -35,6 +35,7 @@ fn document() -> Value {
     api.call::<ClusterStatus>().call::<ListHosts>().call::<AddShards>().call::<DrainHost>();
     api.call::<Exec>().call::<ReadOutput>().call::<WriteInput>().call::<KillCommand>();
     api.call::<ControlCommand>();
+    api.call::<PlanBuild>().call::<Build>().call::<ListBuildCache>();
     api.call::<Put>().call::<Get>();
     api.call::<StartServices>().forward();
     api.archives();

@@ -59,7 +59,7 @@ pub(super) fn of_part(part: &Part, data: &[u8], xattrs: &Xattrs) -> Digest {
 /// What [`import`](crate::import()) would give as its `files_read`. It stores nothing.
 pub async fn digest_directory(dir: &Path) -> Result<Digest> {
     let root = Root::open(dir, "import")?;
-    let found = scan(&root).await?;
+    let found = scan(&root, None).await?;
     let (mut digest, inodes) =
         compute(move || (DirectoryDigest::of_names(&found), draft_of(found).1)).await;
     let work = batches(Part::all_of(&inodes), Part::len);

@@ -28,7 +28,7 @@ pub struct Scanned {
 impl Scanned {
     pub async fn of(dir: &Path) -> Result<Self> {
         let root = Root::open(dir, "read")?;
-        Ok(Self { names: Arc::new(scan(&root).await?), root })
+        Ok(Self { names: Arc::new(scan(&root, None).await?), root })
     }
 
     /// Any write through the file system changes this, since no program can set a ctime. It reads no

@@ -61,7 +61,7 @@ pub(super) async fn replacements(
     let at = options.at.clone().unwrap_or_default();
     let mut replacements = Replacements::new();
     // An image is the root of its container, so none of its paths leads out.
-    if !draft.is_image {
+    if !draft.is_image && options.verbatim.is_none() {
         venvs::check(draft, contents, options.at.as_ref()).await?;
         replacements = git_links::confine(draft, contents, &at).await?;
     }

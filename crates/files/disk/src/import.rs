@@ -41,6 +41,9 @@ pub struct ImportOptions {
     /// a mount that shows this owner.
     pub refresh_git_index: Option<GitOwner>,
     pub progress: Option<OnProgress>,
+    /// Set for the context of a build, in which no session will run. Its repositories and virtual
+    /// environments stay as they are. Of a directory, only what the filter passes is read.
+    pub verbatim: Option<crate::PathFilter>,
     /// An import from a path sets this to a digest of what it read there.
     pub files_read: Arc<OnceLock<Digest>>,
 }
@@ -57,8 +60,10 @@ struct Source {
 pub async fn import(dir: &Path, writer: &PackWriter, options: ImportOptions) -> Result<ChunkRef> {
     let (root, writer) = (Root::open(dir, "import")?, &writer.in_bulk());
     let job = Reservation::unlimited();
-    let (found, mut shared) =
-        futures::try_join!(scan(&root), Shared::new(&options, writer.chunks(), &job))?;
+    let (found, mut shared) = futures::try_join!(
+        scan(&root, options.verbatim.clone()),
+        Shared::new(&options, writer.chunks(), &job)
+    )?;
     let (mut digest, (mut draft, inodes)) =
         compute(move || (DirectoryDigest::of_names(&found), draft_of(found))).await;
     let source = Arc::new(Source { root, inodes });

@@ -64,6 +64,9 @@ pub struct Progress {
 
 pub type OnProgress = Arc<dyn Fn(Progress) + Send + Sync>;
 
+/// Given a path from the top and whether it is a directory's, says whether to import it.
+pub type PathFilter = Arc<dyn Fn(&[u8], bool) -> bool + Send + Sync>;
+
 fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get).min(THREADS_MAX)
 }

@@ -15,7 +15,7 @@ use rustix::io::Errno;
 
 use super::location::Location;
 use super::root::{Place, Root};
-use super::{Xattrs, in_parallel};
+use super::{PathFilter, Xattrs, in_parallel};
 use forklog_tree::{Inode, Kind};
 
 const NAMES_PER_BATCH: usize = 256;
@@ -40,8 +40,8 @@ pub(super) struct Found {
 }
 
 /// The top directory, and then the contents of each directory together, in depth-first order.
-pub(super) async fn scan(root: &Arc<Root>) -> Result<Vec<Found>> {
-    let all = walk(root).await?;
+pub(super) async fn scan(root: &Arc<Root>, filter: Option<PathFilter>) -> Result<Vec<Found>> {
+    let all = walk(root, filter).await?;
     require_same_names(root, &all).await?;
     Ok(compute(move || in_order(all)).await)
 }
@@ -64,13 +64,14 @@ async fn require_same_names(root: &Arc<Root>, all: &[Found]) -> Result<()> {
     in_parallel(batches, check).try_collect().await
 }
 
-async fn walk(root: &Arc<Root>) -> Result<Vec<Found>> {
+async fn walk(root: &Arc<Root>, filter: Option<PathFilter>) -> Result<Vec<Found>> {
     let mut all = Vec::new();
     let mut pending = vec![Location::default()];
     while !pending.is_empty() {
-        let root = root.clone();
+        let (root, filter) = (root.clone(), filter.clone());
         let batches = pending.chunks(NAMES_PER_BATCH).map(<[_]>::to_vec).collect();
-        let mut described = in_parallel(batches, move |batch| describe_batch(&root, batch));
+        let mut described =
+            in_parallel(batches, move |batch| describe_batch(&root, filter.as_ref(), batch));
         pending.clear();
         while let Some((found, left)) = described.try_next().await? {
             all.extend(found);
@@ -81,11 +82,23 @@ async fn walk(root: &Arc<Root>) -> Result<Vec<Found>> {
 }
 
 /// Also returns the names that it came upon and left for later.
-fn describe_batch(root: &Root, mut stack: Vec<Location>) -> Result<(Vec<Found>, Vec<Location>)> {
+fn describe_batch(
+    root: &Root,
+    filter: Option<&PathFilter>,
+    mut stack: Vec<Location>,
+) -> Result<(Vec<Found>, Vec<Location>)> {
     let (mut cursor, mut all, mut left) = (root.cursor(), Vec::new(), Vec::new());
     let limit = stack.len() + stack.iter().map(Location::depth).max().unwrap_or(0);
     stack.reverse();
     while let Some(location) = stack.pop_if(|_| all.len() < limit) {
+        if let Some(filter) = filter.filter(|_| location.depth() > 0) {
+            let stat =
+                |place: Place| Ok(fs::statat(place.dir, place.name, AtFlags::SYMLINK_NOFOLLOW)?);
+            let kind = FileType::from_raw_mode(cursor.at(&location, stat)?.st_mode);
+            if !filter(&location.path(), kind == FileType::Directory) {
+                continue;
+            }
+        }
         let (found, names) = cursor.at(&location, |place| describe(place, &location))?;
         let below = names.into_iter().map(|name| location.join(name));
         if location.depth() < DEEP {
@@ -292,7 +305,7 @@ mod tests {
         // The change must show however coarse the file system's clock is.
         File::open(&done).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
         let root = Root::open(top.path(), "import").unwrap();
-        let all = walk(&root).await.unwrap();
+        let all = walk(&root, None).await.unwrap();
         require_same_names(&root, &all).await.unwrap();
 
         File::create(done.join("moved")).unwrap();

@@ -1,6 +1,8 @@
 //! How a container image says that its programs should run. It is kept in the tree, as the fixed
 //! path is, so every fork and every base that is committed from one carries it along.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytes::Bytes;
 use forklog_core::{Error, Result};
 use serde::de::DeserializeOwned;
@@ -11,6 +13,8 @@ use crate::{Key, Tree, WORKSPACE_INO};
 const VERSION: u8 = 1;
 const CONFIG: &[u8] = b"image";
 const DETAILS: &[u8] = b"image-details";
+const EXTRAS: &[u8] = b"image-extras";
+const ITEM_BYTES_MAX: usize = 256 << 10;
 
 /// What every command in the image starts with.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +37,45 @@ pub struct ImageDetails {
     pub healthcheck: Option<Healthcheck>,
 }
 
+/// What only builds and listings read. A tree has its key only if something in it is set.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImageExtras {
+    pub shell: Vec<String>,
+    pub labels: BTreeMap<String, String>,
+    pub exposed_ports: BTreeSet<String>,
+    pub volumes: BTreeSet<String>,
+    /// Whether it has `ONBUILD` instructions, which a build from it would have to follow.
+    pub has_triggers: bool,
+}
+
+/// All that an image says besides its files.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct ImageSettings {
+    pub config: ImageConfig,
+    pub details: ImageDetails,
+    pub extras: ImageExtras,
+}
+
+impl ImageSettings {
+    /// The keys and the values that hold it in a tree. It is `Invalid` if no container could take it.
+    pub fn items(&self) -> Result<Vec<(Bytes, Bytes)>> {
+        let Self { config, details, extras } = self;
+        let mut items = vec![config.item(), details.item()];
+        items.extend((*extras != ImageExtras::default()).then(|| item(EXTRAS, extras)));
+        let has_zero = config
+            .env
+            .iter()
+            .chain([&config.working_dir, &config.user])
+            .any(|it| it.contains('\0'));
+        if has_zero || items.iter().any(|(_, value)| value.len() > ITEM_BYTES_MAX) {
+            return Err(Error::invalid(
+                "its environment or command is too large, or has a zero byte",
+            ));
+        }
+        Ok(items)
+    }
+}
+
 /// Docker's `HEALTHCHECK`. Zero stands for Docker's default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, rename_all = "PascalCase")]
@@ -50,6 +93,15 @@ impl ImageConfig {
     /// The key and the value that hold it in a tree.
     pub fn item(&self) -> (Bytes, Bytes) {
         item(CONFIG, self)
+    }
+
+    /// A variable that it has already keeps its place.
+    pub fn set_variable(&mut self, name: &str, value: &str) {
+        let new = format!("{name}={value}");
+        match self.env.iter_mut().rfind(|it| it.split('=').next() == Some(name)) {
+            Some(old) => *old = new,
+            None => self.env.push(new),
+        }
     }
 }
 
@@ -69,6 +121,22 @@ impl Tree {
     /// It is also `None` for an image that an earlier release imported.
     pub async fn image_details(&self) -> Result<Option<ImageDetails>> {
         self.image_item(DETAILS).await
+    }
+
+    /// It is `None` unless the tree comes from an image.
+    pub async fn image_settings(&self) -> Result<Option<ImageSettings>> {
+        let Some(config) = self.image().await? else { return Ok(None) };
+        let details = self.image_details().await?.unwrap_or_default();
+        let extras = self.image_item(EXTRAS).await?.unwrap_or_default();
+        Ok(Some(ImageSettings { config, details, extras }))
+    }
+
+    pub fn set_image_settings(&mut self, settings: &ImageSettings) -> Result<()> {
+        self.raw_mut().set(key(EXTRAS), None);
+        for (key, value) in settings.items()? {
+            self.raw_mut().set(key, Some(value));
+        }
+        Ok(())
     }
 
     /// The architecture that the tree's programs need, if that is known.

@@ -25,7 +25,8 @@ pub use chunks::Chunks;
 pub use files::*;
 pub use fixed_path::{FixedPath, WORKSPACE_INO};
 pub use image::{
-    Healthcheck, ImageConfig, ImageDetails, native_architecture, oci_architecture, runs_on,
+    Healthcheck, ImageConfig, ImageDetails, ImageExtras, ImageSettings, native_architecture,
+    oci_architecture, runs_on,
 };
 pub use map::{Difference, KEY_BYTES_MAX, KeyRange, Layered, Map, VALUE_BYTES_MAX};
 pub use quoted::Quoted;

@@ -34,7 +34,12 @@ fn no_late_copy_takes_a_name_or_deletes_its_next_base() {
                     let deleted = servers.call(&delete, FOREVER).await.unwrap().deleted;
                     assert_eq!(deleted, [format!("{base}")], "seed {seed}");
                 } else {
-                    let commit = Commit { from, name: "best".into(), key: step.to_string() };
+                    let commit = Commit {
+                        from,
+                        name: "best".into(),
+                        image: Default::default(),
+                        key: step.to_string(),
+                    };
                     holder = Some(servers.call(&commit, FOREVER).await.unwrap().base);
                 }
             }

@@ -1,6 +1,8 @@
 //! Bases. An import begins, writes its packs through a server, and finishes. Upload ids are easy
 //! to guess, so each later call shows the key that the import began with.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use forklog_core::{BaseId, ChunkRef, PackId, ShardId, UploadId};
 use serde::{Deserialize, Serialize};
@@ -176,10 +178,33 @@ pub struct Commit {
     pub from: At,
     /// No other base may have it.
     pub name: String,
+    #[serde(default, skip_serializing_if = "ImageChanges::is_empty")]
+    pub image: ImageChanges,
     pub key: String,
 }
 // It names no family, so that a token for one may not make bases.
 call!(Commit => Imported, "commit", Json, Write; import by key);
+
+/// How a new base runs its commands, where that differs from the image that it comes from.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ImageChanges {
+    /// Variables to add to the image's.
+    pub env: BTreeMap<String, String>,
+    /// An absolute path.
+    pub workdir: Option<String>,
+    /// `USER[:GROUP]`, by name or number.
+    pub user: Option<String>,
+    /// The program and its arguments. As in a Dockerfile, it also drops the image's command.
+    pub entrypoint: Option<Vec<String>>,
+}
+
+impl ImageChanges {
+    /// Leaving no changes out of a request keeps its hash, by which stored keys are matched.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
 
 /// Deletes a base that no session uses.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

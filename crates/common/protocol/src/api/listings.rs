@@ -151,6 +151,17 @@ pub struct ImageInfo {
     pub working_dir: String,
     /// It is empty for root.
     pub user: String,
+    /// What a Dockerfile's `RUN` is given to, if that is not `/bin/sh -c`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shell: Vec<String>,
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    pub labels: Labels,
+    /// Such as `80/tcp`. They open nothing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub exposed_ports: Vec<String>,
+    /// They are saved as any other directory is.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub volumes: Vec<String>,
 }
 
 /// An image's `HEALTHCHECK`, with Docker's defaults filled in. Its times are in seconds.

@@ -2,6 +2,7 @@
 
 mod at;
 mod bases;
+mod builds;
 mod check;
 mod cluster;
 mod files;
@@ -21,6 +22,7 @@ mod usage;
 
 pub use at::*;
 pub use bases::*;
+pub use builds::*;
 pub use check::*;
 pub use cluster::*;
 pub use files::*;

@@ -17,6 +17,7 @@ pub(crate) const NO_FAMILY_LOCK: u64 = 0;
 
 pub fn register(routes: &mut Routes) {
     leases::appends::register(routes);
+    bases::builds::register(routes);
     bases::catalog::register(routes);
     bases::commits::register(routes);
     sessions::creates::register(routes);

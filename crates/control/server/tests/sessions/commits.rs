@@ -13,7 +13,12 @@ use crate::rig::{Health, Rig, SHARDS};
 
 impl Rig {
     pub fn commit(&self, from: impl ToString, name: &str) -> Commit {
-        Commit { from: from.to_string().parse().unwrap(), name: name.into(), key: self.key() }
+        Commit {
+            from: from.to_string().parse().unwrap(),
+            name: name.into(),
+            image: Default::default(),
+            key: self.key(),
+        }
     }
 
     async fn delete_base(&self, base: BaseId) {

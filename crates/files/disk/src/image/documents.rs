@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use forklog_core::Result;
 use forklog_git::{from_hex, to_hex};
 use forklog_tree::Healthcheck;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Deserializer};
 use sha2::{Digest as _, Sha256, Sha512};
 
@@ -88,6 +88,11 @@ pub struct Run {
     pub entrypoint: Option<Words>,
     pub cmd: Option<Words>,
     pub healthcheck: Option<Healthcheck>,
+    pub shell: Option<Words>,
+    pub labels: Option<BTreeMap<String, Option<String>>>,
+    pub exposed_ports: Option<BTreeMap<String, IgnoredAny>>,
+    pub volumes: Option<BTreeMap<String, IgnoredAny>>,
+    pub on_build: Option<Vec<IgnoredAny>>,
 }
 
 /// Docker takes a lone string for a list of one.

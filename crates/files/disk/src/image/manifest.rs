@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use forklog_core::{Error, Result};
-use forklog_tree::{ImageConfig, ImageDetails};
+use forklog_tree::{ImageConfig, ImageDetails, ImageExtras, ImageSettings};
 
 use super::documents::{Configuration, Descriptor, Documents, Manifest, Run, Saved};
 use super::documents::{digest_in, parse_digest};
@@ -18,7 +18,8 @@ use crate::sharing::Digest;
 const LAYERS_MAX: usize = 500;
 /// Bounds the images that are compared, those of nested indexes included.
 const ENTRIES_MAX: usize = 4096;
-const CONFIG_BYTES_MAX: usize = 256 << 10;
+/// Labels change nothing that runs, so an image with more is imported without them.
+const LABEL_BYTES_MAX: usize = 128 << 10;
 const ARCHITECTURE_BYTES_MAX: usize = 32;
 const NAMES_IN_HINT_MAX: usize = 20;
 
@@ -33,8 +34,7 @@ pub struct Selection {
 #[derive(Clone)]
 pub struct Image {
     pub config_name: String,
-    pub config: ImageConfig,
-    pub details: ImageDetails,
+    pub settings: ImageSettings,
     /// The lowest comes first.
     pub layers: Vec<Named>,
 }
@@ -101,11 +101,10 @@ pub async fn read(source: &impl Source, selection: &Selection) -> Result<Image> 
     };
     let layers = names.into_iter().zip(&rootfs.diff_ids).map(named).collect::<Option<_>>();
     let layers = layers.ok_or_else(|| damaged("a layer's digest is not a SHA-256"))?;
-    let (config, details) = settings(config, &platform)?;
-    Ok(Image { config_name, config, details, layers })
+    Ok(Image { config_name, settings: settings(config, &platform)?, layers })
 }
 
-fn settings(run: Run, platform: &Platform) -> Result<(ImageConfig, ImageDetails)> {
+fn settings(run: Run, platform: &Platform) -> Result<ImageSettings> {
     let config = ImageConfig {
         env: run.env.unwrap_or_default(),
         working_dir: run.working_dir.unwrap_or_default(),
@@ -117,17 +116,29 @@ fn settings(run: Run, platform: &Platform) -> Result<(ImageConfig, ImageDetails)
         cmd: run.cmd.map(Vec::from).unwrap_or_default(),
         healthcheck: run.healthcheck,
     };
-    let has_zero =
-        config.env.iter().chain([&config.working_dir, &config.user]).any(|it| it.contains('\0'));
+    let labels = run.labels.into_iter().flatten();
+    let mut extras = ImageExtras {
+        shell: run.shell.map(Vec::from).unwrap_or_default(),
+        labels: labels.map(|(name, value)| (name, value.unwrap_or_default())).collect(),
+        exposed_ports: run.exposed_ports.unwrap_or_default().into_keys().collect(),
+        volumes: run.volumes.unwrap_or_default().into_keys().collect(),
+        has_triggers: run.on_build.is_some_and(|it| !it.is_empty()),
+    };
+    if extras.labels.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>()
+        > LABEL_BYTES_MAX
+    {
+        extras.labels.clear();
+    }
+    let settings = ImageSettings { config, details, extras };
     let is_malformed = |name: &str| {
         name.len() > ARCHITECTURE_BYTES_MAX || !name.bytes().all(|it| it.is_ascii_graphic())
     };
-    if config.item().1.len().max(details.item().1.len()) > CONFIG_BYTES_MAX || has_zero {
-        return Err(damaged("its environment or command is too large, or has a zero byte"));
+    if let Err(refusal) = settings.items() {
+        return Err(damaged(&refusal.message));
     } else if platform.architecture().is_some_and(is_malformed) {
         return Err(damaged("its architecture is malformed"));
     }
-    Ok((config, details))
+    Ok(settings)
 }
 
 /// The images that have the tag, in the order in which they are listed.

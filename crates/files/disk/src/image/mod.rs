@@ -114,7 +114,7 @@ async fn build(
     mut layers: Layers<'_>,
     options: &ImportOptions,
 ) -> Result<ChunkRef> {
-    let Image { config, details, layers: named, .. } = image;
+    let Image { settings, layers: named, .. } = image;
     layers.find(&Vec::from_iter(named.iter().map(|it| it.diff_id))).await?;
     let (mut unpacked, mut all) = (Unpacked::for_image(), Vec::<Layer>::new());
     for Named { name, digest, diff_id } in &named {
@@ -139,7 +139,7 @@ async fn build(
     let (like, writer, job) = (layers.nearest(&all), layers.writer, layers.job);
     let mut items = unpacked.into_items(&layers.shared.known, writer, options, job).await?;
     items.extend(layers.keep(&all, &items).await?);
-    items.extend([config.item(), details.item()]);
+    items.extend(settings.items()?);
     layers.shared.store(items, like.as_ref(), writer).await
 }
 

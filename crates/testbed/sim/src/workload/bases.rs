@@ -93,7 +93,7 @@ pub async fn commit(lab: &Lab, from: At) {
     let session = forked.children[0];
     if let Ok(Side { head, files, .. }) = merges::edit(lab, session).await {
         let (from, key) = (At { session, when: When::Exactly(head.position) }, lab.fresh_key());
-        let commit = Commit { from, name: key.clone(), key };
+        let commit = Commit { from, name: key.clone(), image: Default::default(), key };
         let collect = async {
             lab.think(Duration::from_millis(300)).await;
             lab.must(&Gc {}).await

@@ -6,12 +6,12 @@ use forklog_core::{BaseId, Error, ErrorKind, Result, Snapshot};
 use forklog_ledger::answers::Answer;
 use forklog_ledger::bases::{self, Base, Spelling};
 use forklog_ledger::keys::Scope;
-use forklog_ledger::{Reader, finish, pins};
+use forklog_ledger::{Reader, builds, finish, pins};
 use forklog_log::{Txn, View};
 use forklog_protocol::api::{BASES_SHARD, BaseInfo, BasePage, DeleteBase, Deleted, ImageInfo};
 use forklog_protocol::api::{HealthcheckInfo, ListBases, ShowBase};
 use forklog_protocol::{Attempt, Call, namespace};
-use forklog_tree::{Healthcheck, ImageConfig, ImageDetails, Tree};
+use forklog_tree::{Healthcheck, ImageConfig, ImageDetails, ImageExtras, ImageSettings, Tree};
 use futures::future::try_join_all;
 
 use super::pins::AskPin;
@@ -34,8 +34,13 @@ async fn list_bases(leader: Arc<ShardLeader>, call: ListBases) -> Result<BasePag
         let view = leader.shard.view();
         let found = bases::list(&view, namespace()?, call.after, limit).await?;
         let next = found.get(limit - 1).map(|last| last.id);
+        // The steps of builds have a listing of their own.
+        let are_steps =
+            try_join_all(found.iter().map(|base| builds::is_step(&view, base.id))).await?;
+        let listed = Vec::from_iter(found.iter().zip(are_steps).filter(|(_, is_step)| !is_step));
         let bases =
-            try_join_all(found.iter().map(|base| describe(&leader.node, &view, base))).await?;
+            try_join_all(listed.into_iter().map(|(base, _)| describe(&leader.node, &view, base)))
+                .await?;
         Ok(BasePage { bases, next })
     };
     leader.page(limit, read, |page| page.bases.len()).await
@@ -70,14 +75,30 @@ async fn describe(node: &Node, view: &View, base: &Base) -> Result<BaseInfo> {
 }
 
 async fn describe_image(tree: &Tree) -> Result<Option<ImageInfo>> {
-    let Some(ImageConfig { env, working_dir, user }) = tree.image().await? else { return Ok(None) };
+    let Some(ImageSettings { config, extras, .. }) = tree.image_settings().await? else {
+        return Ok(None);
+    };
+    let ImageConfig { env, working_dir, user } = config;
+    let ImageExtras { shell, labels, exposed_ports, volumes, .. } = extras;
     let (architecture, entrypoint, cmd, healthcheck) = match tree.image_details().await? {
         Some(ImageDetails { architecture, entrypoint, cmd, healthcheck }) => {
             (architecture, Some(entrypoint), Some(cmd), healthcheck.map(describe_healthcheck))
         }
         None => Default::default(),
     };
-    Ok(Some(ImageInfo { architecture, entrypoint, cmd, healthcheck, env, working_dir, user }))
+    Ok(Some(ImageInfo {
+        architecture,
+        entrypoint,
+        cmd,
+        healthcheck,
+        env,
+        working_dir,
+        user,
+        shell,
+        labels,
+        exposed_ports: Vec::from_iter(exposed_ports),
+        volumes: Vec::from_iter(volumes),
+    }))
 }
 
 fn describe_healthcheck(check: Healthcheck) -> HealthcheckInfo {

@@ -1,18 +1,19 @@
 //! `commit`, which makes a base of a session's files.
 //!
-//! The base is a family with no packs of its own. It pins the position as a merge pins its source,
-//! under an upload that is opened first, and keeps the pin until it is deleted and unused.
+//! The base is a family that stores no file. It pins the position as a merge pins its source, under
+//! an upload that is opened first, and keeps the pin until it is deleted and unused.
 
 use std::sync::Arc;
 
-use forklog_core::Result;
+use forklog_core::{ChunkRef, Error, Result, Snapshot};
 use forklog_ledger::answers::Answer;
 use forklog_ledger::bases::{self, Import};
 use forklog_ledger::finish;
 use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_log::Txn;
-use forklog_protocol::api::{Commit, Imported};
+use forklog_protocol::api::{Commit, ImageChanges, Imported};
 use forklog_protocol::{Attempt, Call, namespace};
+use forklog_tree::{PackWriter, Tree};
 
 use super::imports::check_name;
 use crate::handlers::NO_FAMILY_LOCK;
@@ -50,8 +51,12 @@ async fn commit(leader: Arc<ShardLeader>, call: Commit, attempt: Attempt) -> Res
         Err(refusal) => Err(refusal),
     };
     let work = finish(txn, work).await?;
-    let root = match leader.hold_at(&work, call.from).await {
-        Ok(held) => held.snapshot.root,
+    let writer = PackWriter::new(leader.node.chunks.clone(), work.id);
+    let root = async {
+        changed(leader.hold_at(&work, call.from).await?.snapshot, call.image, &writer).await
+    };
+    let root = match root.await {
+        Ok(root) => root,
         Err(refusal) => return leader.confirmed(Err(refusal)).await,
     };
 
@@ -61,4 +66,33 @@ async fn commit(leader: Arc<ShardLeader>, call: Commit, attempt: Attempt) -> Res
         Err(refusal) => Err(refusal),
     };
     conclude(txn, outcome).await
+}
+
+/// The root of the same files with other settings. The snapshot has no tail.
+async fn changed(files: Snapshot, changes: ImageChanges, writer: &PackWriter) -> Result<ChunkRef> {
+    if changes.is_empty() {
+        return Ok(files.root);
+    }
+    let ImageChanges { env, workdir, user, entrypoint } = changes;
+    if env.keys().any(|name| name.is_empty() || name.contains('=')) {
+        return Err(Error::invalid("a variable's name is empty, or has a `=`"));
+    } else if workdir.as_ref().is_some_and(|path| !path.starts_with('/')) {
+        return Err(Error::invalid("the working directory must be an absolute path"));
+    }
+    let mut tree = Tree::open(writer.chunks().clone(), &files);
+    let mut settings = tree.image_settings().await?.ok_or_else(|| {
+        Error::invalid("only an image has variables, a directory, a user and an entrypoint")
+            .with_hint("this session comes from a directory")
+    })?;
+    for (name, value) in &env {
+        settings.config.set_variable(name, value);
+    }
+    settings.config.working_dir = workdir.unwrap_or(settings.config.working_dir);
+    settings.config.user = user.unwrap_or(settings.config.user);
+    if let Some(entrypoint) = entrypoint {
+        (settings.details.entrypoint, settings.details.cmd) = (entrypoint, Vec::new());
+    }
+    tree.set_image_settings(&settings)?;
+    let root = tree.fold(writer).await?;
+    writer.flush().await.map(|()| root)
 }

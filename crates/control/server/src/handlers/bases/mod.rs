@@ -1,5 +1,6 @@
 //! Calls that make, share and delete bases.
 
+pub(crate) mod builds;
 pub(crate) mod catalog;
 pub(crate) mod commits;
 pub(crate) mod imports;

@@ -1,0 +1,200 @@
+//! What can be known of a build before any step runs: its stages, and the images that they need.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use forklog_core::{Error, Result};
+use forklog_protocol::api::{BuildPlan, PlanBuild};
+use forklog_tree::{native_architecture, oci_architecture};
+
+use crate::at_line;
+use crate::dockerfile::{Copy, Dockerfile, Expander, Instruction, Place, Source, Stage};
+use crate::dockerfile::{Variables, Written, is_url};
+use crate::patterns::{ContextFilter, ignore_rules};
+
+/// As for the environment of an image that is imported.
+const VARIABLES_BYTES_MAX: usize = 256 << 10;
+
+pub struct Plan {
+    pub file: Dockerfile,
+    /// The arguments that `FROM` sees, and that a stage's `ARG` can ask for.
+    pub globals: Variables,
+    /// The stages that the target needs, by their index. The target is the last.
+    pub stages: BTreeMap<usize, Inputs>,
+}
+
+pub struct Inputs {
+    pub from: Origin,
+    /// What each `COPY --from` reads, by its line.
+    pub copies: BTreeMap<u32, Origin>,
+    /// The one that was asked for, if any.
+    pub architecture: Option<String>,
+}
+
+pub enum Origin {
+    Scratch,
+    Stage(usize),
+    Image(String),
+}
+
+impl Inputs {
+    fn origins(&self) -> impl Iterator<Item = &Origin> {
+        [&self.from].into_iter().chain(self.copies.values())
+    }
+}
+
+/// Answers `build/plan`.
+pub fn describe_plan(call: &PlanBuild) -> Result<BuildPlan> {
+    let plan = Plan::new(call)?;
+    let origins = plan.stages.values().flat_map(Inputs::origins);
+    let images = BTreeSet::from_iter(origins.filter_map(|origin| match origin {
+        Origin::Image(image) => Some(image.clone()),
+        _ => None,
+    }));
+    let rules = ignore_rules(call.dockerignore.as_deref().unwrap_or_default())?;
+    ContextFilter::new(rules.clone())?;
+    Ok(BuildPlan {
+        instructions: plan.places().map(|place| place.text.clone()).collect(),
+        images: images.into_iter().collect(),
+        context: plan.first_use_of_context().map(|_| rules),
+    })
+}
+
+impl Plan {
+    pub fn new(call: &PlanBuild) -> Result<Self> {
+        let file = Dockerfile::parse(&call.dockerfile)?;
+        let architecture = call.platform.as_deref().map(architecture_of).transpose()?;
+        let globals = globals(&file, &call.args, architecture.as_deref())?;
+        let target = match &call.target {
+            Some(name) => (file.stage_named(name))
+                .ok_or_else(|| Error::invalid(format!("the Dockerfile has no stage {name:?}")))?,
+            None => file.stages.len() - 1,
+        };
+        let mut plan = Self { file, globals, stages: BTreeMap::new() };
+        let mut wanted = BTreeSet::from([target]);
+        while let Some(index) = wanted.pop_last() {
+            let inputs = plan.inputs_of(index, architecture.clone())?;
+            wanted.extend(inputs.origins().filter_map(|origin| match origin {
+                Origin::Stage(earlier) => Some(*earlier),
+                _ => None,
+            }));
+            plan.stages.insert(index, inputs);
+        }
+        Ok(plan)
+    }
+
+    /// Those of every step that will be taken, in order.
+    pub fn places(&self) -> impl Iterator<Item = &Place> {
+        self.needed().flat_map(|stage| {
+            [&stage.from.place].into_iter().chain(stage.steps.iter().map(|step| &step.place))
+        })
+    }
+
+    /// The line of the first step that reads the context.
+    pub fn first_use_of_context(&self) -> Option<u32> {
+        let is_local = |it: &Source| matches!(it, Source::Path(path) if is_url(path) != Ok(true));
+        let mut copies = self.needed().flat_map(copies_in);
+        copies.find(|(_, it)| it.from.is_none() && it.sources.iter().any(is_local)).map(|it| it.0)
+    }
+
+    fn needed(&self) -> impl Iterator<Item = &Stage> {
+        self.stages.keys().map(|index| &self.file.stages[*index])
+    }
+
+    fn inputs_of(&self, index: usize, default: Option<String>) -> Result<Inputs> {
+        let stage = &self.file.stages[index];
+        let Written { place, what } = &stage.from;
+        let expander = Expander { escape: self.file.escape, variables: Some(&self.globals) };
+        let start = || -> Result<_> {
+            let image = expander.word(&what.image)?;
+            let earlier = self.file.stage_named(&image).filter(|it| *it < index);
+            let architecture =
+                match &*expander.word(what.platform.as_deref().unwrap_or_default())? {
+                    "" => default,
+                    platform => Some(architecture_of(platform)?),
+                };
+            Ok((origin(image, earlier)?, architecture))
+        };
+        let (from, architecture) = start().map_err(|error| at_line(place.line, error))?;
+        let source = |word: &str| {
+            let name = expander.word(word)?;
+            match name.parse().ok().or(self.file.stage_named(&name)) {
+                Some(later) if later >= index => {
+                    Err(Error::invalid(format!("the stage {name:?} does not come before this one")))
+                }
+                earlier => origin(name, earlier),
+            }
+        };
+        let mut copies = BTreeMap::new();
+        for (line, copy) in copies_in(stage) {
+            if let Some(word) = &copy.from {
+                copies.insert(line, source(word).map_err(|error| at_line(line, error))?);
+            }
+        }
+        Ok(Inputs { from, copies, architecture })
+    }
+}
+
+fn copies_in(stage: &Stage) -> impl Iterator<Item = (u32, &Copy)> {
+    stage.steps.iter().filter_map(|step| match &step.what {
+        Instruction::Copy(copy) => Some((step.place.line, copy)),
+        _ => None,
+    })
+}
+
+fn origin(name: String, stage: Option<usize>) -> Result<Origin> {
+    const NAME_BYTES_MAX: usize = 1024;
+    match stage {
+        Some(index) => Ok(Origin::Stage(index)),
+        None if name == "scratch" => Ok(Origin::Scratch),
+        None if (1..=NAME_BYTES_MAX).contains(&name.len()) => Ok(Origin::Image(name)),
+        None => Err(Error::invalid("the image's name is empty, or too long")),
+    }
+}
+
+fn architecture_of(platform: &str) -> Result<String> {
+    match Vec::from_iter(platform.to_ascii_lowercase().split('/'))[..] {
+        ["linux"] => Ok(native_architecture().into()),
+        ["linux", name] | ["linux", name, _] | [name] if (1..=32).contains(&name.len()) => {
+            Ok(oci_architecture(name).into())
+        }
+        _ => Err(Error::invalid(format!("{platform:?} is not a platform such as linux/amd64"))),
+    }
+}
+
+fn globals(file: &Dockerfile, given: &Variables, target: Option<&str>) -> Result<Variables> {
+    let (mut globals, native) = (Variables::new(), native_architecture());
+    for (side, architecture) in [("BUILD", native), ("TARGET", target.unwrap_or(native))] {
+        let platform = format!("linux/{architecture}");
+        for (part, value) in
+            [("PLATFORM", &*platform), ("OS", "linux"), ("ARCH", architecture), ("VARIANT", "")]
+        {
+            let name = format!("{side}{part}");
+            let value = given.get(&name).map_or(value, String::as_str);
+            globals.insert(name, value.into());
+        }
+    }
+    for Written { place, what } in &file.preamble {
+        for (name, default) in what {
+            let expander = Expander { escape: file.escape, variables: Some(&globals) };
+            let value = given.get(name).cloned().map(Ok);
+            if let Some(value) = value.or_else(|| default.as_ref().map(|it| expander.word(it))) {
+                let defined = value.and_then(|value| define(&mut globals, name, value));
+                defined.map_err(|error| at_line(place.line, error))?;
+            }
+        }
+    }
+    Ok(globals)
+}
+
+/// Sets a variable, unless they would then take too much room.
+pub fn define(variables: &mut Variables, name: &str, value: String) -> Result<()> {
+    const COUNT_MAX: usize = 4096;
+    variables.insert(name.into(), value);
+    let bytes: usize = variables.iter().map(|(name, value)| name.len() + value.len()).sum();
+    if bytes > VARIABLES_BYTES_MAX || variables.len() > COUNT_MAX {
+        return Err(Error::invalid(format!(
+            "there are over {COUNT_MAX} variables, or they take over {VARIABLES_BYTES_MAX} bytes"
+        )));
+    }
+    Ok(())
+}

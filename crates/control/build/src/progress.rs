@@ -1,0 +1,80 @@
+//! What a build has to tell its callers.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use forklog_core::Result;
+use forklog_protocol::api::{BuildEvent, BuildEventKind, BuildProgress, Built};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+/// A command never waits for a slow caller, who misses the oldest events instead.
+const KEPT_BYTES_MAX: usize = 256 << 10;
+const EVENT_COST_BYTES: usize = 64;
+/// Well within the time for which a client waits for an answer.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// Events that come this close together share an answer.
+const GATHERING: Duration = Duration::from_millis(50);
+
+pub struct Progress {
+    /// Tells this run's places from those of a run on an earlier leader.
+    run: String,
+    state: watch::Sender<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// How many events have been dropped.
+    first: usize,
+    events: VecDeque<BuildEvent>,
+    bytes: usize,
+    outcome: Option<Result<Built>>,
+}
+
+impl Progress {
+    pub fn new() -> Self {
+        Self { run: forklog_client::fresh_key(), state: Default::default() }
+    }
+
+    pub fn add(&self, event: BuildEvent) {
+        self.state.send_modify(|state| {
+            state.bytes += EVENT_COST_BYTES + event.text.len();
+            while let Some(old) = state.events.pop_front_if(|_| state.bytes > KEPT_BYTES_MAX) {
+                state.bytes -= EVENT_COST_BYTES + old.text.len();
+                state.first += 1;
+            }
+            state.events.push_back(event);
+        });
+    }
+
+    pub fn finish(&self, outcome: Result<Built>) {
+        self.state.send_modify(|state| state.outcome = Some(outcome));
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.state.borrow().outcome.is_some()
+    }
+
+    /// Waits a while for what follows the place `after`.
+    pub async fn read(&self, after: Option<&str>) -> Result<BuildProgress> {
+        let seen = after.and_then(|it| it.strip_prefix(&self.run)?.parse().ok()).unwrap_or(0);
+        let mut changes = self.state.subscribe();
+        let has_news = |it: &State| it.outcome.is_some() || it.first + it.events.len() > seen;
+        _ = timeout(ANSWER_TIMEOUT, changes.wait_for(has_news)).await;
+        _ = timeout(GATHERING, changes.wait_for(|it| it.outcome.is_some())).await;
+
+        let State { first, events, outcome, .. } = &*self.state.borrow();
+        let next = format!("{}{}", self.run, first + events.len());
+        let gap = events.front().filter(|_| seen < *first).map(|oldest| BuildEvent {
+            kind: BuildEventKind::Note,
+            text: "some output is left out, since it came faster than it was read".into(),
+            ..*oldest
+        });
+        let unseen = events.iter().skip(seen.saturating_sub(*first)).cloned();
+        let events = Vec::from_iter(gap.into_iter().chain(unseen));
+        match outcome.clone().transpose() {
+            Err(failure) if events.is_empty() => Err(failure),
+            built => Ok(BuildProgress { events, next, built: built.unwrap_or_default() }),
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! What each instruction does to a base.
+
+mod add;
+mod context;
+mod copy;
+mod editor;
+mod ownership;
+mod paths;
+mod run;
+mod scope;
+mod sources;
+
+use forklog_core::Result;
+use forklog_server::{BaseFiles, StepName};
+use forklog_tree::ImageSettings;
+use serde::Serialize;
+
+pub use self::context::Context;
+use self::copy::Copying;
+use self::editor::Editor;
+pub use self::ownership::Chmod;
+use self::ownership::{Overrides, owner_in};
+use self::run::Run;
+pub use self::run::Sessions;
+pub use self::scope::Scope;
+use crate::Digest;
+use crate::builder::Builder;
+
+/// An instruction with its variables filled in. All of it goes into the step's key.
+#[derive(Serialize)]
+pub enum Action {
+    Set { settings: Box<ImageSettings>, makes_working_dir: bool },
+    Run(Run),
+    Copy(Box<Copying>),
+}
+
+impl Action {
+    pub fn set(settings: &ImageSettings, makes_working_dir: bool) -> Self {
+        Self::Set { settings: Box::new(settings.clone()), makes_working_dir }
+    }
+
+    /// Whether its result can depend on what a container reaches.
+    pub fn may_run(&self) -> bool {
+        matches!(self, Self::Run(_)) || matches!(self, Self::Copy(it) if it.add.is_some())
+    }
+
+    /// Stands for what it reads of the context.
+    pub async fn digest_of_files(
+        &self,
+        builder: &Builder<'_>,
+        context: Option<&Context>,
+    ) -> Result<Option<Digest>> {
+        match (self, context) {
+            (Self::Copy(copying), Some(context)) if copying.from.is_none() => {
+                context.digest(builder, &copying.inputs).await.map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Only `FROM scratch` has no parent.
+    pub async fn perform(
+        &self,
+        builder: &Builder<'_>,
+        parent: Option<&BaseFiles>,
+        context: Option<&Context>,
+        name: &StepName,
+    ) -> Result<BaseFiles> {
+        match (self, parent) {
+            (Self::Set { settings, makes_working_dir }, _) => {
+                let mut editor = Editor::open(builder.bases, parent, Vec::new()).await?;
+                editor.tree.set_image_settings(settings)?;
+                if *makes_working_dir {
+                    let owner = Some(owner_in(&editor.tree, &settings.config.user).await?);
+                    let path = settings.config.working_dir.as_bytes();
+                    editor.make_directories(path, &Overrides { owner, chmod: None }).await?;
+                }
+                editor.publish(name).await
+            }
+            (Self::Run(run), Some(parent)) => run.perform(builder, parent, name).await,
+            (Self::Copy(copying), Some(parent)) => {
+                copying.perform(builder, parent, context, name).await
+            }
+            (_, None) => unreachable!("a stage begins with its FROM"),
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Follows paths in a stored tree, as a program would if the tree were its root.
+
+use bytes::Bytes;
+use forklog_core::{Error, Result};
+use forklog_tree::{Entry, Kind, Quoted, Tree};
+
+// These are as in Linux.
+const LINKS_MAX: usize = 40;
+pub const PATH_BYTES_MAX: usize = 4096;
+const TEXT_BYTES_MAX: usize = 1 << 20;
+
+/// The names that lead from the root to some place, with no symlink among them. Each has its entry,
+/// unless nothing is there.
+pub struct Way(pub Vec<(Bytes, Option<Entry>)>);
+
+impl Way {
+    pub async fn to(tree: &Tree, path: &[u8]) -> Result<Self> {
+        let backwards =
+            |path: &[u8]| Vec::from_iter(path.rsplit(|it| *it == b'/').map(Bytes::copy_from_slice));
+        if path.len() > PATH_BYTES_MAX {
+            return Err(Error::invalid(format!("a path has at most {PATH_BYTES_MAX} bytes")));
+        }
+        let (mut way, mut names, mut links) = (Self(Vec::new()), backwards(path), 0..LINKS_MAX);
+        while let Some(name) = names.pop() {
+            let entry = match (&name[..], way.end()) {
+                (b"" | b".", _) => continue,
+                (b"..", _) => {
+                    way.0.pop();
+                    continue;
+                }
+                (_, Some(dir)) => tree.lookup(dir.ino, &name).await?,
+                (_, None) => None,
+            };
+            let Some(Entry { kind: Kind::Symlink, ino }) = entry else {
+                way.0.push((name, entry));
+                continue;
+            };
+            if links.next().is_none() {
+                return Err(Error::invalid(format!("{} has too many symlinks", Quoted(path))));
+            }
+            let target = tree.target(ino).await?;
+            if target.starts_with(b"/") {
+                way.0.clear();
+            }
+            names.extend(backwards(&target));
+        }
+        Ok(way)
+    }
+
+    pub fn end(&self) -> Option<Entry> {
+        self.0.last().map_or(Some(Entry::ROOT), |(_, entry)| *entry)
+    }
+
+    /// It has no leading slash.
+    pub fn path(&self) -> Vec<u8> {
+        Vec::from_iter(self.0.iter().map(|(name, _)| &name[..])).join(&b'/')
+    }
+}
+
+pub fn join(dir: &[u8], name: &[u8]) -> Vec<u8> {
+    if dir.is_empty() { name.into() } else { [dir, name].join(&b'/') }
+}
+
+/// A small file's text, which is empty if there is no such file.
+pub async fn read_text(tree: &Tree, path: &str) -> Result<String> {
+    let bytes = match Way::to(tree, path.as_bytes()).await?.end() {
+        Some(Entry { kind: Kind::File, ino }) => tree.read(ino, 0, TEXT_BYTES_MAX + 1).await?,
+        _ => Bytes::new(),
+    };
+    if bytes.len() > TEXT_BYTES_MAX {
+        return Err(Error::invalid(format!("{path} is over {TEXT_BYTES_MAX} bytes")));
+    }
+    Ok(String::from_utf8_lossy(&bytes).into())
+}

@@ -1,0 +1,187 @@
+//! `RUN`: a session of the parent, a command in its container, and a base of what that leaves.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use forklog_client::Client;
+use forklog_core::{Error, LeaseId, Result, SessionId};
+use forklog_protocol::api::{At, Base64, BuildEventKind, Create, Delete, Exec, ExecOutcome};
+use forklog_protocol::api::{Fsync, Labels, Piece, ReadOutput, Resume, Saved, When};
+use forklog_server::{BaseFiles, StepName};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::task::JoinSet;
+
+use crate::Digest;
+use crate::builder::Builder;
+use crate::dockerfile::Variables;
+
+const LABEL: &str = "forklog-build";
+/// If the server dies, this ends the command.
+const TTL: Duration = Duration::from_secs(60);
+/// How much of a failed command's output its error has.
+const TAIL_BYTES: usize = 4 << 10;
+const TAIL_LINES: usize = 30;
+
+#[derive(Default, Serialize)]
+pub struct Run {
+    pub command: Vec<String>,
+    pub env: Variables,
+    /// What to put at [`Self::SCRIPT_PATH`] first.
+    pub script: Option<String>,
+    /// Whether it runs as root in `/`, whatever the image says.
+    pub is_roots: bool,
+}
+
+impl Run {
+    /// Nothing in `/dev` is saved.
+    pub const SCRIPT_PATH: &str = "/dev/here-document";
+
+    /// A shell's script of forklog's own.
+    pub fn as_root(script: &str, arguments: &[&str], env: Variables) -> Self {
+        let words = ["/bin/sh", "-c", script, "sh"].into_iter().chain(arguments.iter().copied());
+        Self { command: words.map(str::to_owned).collect(), env, script: None, is_roots: true }
+    }
+
+    pub async fn perform(
+        &self,
+        builder: &Builder<'_>,
+        parent: &BaseFiles,
+        name: &StepName,
+    ) -> Result<BaseFiles> {
+        let (client, sessions) = (builder.client, &builder.sessions);
+        let create = Create {
+            labels: sessions.labels.clone(),
+            limits: builder.call.limits.clone(),
+            ..Client::create_call(parent.id)
+        };
+        sessions.deletions.lock().get_or_insert_default();
+        let session = Session { id: client.call(&create).await?.session, builder };
+        let (draft, Saved { position, .. }) = tokio::try_join!(
+            builder.bases.begin(Vec::new()),
+            self.run_and_save(builder, session.id)
+        )?;
+        let at = At { session: session.id, when: When::Exactly(position) };
+        builder.bases.commit_step(draft, at, name).await
+    }
+
+    async fn run_and_save(&self, builder: &Builder<'_>, session: SessionId) -> Result<Saved> {
+        let resume = Resume {
+            // A step that loses its host starts afresh, so no program's `fsync` is worth a wait.
+            fsync: Fsync::Background,
+            ttl_ms: Some(TTL.as_millis() as u64),
+            ..Client::resume_call(session, Some("any"))
+        };
+        let lease = builder.client.call(&resume).await?.lease;
+        let work = async {
+            if let Some(script) = &self.script {
+                let write = r#"cat > "$1" && chmod 755 "$1""#;
+                let write = Self::as_root(write, &[Self::SCRIPT_PATH], Variables::new());
+                write.execute(builder, lease, script).await?;
+            }
+            self.execute(builder, lease, "").await?;
+            // It ends the command's background processes before it saves.
+            builder.client.pause(lease).await
+        };
+        // The pause would end the renewals too, so only the work can tell how the lease has ended.
+        let renew = async {
+            builder.client.keep_alive(lease, TTL).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            saved = work => saved,
+            never = renew => never,
+        }
+    }
+
+    async fn execute(&self, builder: &Builder<'_>, lease: LeaseId, input: &str) -> Result<()> {
+        let exec = Exec {
+            cwd: self.is_roots.then(|| "/".into()),
+            user: self.is_roots.then(|| "0:0".into()),
+            env: self.env.clone(),
+            stdin_base64: Base64::new(input.as_bytes()),
+            ..Client::exec_call(lease, self.command.clone())
+        };
+        let mut progress = builder.client.call_long_until(&exec, |it| it.started).await?;
+        let mut read = ReadOutput { lease, key: exec.key, stdout_offset: 0, stderr_offset: 0 };
+        let (mut stdout, mut stderr, mut tail) = (Vec::new(), Vec::new(), VecDeque::new());
+        loop {
+            let text = decode(&progress.stdout, &mut read.stdout_offset, &mut stdout)?
+                + &decode(&progress.stderr, &mut read.stderr_offset, &mut stderr)?;
+            tail.extend(text.bytes());
+            tail.drain(..tail.len().saturating_sub(TAIL_BYTES));
+            if !text.is_empty() {
+                builder.tell(BuildEventKind::Output, text);
+            }
+            if let Some(outcome) = progress.outcome {
+                return judge(outcome, &String::from_utf8_lossy(tail.make_contiguous()));
+            }
+            progress = builder.client.call_long(&read).await?;
+        }
+    }
+}
+
+/// A piece may end within a character, whose start then waits in `unfinished`.
+fn decode(piece: &Piece, offset: &mut u64, unfinished: &mut Vec<u8>) -> Result<String> {
+    let new = piece.data_base64.bytes()?;
+    *offset = (*offset).max(piece.offset + new.len() as u64);
+    let mut bytes = [std::mem::take(unfinished), new].concat();
+    let end = bytes.utf8_chunks().last().map_or(0, |chunk| chunk.invalid().len());
+    *unfinished = bytes.split_off(bytes.len() - end);
+    Ok(String::from_utf8_lossy(&bytes).into())
+}
+
+fn judge(outcome: ExecOutcome, output: &str) -> Result<()> {
+    let error = Error::invalid(match outcome {
+        ExecOutcome { exit: Some(0), .. } => return Ok(()),
+        ExecOutcome { out_of_memory: true, .. } => "the command ran out of memory".into(),
+        ExecOutcome { exit: Some(status), .. } => format!("the command exited with {status}"),
+        ExecOutcome { exit: None, .. } => "the command ran out of time".into(),
+    });
+    let lines = Vec::from_iter(output.lines());
+    let hint = lines[lines.len().saturating_sub(TAIL_LINES)..].join("\n");
+    Err(if hint.is_empty() {
+        error
+    } else {
+        error.with_hint(format!("its last output was:\n{hint}"))
+    })
+}
+
+/// The sessions of one build.
+pub struct Sessions {
+    labels: Labels,
+    /// It is `None` until a session is asked for.
+    deletions: Mutex<Option<JoinSet<()>>>,
+}
+
+impl Sessions {
+    pub fn of_build(id: Digest) -> Self {
+        let labels = Labels::from([(LABEL.into(), blake3::Hash::from(id).to_hex()[..32].into())]);
+        Self { labels, deletions: Mutex::default() }
+    }
+
+    /// The build's last run also looks for those of a run whose server died. An earlier run must
+    /// not, since it would find its successor's.
+    pub async fn delete_all(&self, client: &Client, is_last_run: bool) {
+        let Some(deletions) = self.deletions.lock().take() else { return };
+        deletions.join_all().await;
+        if is_last_run && let Err(error) = client.delete_labelled(&self.labels, true).await {
+            tracing::warn!(%error, "a build has left sessions behind");
+        }
+    }
+}
+
+/// It is deleted however its step ends, while the next step goes ahead.
+struct Session<'a> {
+    id: SessionId,
+    builder: &'a Builder<'a>,
+}
+
+impl Drop for Session<'_> {
+    fn drop(&mut self) {
+        let (client, delete) =
+            (self.builder.client.clone(), Delete { session: self.id, force: true });
+        let deletions = &mut *self.builder.sessions.deletions.lock();
+        deletions.get_or_insert_default().spawn(async move { _ = client.call(&delete).await });
+    }
+}

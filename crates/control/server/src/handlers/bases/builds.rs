@@ -1,0 +1,252 @@
+//! `build`: the [`Builder`] that the server was given takes the steps, and this keeps their bases.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use forklog_core::{BaseId, ChunkRef, Error, ErrorKind, Namespace, Result, Snapshot};
+use forklog_core::{Timestamp, WorkBudget};
+use forklog_ledger::bases::{self, Base, Spelling};
+use forklog_ledger::builds::{self, Built};
+use forklog_ledger::keys::IdempotencyKey;
+use forklog_ledger::pins::Use;
+use forklog_ledger::{Reader, Writer, families, finish, origins};
+use forklog_log::Txn;
+use forklog_protocol::api::{At, BASES_SHARD, Build, BuildCachePage, BuildProgress};
+use forklog_protocol::api::{CachedStep, ListBuildCache};
+use forklog_protocol::{Author, author, namespace, while_wanted};
+use forklog_tree::{PackWriter, Tree};
+use futures::future::BoxFuture;
+
+use crate::handlers::{NO_FAMILY_LOCK, limits};
+use crate::soft_state::Work;
+use crate::{Routes, ShardLeader};
+
+/// Only builds that end with other files under one name, at one moment, need a second try.
+const NAMING_TRIES: u32 = 8;
+
+/// A build is a client of the server, so it lies outside this crate.
+pub type Builder =
+    Box<dyn Fn(BuildBases, Build) -> BoxFuture<'static, Result<BuildProgress>> + Send + Sync>;
+
+pub fn register(routes: &mut Routes) {
+    routes.on_leader_of(|_, _| Ok(BASES_SHARD), build);
+    routes.on_leader_of(|_, _| Ok(BASES_SHARD), list_cache);
+}
+
+async fn build(leader: Arc<ShardLeader>, call: Build) -> Result<BuildProgress> {
+    let builder = leader.node.builder.get();
+    let builder = builder.ok_or_else(|| Error::denied("this server builds no images"))?;
+    let bases = BuildBases { leader: leader.clone(), namespace: namespace()?, author: author()? };
+    match while_wanted(builder(bases, call)).await {
+        Err(refusal) => leader.confirmed(Err(refusal)).await,
+        progress => progress,
+    }
+}
+
+async fn list_cache(leader: Arc<ShardLeader>, call: ListBuildCache) -> Result<BuildCachePage> {
+    let limit = limits::page_size(call.limit)?;
+    let read = async {
+        let (view, mut steps) = (leader.shard.view(), Vec::new());
+        let found = builds::list(&view, namespace()?, call.after, limit).await?;
+        let next = found.get(limit - 1).map(|last| last.base);
+        for Built { base, step } in found {
+            if let (Some(instruction), Some(Base { created, .. })) = (step, view.row(base).await?) {
+                steps.push(CachedStep { base, instruction, created });
+            }
+        }
+        Ok(BuildCachePage { steps, next })
+    };
+    leader.page(limit, read, |page| page.steps.len()).await
+}
+
+/// The bases of one caller's namespace, as a build reads and makes them.
+pub struct BuildBases {
+    leader: Arc<ShardLeader>,
+    pub namespace: Namespace,
+    pub author: Author,
+}
+
+/// Nothing holds the files, so they may be collected if the base is deleted.
+#[derive(Clone)]
+pub struct BaseFiles {
+    pub id: BaseId,
+    pub tree: Tree,
+}
+
+/// A base that is being made. If it is dropped, the collector frees what it has written and pinned.
+pub struct BaseDraft {
+    work: Work,
+    pub writer: PackWriter,
+}
+
+/// How the cache finds a step, and how it lists it.
+pub struct StepName {
+    pub key: [u8; 32],
+    pub instruction: String,
+}
+
+impl BuildBases {
+    pub fn work(&self) -> &WorkBudget {
+        &self.leader.node.work
+    }
+
+    pub fn now(&self) -> Timestamp {
+        self.leader.node.env.now()
+    }
+
+    /// Returns once this server's term has ended.
+    pub async fn deposed(&self) {
+        self.leader.shard.ended().await;
+    }
+
+    /// The base with this id or name.
+    pub async fn open(&self, base: &str) -> Result<Option<BaseFiles>> {
+        match bases::get(&self.leader.shard, &Spelling::new(self.namespace, base)?).await {
+            Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
+            base => base.map(|base| Some(self.files(base.id, base.root))),
+        }
+    }
+
+    pub async fn find_step(&self, key: [u8; 32]) -> Result<Option<BaseFiles>> {
+        let view = self.leader.shard.view();
+        let Some(id) = builds::key_of(self.namespace, &key).lookup(&view).await? else {
+            return Ok(None);
+        };
+        Ok(view.row::<Base>(id).await?.map(|base| self.files(id, base.root)))
+    }
+
+    /// Starts a base that may name the chunks of the `shared` ones. It all takes one commit.
+    pub async fn begin(&self, shared: Vec<BaseId>) -> Result<BaseDraft> {
+        let leader = &self.leader;
+        let mut txn = leader.shard.begin(NO_FAMILY_LOCK).await?;
+        let family = families::allocate(&mut txn, self.namespace).await?;
+        let work = leader.open_work(&mut txn, family).await?;
+        let mut staged = txn.stage_unsent()?;
+        for id in BTreeSet::from_iter(shared) {
+            self.namespace.check(id.0)?;
+            let mut txn = leader.begin(id.0).await?;
+            let deleted = || Error::not_found(format!("base {id} was deleted during the build"));
+            let base: Base = txn.row(id).await?.ok_or_else(deleted)?;
+            bases::pin(&mut txn, &base, work.id).await?;
+            txn.set((id.0, work.id), &Use::WhileFamilyLasts);
+            staged = txn.stage_unsent()?;
+        }
+        staged.durable().await?;
+        Ok(BaseDraft { writer: PackWriter::new(leader.node.chunks.clone(), work.id), work })
+    }
+
+    /// Caches `tree`, which names only the draft's own chunks and those of the bases that it shares.
+    pub async fn store_step(
+        &self,
+        draft: BaseDraft,
+        tree: &Tree,
+        step: &StepName,
+    ) -> Result<BaseFiles> {
+        let root = tree.fold(&draft.writer).await?;
+        draft.writer.flush().await?;
+        self.publish_step(self.leader.begin(draft.work.id.family).await?, draft, root, step).await
+    }
+
+    /// Caches a session's files, as `commit` would keep them.
+    pub async fn commit_step(
+        &self,
+        draft: BaseDraft,
+        at: At,
+        step: &StepName,
+    ) -> Result<BaseFiles> {
+        self.namespace.check(at.session.family)?;
+        let root = self.leader.hold_at(&draft.work, at).await?.snapshot.root;
+        let mut txn = self.leader.begin(draft.work.id.family).await?;
+        txn.set((at.session.family, draft.work.id), &Use::WhileFamilyLasts);
+        self.publish_step(txn, draft, root, step).await
+    }
+
+    async fn publish_step(
+        &self,
+        mut txn: Txn,
+        draft: BaseDraft,
+        root: ChunkRef,
+        step: &StepName,
+    ) -> Result<BaseFiles> {
+        let (key, text) = (builds::key_of(self.namespace, &step.key), step.instruction.clone());
+        let made =
+            builds::publish(&mut txn, (draft.work.id, root), key, Some(text), self.now()).await;
+        Ok(self.files(finish(txn, made).await?, root))
+    }
+
+    /// Lets a build fail before its first step, if it could not give its base this name.
+    pub async fn check_name(&self, name: &str) -> Result<()> {
+        limits::check_base_name(name)?;
+        self.holder_to_replace(&self.leader.shard.view(), name).await.map(drop)
+    }
+
+    /// Gives `name` to a base with the files of `last`. That is a base of its own, so that freeing the
+    /// cache takes no name away. The same step and name give the same base again.
+    pub async fn name(&self, last: &BaseFiles, name: &str) -> Result<BaseId> {
+        let inputs = format!("{} as {}", last.id, bases::shortest(name));
+        let (key, mut tries) = (builds::key_of(self.namespace, inputs.as_bytes()), 1..NAMING_TRIES);
+        loop {
+            match self.try_to_name(last, name, key).await {
+                Err(error) if error.is_retryable() && tries.next().is_some() => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn try_to_name(
+        &self,
+        last: &BaseFiles,
+        name: &str,
+        key: IdempotencyKey,
+    ) -> Result<BaseId> {
+        let leader = &self.leader;
+        let (flight, view) = (leader.in_flight.enter(&key).await?, leader.shard.view());
+        let (made, holder) = (key.lookup(&view).await?, self.holder_to_replace(&view, name).await?);
+        let (id, draft) = match made {
+            Some(id) if made == holder => {
+                drop(flight);
+                return leader.confirmed(Ok(id)).await;
+            }
+            Some(id) => (id, None),
+            None => {
+                self.begin(vec![last.id]).await.map(|it| (BaseId(it.work.id.family), Some(it)))?
+            }
+        };
+        let mut txn = match holder {
+            Some(holder) => leader.begin_unmirrored(holder).await?,
+            None => leader.begin(id.0).await?,
+        };
+        let outcome = async {
+            // The mirrors of a base that has taken the name meanwhile were not revoked.
+            if self.holder_to_replace(&txn, name).await? != holder {
+                return Err(Error::unavailable(format!("{name} has just moved")));
+            }
+            if let Some(BaseDraft { work, .. }) = &draft {
+                let root = last.tree.raw().map().root().expect("a base is stored");
+                builds::publish(&mut txn, (work.id, root), key, None, self.now()).await?;
+            }
+            bases::give_name(&mut txn, id, name).await.map(|()| id)
+        }
+        .await;
+        finish(txn, outcome).await
+    }
+
+    /// The base that has the name now. Only one that a build has made gives its name up.
+    async fn holder_to_replace(&self, from: &impl Reader, name: &str) -> Result<Option<BaseId>> {
+        origins::check_name(from, (self.namespace, name), None, self.author).await?;
+        match bases::holder_of(from, self.namespace, name).await? {
+            Some(id) if from.row::<Built>(id).await?.is_none() => Err(Error::invalid(format!(
+                "base {id} has the name {name:?}, and no build made it"
+            ))
+            .with_hint("choose another name, or delete that base")),
+            holder => Ok(holder),
+        }
+    }
+
+    fn files(&self, id: BaseId, root: ChunkRef) -> BaseFiles {
+        BaseFiles {
+            id,
+            tree: Tree::open(self.leader.node.chunks.clone(), &Snapshot::of_root(root)),
+        }
+    }
+}
