@@ -93,6 +93,7 @@ impl Lower {
     ) -> Result<Arc<Self>> {
         let tree = Tree::open(chunks.clone(), &Snapshot::of_root(key.root));
         let files = Workspace::read_only(tree, Owner { uid: 0, gid: 0 });
+        let _ = connection.is_lower.set(());
         connection.inherit(files.clone(), requests);
         let reader = Reader::start(connection.clone()).map_err(failed)?;
         Ok(Arc::new(Self { key, files, connection, reader, anchor, damage_handed_over: 0.into() }))

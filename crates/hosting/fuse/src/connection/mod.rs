@@ -64,6 +64,8 @@ pub struct Connection {
     name_requests: AtomicU64,
     pub open_files: Mutex<OpenFiles>,
     pub mapped_times: MappedTimes,
+    /// Set if the mount is read-only, and leases share it under their overlays.
+    pub is_lower: SetOnce<()>,
     has_doorbell: bool,
     pub alias_names: AliasNames,
     pub evictors: Evictors,
@@ -104,6 +106,7 @@ impl Connection {
             name_requests: AtomicU64::default(),
             open_files: Mutex::default(),
             mapped_times: MappedTimes::default(),
+            is_lower: SetOnce::new(),
             has_doorbell,
             alias_names: AliasNames::default(),
             evictors: Evictors::default(),
@@ -176,6 +179,8 @@ impl Connection {
                 // Another thread may be about to make it wait. The kernel asks again if so.
                 Err(Errno::AGAIN)
             }
+            // The kernel then opens its files without asking, so a cached one costs us nothing.
+            opcode::OPEN if self.is_lower.initialized() => Err(Errno::NOSYS),
             opcode::OPEN => self.open(header, args),
             opcode::RELEASE => return self.answer(header, args, self.release(header, args)),
             // The kernel never sends these again, and keeps its caches from one open to the next.

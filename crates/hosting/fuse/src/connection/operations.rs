@@ -43,7 +43,9 @@ impl Operation<'_> {
         if let Some(answer) = connection.answer_eviction(header, args, files).await {
             return answer;
         }
-        if let Some(answer) = connection.answer_for_git(header, args, files).await {
+        if !connection.is_lower.initialized()
+            && let Some(answer) = connection.answer_for_git(header, args, files).await
+        {
             return answer;
         }
         connection.truncations.admit(header, args).await;

@@ -112,7 +112,10 @@ fn read_requests(connection: &Arc<Connection>, state: &watch::Sender<State>) {
         let (device, buffer) = (&connection.device, &mut buffer);
         match poller.wait(device, follower.is_following(), || device.receive(buffer)) {
             Ok((header, args)) => {
-                follower.note_request(header, args, Priority::may_lower);
+                // A thread that all leases need must not give way to the programs of one.
+                if !connection.is_lower.initialized() {
+                    follower.note_request(header, args, Priority::may_lower);
+                }
                 connection.serve(header, args);
                 // Every save asks this, so an idle mount does not keep the pages of its last write.
                 if header.opcode == opcode::STATFS {
