@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -65,10 +66,14 @@ def test_a_killed_shim_dies_although_a_pipe_is_locked(cluster: Cluster, locker: 
     mount = cluster.container(f"cp {locker} bin")
     shim = shim_of(cluster, mount)
     is_locked = "until grep -q unix /proc/$!/wchan; do usleep 10000; done"
-    cluster.exec(mount, f"locker /dev/stdout {locker} & {is_locked}").ok()
+    script = f"exec 3<&0; locker /dev/fd/3 {locker} & {is_locked}; echo; wait"
+    caller = cluster.start("exec", mount.lease, "--", "sh", "-c", script, stdin=subprocess.PIPE)
+    assert caller.stdin and caller.stdout and caller.stdout.readline()
+    # This comes after the lock is taken, so the shim is sure to wait for that.
+    os.write(caller.stdin.fileno(), b"input")
     eventually(lambda: b"D" in sh(f"ps -Lo state= -p {shim}", Path()))
     os.kill(shim, signal.SIGKILL)
-    find = f"pgrep -f '^locker /dev/stdout {locker}' || :"
+    find = f"pgrep -f '^locker /dev/fd/3 {locker}' || :"
     has_died = within(PATIENCE, lambda: not sh(find, Path()))
     for pid in sh(find, Path()).split():
         os.kill(int(pid), signal.SIGKILL)
