@@ -19,6 +19,10 @@ The control starts from the image, and not from a checkpoint, so a trial whose v
 
 Harbor has no hook that can give a reward, so the adapter wraps two private methods of its own trial. The tests pin Harbor's version.
 
+## Trials that never ended
+
+A sweep of 18 more kinds of damage then met a hang. The adapter runs `sh` and `mkdir` for its transfers, outside every time limit of Harbor's, so an agent that made one of them sleep kept its trial from ending. Those commands now get 60 s, and 5 s once one has hung.
+
 ## What is left
 
 - A verifier that fails by chance on both runs, and works in the control, gives a right solution 0 where Harbor alone gives none. Errors of a model's API are left to Harbor for that reason.

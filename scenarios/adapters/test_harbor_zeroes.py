@@ -48,6 +48,14 @@ def test_an_agent_that_breaks_its_verifier_keeps_its_zero(scene: Scene) -> None:
         promise(not list(client.sessions()))
 
 
+def test_a_shell_that_never_ends_holds_no_trial_up(cluster: Cluster) -> None:
+    cluster.image(TOOLS, "--name=task")
+    hurry = "import forklog._chores as it; it.TIME_LIMIT = it.LATER_TIME_LIMIT = 0.3"
+    Path("sitecustomize.py").write_text(hurry)
+    harm = "rm /bin/sh; printf '#!/bin/bash\\nexec sleep 999' > /bin/sh; chmod +x /bin/sh"
+    promise(rewards_of(cluster, {"hung": ("", harm, "false")}) == {"hung": 0})
+
+
 def test_a_verifiers_own_failure_is_not_the_agents(cluster: Cluster) -> None:
     cluster.image(TOOLS, "--name=task")
     tasks = {

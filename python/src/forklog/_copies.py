@@ -23,6 +23,7 @@ from pathlib import Path, PurePosixPath
 from typing import IO, cast
 
 from . import _archives, _files
+from ._chores import do_chore
 from ._disposable import DisposableSession
 from ._exec import ExecOptions, Stream
 from ._output import CompletedCommand
@@ -154,14 +155,14 @@ async def upload(session: DisposableSession, source: Path, target: str) -> None:
     name, source = source.name, await asyncio.to_thread(source.resolve, strict=True)
     place, is_directory = PurePosixPath("/", target), await asyncio.to_thread(source.is_dir)
     if is_directory:
-        await session.exec("mkdir", "-p", "--", str(place), user=0, cwd="/")
+        await do_chore(session, "mkdir", "-p", "--", str(place))
     elif target.endswith("/") or await _real_directory(session, str(place)) is not None:
         place /= name
     # The agent may have put something in the way, which would stop Docker too.
     with session.watching(Invalid):
         await session.workspace.put(source, f"{place}/" if is_directory else place)
     if script := await asyncio.to_thread(_touching, source, place):
-        await session.exec("/bin/sh", stdin=script, user=0, cwd="/")
+        await do_chore(session, "/bin/sh", stdin=script)
 
 
 def _touching(source: Path, target: PurePosixPath) -> bytes:
@@ -358,19 +359,18 @@ async def _fetch(
 
 async def _fetch_own(session: DisposableSession, path: str, target: Path) -> None:
     """The workspace has only the empty file on which this one is mounted."""
-    done = await session.exec("cat", f"/{path}", user=0, cwd="/")
-    if done.returncode != 0 or done.truncated:
-        raise OSError(f"cannot read /{path} whole: {done.stderr.decode(errors='replace')}")
+    if (text := await do_chore(session, "cat", f"/{path}")) is None:
+        raise OSError(f"the container's `cat` cannot read /{path} whole")
     with session.watching():
         await asyncio.to_thread(target.parent.mkdir, parents=True, exist_ok=True)
         with _files.replacing(target) as file:
-            file.write(done.stdout)
+            file.write(text)
 
 
 async def _saved(session: DisposableSession, directory: str) -> tuple[Point, str]:
     """Saves the workspace, and finds where in it a directory of the container is."""
     real = await _real_directory(session, directory)
-    if real is None and (await session.exec("/bin/sh", "-c", ":", user=0, cwd="/")).returncode != 0:
+    if real is None and await _real_directory(session, "/") != "":
         # The agent has broken the shell, which a download under Docker does not need.
         real = directory.strip("/")
     if real is not None:
@@ -388,5 +388,6 @@ async def _saved(session: DisposableSession, directory: str) -> tuple[Point, str
 async def _real_directory(session: DisposableSession, path: str) -> str | None:
     script = 'cd -P "$1" && pwd -P'
     words = ("/bin/sh", "-c", script, "sh", str(PurePosixPath("/", path)))
-    found = await session.exec(*words, user=0, cwd="/")
-    return os.fsdecode(found.stdout[:-1]).lstrip("/") if found.returncode == 0 else None
+    found = await do_chore(session, *words) or b""
+    is_path = found.startswith(b"/") and b"\0" not in found and len(found) <= PATH_BYTES_MAX
+    return os.fsdecode(found[:-1]).lstrip("/") if is_path else None
