@@ -29,6 +29,8 @@ pub struct Node {
     /// Set it before the server takes calls.
     pub builder: std::sync::OnceLock<Builder>,
     pub(crate) collection: Collection,
+    /// The same store, as collectors reach it.
+    pub(crate) collectors_store: Arc<dyn Store>,
     pub(crate) default_limits: Limits,
     pub(crate) hosts: Hosts,
     pub(crate) host_links: HostLinks,

@@ -91,6 +91,7 @@ impl Server {
             packs,
             work: WorkBudget::new(config.work_bytes),
             collection: config.collection,
+            collectors_store: collector::bounded_store::BoundedStore::around(store.clone()),
             default_limits: config.default_limits,
             hosts: Hosts::new(config.siblings_per_host),
             host_links: Default::default(),

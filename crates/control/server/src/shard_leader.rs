@@ -40,7 +40,7 @@ impl ShardLeader {
     /// Runs before the term's first call, so it adds to a failover. Background work belongs in
     /// [`Shard::spawn`].
     pub(crate) fn start(node: Arc<Node>, shard: Shard) -> Arc<Self> {
-        let (store, chunks) = (node.store.clone(), node.chunks.clone());
+        let (store, chunks) = (node.collectors_store.clone(), node.chunks.clone());
         let limits = node.collection.limits.unwrap_or(Limits::within(node.work.job_bytes_max()));
         let leader = Arc::new(Self {
             collector: Collector::new(shard.clone(), store, chunks, limits),

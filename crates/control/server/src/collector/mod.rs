@@ -2,6 +2,7 @@
 
 mod at_once;
 mod background;
+pub(crate) mod bounded_store;
 mod pass;
 
 use std::time::Duration;
