@@ -4,25 +4,20 @@ import time
 
 import pytest
 
-from harness import PATIENCE, TRIGGER, Cluster, known_issue, promise, within
+from harness import PATIENCE, TRIGGER, Cluster, promise, within
 
 
 @pytest.mark.heavy
-@known_issue(
-    harm="other",
-    text="A server that keeps restarting starts every term anew, so for as long as it does, a mount"
-    " outlasts its `--ttl` and a dead host's session can stay `held`.",
-)
 def test_a_term_ends_although_its_server_keeps_restarting(cluster: Cluster) -> None:
-    term = 30
+    """The simulation has a test of this name too, which bounds the time."""
+    term = 20
     mount = cluster.resume(None, f"--ttl={term}s")
-    end = time.monotonic() + term + 10
-    while TRIGGER and time.monotonic() < end:
-        time.sleep(3)
-        cluster.call("cluster", "kill", "server-0")
-        cluster.call("cluster", "restart", "server-0")
 
-    def is_paused() -> bool:
+    def is_paused_after_another_restart() -> bool:
+        if TRIGGER:
+            cluster.call("cluster", "kill", "server-0")
+            cluster.call("cluster", "restart", "server-0")
+        time.sleep(3)
         return not cluster.call("show", mount.session)["holder"]
 
-    promise(within(5 if TRIGGER else term + PATIENCE, is_paused))
+    promise(within(5 * term + PATIENCE, is_paused_after_another_restart))

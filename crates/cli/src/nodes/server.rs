@@ -109,7 +109,10 @@ impl ServerArgs {
             return Ok(());
         };
 
-        let routes = forklog_net::routes(server.router(), &credentials, &throttle);
+        let node = server.node().clone();
+        let on_delay = move |call: &str| node.note_delayed(call);
+        let routes =
+            forklog_net::routes_telling_delays(server.router(), &credentials, &throttle, on_delay);
         let routes = forklog_web::bound_buffers(routes);
         let transfers = Transfers::new(server.router(), server.node().work.clone());
         let pulls = Pulls::new(transfers.clone(), self.allow_registry);

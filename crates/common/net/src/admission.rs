@@ -5,10 +5,13 @@
 //! ready have their turn. An idle node passes it at once, and a busy one passes few. The rest wait
 //! unread, at no cost, and are refused if that takes too long. The wait also paces their retries.
 
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
 use forklog_protocol::Call;
+use forklog_protocol::api::Resume;
 use forklog_protocol::node::Append;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::yield_now;
@@ -24,21 +27,42 @@ const APPEND_BYTES_MAX: u32 = 128 << 20;
 /// An append that is no larger is bounded by the number of calls, so small saves always have room.
 const SMALL_BYTES: u64 = 4 << 10;
 
+/// Half of the shortest term of a lease.
+const DELAY_WORTH_TELLING: Duration = Duration::from_millis(500);
+
+/// What a node's kinds of call share.
+#[derive(Clone)]
+pub struct Lobby {
+    appends: Arc<Semaphore>,
+    on_delay: Arc<dyn Fn(&str) + Send + Sync>,
+}
+
+impl Lobby {
+    pub fn new(on_delay: impl Fn(&str) + Send + Sync + 'static) -> Self {
+        Self { appends: Arc::new(Semaphore::new(ENTERING_MAX)), on_delay: Arc::new(on_delay) }
+    }
+}
+
 /// For one kind of call, so that a flood of one kind cannot shut out heartbeats and appends.
 pub struct Admission {
     name: &'static str,
     calls: Semaphore,
     bytes: Semaphore,
-    entering: Semaphore,
+    entering: Arc<Semaphore>,
+    lobby: Lobby,
 }
 
 impl Admission {
-    pub fn new(name: &'static str) -> Self {
+    pub fn new(name: &'static str, lobby: &Lobby) -> Self {
         Self {
             name,
             calls: Semaphore::new(CALLS_MAX),
             bytes: Semaphore::new(APPEND_BYTES_MAX as usize),
-            entering: Semaphore::new(ENTERING_MAX),
+            entering: match name {
+                Append::NAME => lobby.appends.clone(),
+                _ => Arc::new(Semaphore::new(ENTERING_MAX)),
+            },
+            lobby: lobby.clone(),
         }
     }
 
@@ -52,9 +76,29 @@ impl Admission {
         let counted = if is_counted { bytes.min(APPEND_BYTES_MAX.into()) as u32 } else { 0 };
         let call = self.calls.try_acquire().map_err(|_| refusal())?;
         let bytes = self.bytes.try_acquire_many(counted).map_err(|_| refusal())?;
-        let _entering = timeout(DELAY_MAX, self.entering.acquire()).await.map_err(|_| refusal())?;
+        let (mut entering, mut waited) = (pin!(self.enter()), Duration::ZERO);
+        let _entered = loop {
+            if let Ok(place) = timeout(DELAY_WORTH_TELLING, &mut entering).await {
+                break place;
+            }
+            (self.lobby.on_delay)(self.name);
+            waited += DELAY_WORTH_TELLING;
+            if waited >= DELAY_MAX {
+                return Err(refusal());
+            }
+        };
         yield_now().await;
         Ok([call, bytes])
+    }
+
+    async fn enter(&self) -> impl Sized {
+        let place = self.entering.acquire().await;
+        // A resume costs several saves, so at an equal rate a storm of them would starve the sessions
+        // that are running. Waiting behind the saves slows resumes just when those queue.
+        if self.name == Resume::NAME {
+            drop(self.lobby.appends.acquire().await);
+        }
+        place
     }
 }
 
@@ -67,7 +111,7 @@ mod tests {
 
     #[tokio::test]
     async fn large_appends_are_refused_past_their_bytes_and_small_ones_are_not() {
-        let (appends, large) = (Admission::new(Append::NAME), 64 << 10);
+        let (appends, large) = (Admission::new(Append::NAME, &Lobby::new(|_| ())), 64 << 10);
         let answers = join_all((0..2100).map(|_| appends.admit(large))).await;
         assert_eq!(answers.iter().flatten().count() as u64 * large, u64::from(APPEND_BYTES_MAX));
         assert!(appends.admit(large).await.unwrap_err().is_retryable());
@@ -78,7 +122,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_call_is_refused_while_those_before_it_get_no_turn_to_run() {
-        let admission = Admission::new("fork");
+        let (tell, told) = std::sync::mpsc::channel();
+        let lobby = Lobby::new(move |name| tell.send(name.to_owned()).unwrap());
+        let admission = Admission::new("fork", &lobby);
         let mut starved = Vec::from_iter((0..ENTERING_MAX).map(|_| Box::pin(admission.admit(0))));
         for call in &mut starved {
             assert!(poll!(tokio::task::unconstrained(call)).is_pending());
@@ -86,5 +132,20 @@ mod tests {
         assert!(admission.admit(0).await.unwrap_err().is_retryable());
         assert!(join_all(starved).await.iter().all(Result::is_ok));
         assert!(admission.admit(0).await.is_ok());
+        assert_eq!(Vec::from_iter(told.try_iter()), ["fork"; 10]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_resumes_wait_behind_saves() {
+        let lobby = Lobby::new(|_| ());
+        let [appends, resumes, forks] =
+            [Append::NAME, Resume::NAME, "fork"].map(|name| Admission::new(name, &lobby));
+        let mut starved = Vec::from_iter((0..ENTERING_MAX).map(|_| Box::pin(appends.admit(0))));
+        for call in &mut starved {
+            assert!(poll!(tokio::task::unconstrained(call)).is_pending());
+        }
+        assert!(forks.admit(0).await.is_ok() && resumes.admit(0).await.is_err());
+        drop(starved);
+        assert!(resumes.admit(0).await.is_ok());
     }
 }

@@ -26,7 +26,7 @@ pub use credentials::Credentials;
 pub use listener::{ListenArgs, Listener, listen_on};
 pub use private_file::write_private;
 pub use refusal::Refusal;
-pub use routes::{authenticate, author_of, authorize, routes};
+pub use routes::{authenticate, author_of, authorize, routes, routes_telling_delays};
 pub use same_store::SameStore;
 pub use streams::{StreamRequest, tcp_stream};
 pub use throttle::Throttle;

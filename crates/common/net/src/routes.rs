@@ -16,7 +16,7 @@ use forklog_protocol::version::{
 use forklog_protocol::{Access, Author, Caller, Incoming, Router, Served, Wire, not_allowed};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 
-use crate::admission::Admission;
+use crate::admission::{Admission, Lobby};
 use crate::audit::Removal;
 use crate::{Credentials, Refusal, Throttle};
 
@@ -33,7 +33,17 @@ struct Endpoint {
 }
 
 pub fn routes(router: Arc<Router>, credentials: &Credentials, throttle: &Throttle) -> axum::Router {
-    let mut routes = axum::Router::new();
+    routes_telling_delays(router, credentials, throttle, |_| ())
+}
+
+/// `on_delay` is given the name of a call for each half second that it waits to be let in.
+pub fn routes_telling_delays(
+    router: Arc<Router>,
+    credentials: &Credentials,
+    throttle: &Throttle,
+    on_delay: impl Fn(&str) + Send + Sync + 'static,
+) -> axum::Router {
+    let (mut routes, lobby) = (axum::Router::new(), Lobby::new(on_delay));
     for Served { name, wire, access } in router.calls() {
         let endpoint = Arc::new(Endpoint {
             name,
@@ -42,7 +52,7 @@ pub fn routes(router: Arc<Router>, credentials: &Credentials, throttle: &Throttl
             router: router.clone(),
             credentials: credentials.clone(),
             throttle: throttle.clone(),
-            admission: Admission::new(name),
+            admission: Admission::new(name, &lobby),
         });
         let content_type = match wire {
             Wire::Json => "application/json",

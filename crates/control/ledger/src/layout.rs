@@ -29,6 +29,7 @@ use crate::private::{Event, Owned, Pending, Private};
 use crate::repair::Repaired;
 use crate::sessions::{Labelled, Session};
 use crate::startup::RecordedStartup;
+use crate::unrenewed::{Unrenewed, Watch};
 use crate::uploads::{Mention, Upload};
 
 pub const FAMILY_COUNTER: &[u8] = b"cf";
@@ -55,6 +56,7 @@ const PULLED_NAMES: u8 = b'p';
 pub const PENDING: u8 = b'q';
 const MIRRORED: u8 = b'r';
 pub(crate) const NAMESPACES: u8 = b't';
+const WATCH: u8 = b'w';
 const LABELS: u8 = b'x';
 const LOCAL_FILES: u8 = b'y';
 
@@ -82,6 +84,7 @@ pub const TERMS: u8 = 10;
 pub const ASKED: u8 = 11;
 pub const ENDING: u8 = 12;
 pub const STARTUP: u8 = 13;
+pub const UNRENEWED: u8 = 18;
 
 pub struct Key(Vec<u8>);
 
@@ -226,6 +229,7 @@ rows! {
     Mirrored: |base: BaseId| Key::new(MIRRORED).number(base.0.number);
     ShardCount: |_: ()| Key::new(COUNTERS).tag(b's');
     Namespace: |name: NamespaceName| Key::new(NAMESPACES).bytes(name.to_string().as_bytes());
+    Watch: |_: ()| Key::new(WATCH);
     Repaired: |_: ()| Key::new(COUNTERS).tag(b'r');
     Heard: |name: Name| match name {
         Name::Host(name) => Key::new(HOSTS).bytes(name.as_bytes()),
@@ -249,6 +253,7 @@ rows! {
     Edits: |point: Point| Key::at(point, EDITS);
     NamedChunks: |point: Point| Key::at(point, NAMED_CHUNKS);
     Private: |session: SessionId| Key::of_session(session).tag(PRIVATE);
+    Unrenewed: |session: SessionId| Key::of_session(session).tag(UNRENEWED);
     Terms: |session: SessionId| Key::of_session(session).tag(TERMS);
     Asked: |session: SessionId| Key::of_session(session).tag(ASKED);
     RecordedStartup: |session: SessionId| Key::of_session(session).tag(STARTUP);

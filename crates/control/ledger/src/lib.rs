@@ -27,6 +27,7 @@ pub mod sessions;
 pub mod startup;
 pub mod stored;
 mod table;
+pub mod unrenewed;
 pub mod uploads;
 
 pub use table::{Reader, Row, Writer, begin, begin_on, finish, lock};

@@ -149,6 +149,7 @@ impl Kind {
                     | layout::ENDING
                     | layout::STARTUP
                     | layout::TERMS
+                    | layout::UNRENEWED
                     | layout::ASKED => Self::Note(session),
                     layout::PRIVATE => Self::Private(session),
                     layout::OWNED => Self::Owned(session, UploadId { family, number: number()? }),

@@ -550,3 +550,39 @@ fn a_host_that_members_find_refusing_keeps_its_leases_through_an_outsider() {
         });
     }
 }
+
+#[test]
+fn a_term_ends_although_its_server_keeps_restarting_and_a_renewed_one_does_not() {
+    for (seed, servers) in (0..6).zip([1, 2].into_iter().cycle()) {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, servers).await;
+            let from = rig.mount.session;
+            let spawn = format!(r#"{{"from": "{from}", "count": 2, "ttl_ms": 30000, "key": "k"}}"#);
+            let spawn: Spawn = Spawn::WIRE.decode(spawn.as_bytes()).unwrap();
+            let children = rig.client.call(&spawn).await.unwrap().children;
+            let (kept, left, granted) = (children[0].lease, children[1].lease, Instant::now());
+            let restarts = async {
+                for _ in 0..35 {
+                    sleep(3 * SECOND).await;
+                    rig.fleet.restart(&rig.leader.0);
+                    rig.fleet.ready().await;
+                }
+            };
+            let renewals = async {
+                for _ in 0..5 {
+                    sleep(26 * SECOND).await;
+                    rig.client.renew(kept).await.unwrap();
+                }
+            };
+            let expiry = async {
+                while rig.fleet.mount_of(left).is_some() {
+                    assert!(granted.elapsed() < 45 * SECOND, "seed {seed}");
+                    sleep(SECOND / 10).await;
+                }
+                println!("seed {seed}: paused after {:.1?}", granted.elapsed());
+                assert!(granted.elapsed() > 30 * SECOND);
+            };
+            tokio::join!(restarts, renewals, expiry);
+        });
+    }
+}

@@ -70,13 +70,28 @@ enum Ttl {
         length: Duration,
         /// By [`Holders::term_clock`].
         since: Instant,
+        /// An earlier leader granted the lease, and this one has had no renewal of it.
+        is_inherited: bool,
     },
+    /// It has run out under several leaders, and has yet to be taken.
+    UsedUp,
     Expired,
 }
 
 impl Ttl {
-    fn starting(ttl_ms: Option<u64>, since: Instant) -> Self {
-        ttl_ms.map_or(Self::None, |ms| Self::Running { length: Duration::from_millis(ms), since })
+    fn unrenewed(self) -> Option<Duration> {
+        match self {
+            Self::Running { length, is_inherited: true, .. } => Some(length),
+            _ => None,
+        }
+    }
+
+    fn starting(ttl_ms: Option<u64>, since: Instant, is_inherited: bool) -> Self {
+        ttl_ms.map_or(Self::None, |ms| Self::Running {
+            length: Duration::from_millis(ms),
+            since,
+            is_inherited,
+        })
     }
 }
 
@@ -150,7 +165,7 @@ impl Holders {
         if lease.epoch > Epoch(1) {
             self.forget(LeaseId { epoch: Epoch(lease.epoch.0 - 1), ..lease });
         }
-        let (now, ttl) = (Instant::now(), Ttl::starting(ttl_ms, self.term_clock()));
+        let (now, ttl) = (Instant::now(), Ttl::starting(ttl_ms, self.term_clock(), false));
         let entry = Entry {
             seen: now,
             check: Check::Done(now),
@@ -163,7 +178,7 @@ impl Holders {
     }
 
     /// The time by which terms run. It stands still while renewals are held up.
-    fn term_clock(&self) -> Instant {
+    pub fn term_clock(&self) -> Instant {
         Instant::now() - self.stalled_renewals.total()
     }
 
@@ -171,7 +186,7 @@ impl Holders {
     pub fn learn_ttl(&self, lease: LeaseId, ttl_ms: Option<u64>) {
         self.with(lease, |entry| {
             if let Ttl::None = entry.ttl {
-                entry.ttl = Ttl::starting(ttl_ms, self.term_clock());
+                entry.ttl = Ttl::starting(ttl_ms, self.term_clock(), true);
             }
         });
     }
@@ -179,12 +194,28 @@ impl Holders {
     /// False if it is too late.
     pub fn restart_ttl(&self, lease: LeaseId) -> bool {
         let restart = |entry: &mut Entry| {
-            if let Ttl::Running { since, .. } = &mut entry.ttl {
-                *since = self.term_clock();
+            if let Ttl::Running { since, is_inherited, .. } = &mut entry.ttl {
+                (*since, *is_inherited) = (self.term_clock(), false);
             }
-            !matches!(entry.ttl, Ttl::Expired)
+            !matches!(entry.ttl, Ttl::UsedUp | Ttl::Expired)
         };
         self.with(lease, restart).unwrap_or(true)
+    }
+
+    /// The inherited leases that this leader has had no renewal of, each with its term.
+    pub fn unrenewed(&self) -> Vec<(LeaseId, Duration)> {
+        let entries = &self.state.lock().entries;
+        entries.iter().filter_map(|(lease, entry)| Some((*lease, entry.ttl.unrenewed()?))).collect()
+    }
+
+    /// Runs `act` if the lease is one of those. No renewal is noted meanwhile.
+    pub fn while_unrenewed<T>(&self, lease: LeaseId, act: impl FnOnce() -> T) -> Option<T> {
+        self.with(lease, |entry| entry.ttl.unrenewed().map(|_| act()))?
+    }
+
+    /// Ends the lease's term, if it is one of those.
+    pub fn use_up_term(&self, lease: LeaseId) {
+        self.with(lease, |entry| entry.ttl.unrenewed().map(|_| entry.ttl = Ttl::UsedUp));
     }
 
     /// Gives each lease once. A leader that has woken from a long freeze gives every one a fresh term.
@@ -196,9 +227,11 @@ impl Holders {
         let (listened, now, mut expired) =
             (state.listening_since().elapsed(), self.term_clock(), Vec::new());
         for (lease, entry) in state.entries.iter_mut().filter(|(_, entry)| !entry.mounting) {
-            if let Ttl::Running { length, since } = entry.ttl
-                && listened.min(now - since) >= length
-            {
+            let is_over = match entry.ttl {
+                Ttl::Running { length, since, .. } => listened.min(now - since) >= length,
+                ttl => matches!(ttl, Ttl::UsedUp),
+            };
+            if is_over {
                 entry.ttl = Ttl::Expired;
                 expired.push(*lease);
             }

@@ -2,6 +2,7 @@
 //!
 //! A lease's time to live is stored with it, but its renewals are noted only in the leader's memory.
 //! A new leader therefore starts each term afresh, when a heartbeat first shows it the lease.
+//! [`super::unrenewed`] keeps a series of new leaders from doing that for ever.
 //! An expiry is committed before the pause is sent, as a time to live of zero. A deposed leader
 //! therefore pauses nothing that its successor has renewed, and a successor renews nothing that is
 //! being paused.
@@ -20,8 +21,8 @@ use forklog_ledger::finish;
 use forklog_ledger::leases::{self, Terms};
 use forklog_log::{Txn, View};
 use forklog_protocol::api::{Renew, RenewMany, Renewed, RenewedMany};
-use forklog_protocol::call;
 use forklog_protocol::node::AfterFlush;
+use forklog_protocol::{Call, call};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -30,7 +31,8 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::saves;
+use super::{saves, unrenewed};
+use crate::forwarding::Forward;
 use crate::{Node, Routes, ShardLeader};
 
 /// A trainer that crashes may leave thousands of mounts, and each pause is a save.
@@ -40,6 +42,8 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 pub const STALL_MIN: Duration = Duration::from_millis(500);
 const BATCH_TIMEOUT: Duration = Duration::from_secs(2);
 const READS_AT_ONCE: usize = 128;
+/// No shard has this number, so no answer of a real one ends a stall that is counted under it.
+const UNKNOWN_SHARD: ShardId = ShardId(u16::MAX);
 pub(super) const EXPIRED: Option<u64> = Some(0);
 
 /// One call for all of a batch's leases in a shard, since each call waits for the store with a task of
@@ -64,6 +68,15 @@ impl Standing {
             Ok(Some(_)) => Self::Renewed,
             Err(ErrorKind::Fenced | ErrorKind::NotFound) => Self::Ended,
             Ok(None) | Err(_) => Self::Unknown,
+        }
+    }
+}
+
+impl Node {
+    /// Stops every term while a call that may be a renewal waits, unread, to be let in here.
+    pub fn note_delayed(&self, call: &str) {
+        if [Renew::NAME, RenewMany::NAME, Forward::NAME].contains(&call) {
+            self.stalled_renewals.note_failure(Service::Leader(Some(UNKNOWN_SHARD)));
         }
     }
 }
@@ -110,7 +123,7 @@ async fn ask_leader(node: &Node, call: &RenewInShard) -> Vec<Standing> {
 /// It counts from its arrival, so that a slow store cannot make a living client lose its mount.
 async fn renew(leader: Arc<ShardLeader>, Renew { lease }: Renew) -> Result<Renewed> {
     let (is_in_time, view) = (leader.holders.restart_ttl(lease), leader.shard.view());
-    let renewed = confirm_renewal(&leader, read_terms(&view, lease, is_in_time)).await?;
+    let renewed = confirm_renewal(&leader, read_terms(&leader, &view, lease, is_in_time)).await?;
     renewed.ok_or_else(|| Error::unavailable(format!("lease {lease} expired, and is being paused")))
 }
 
@@ -118,8 +131,8 @@ async fn renew_in_shard(leader: Arc<ShardLeader>, call: RenewInShard) -> Result<
     let arrivals =
         Vec::from_iter(call.leases.into_iter().map(|it| (it, leader.holders.restart_ttl(it))));
     let view = leader.shard.view();
-    let reads =
-        stream::iter(arrivals).map(|(lease, is_in_time)| read_terms(&view, lease, is_in_time));
+    let reads = stream::iter(arrivals)
+        .map(|(lease, is_in_time)| read_terms(&leader, &view, lease, is_in_time));
     let standings = reads.buffered(READS_AT_ONCE).map(Standing::of).collect();
     confirm_renewal(&leader, async { Ok(standings.await) }).await
 }
@@ -133,12 +146,20 @@ async fn confirm_renewal<T>(
 }
 
 /// `None` if the lease has expired. An error would count as the store's failure, and stop all terms.
-async fn read_terms(view: &View, lease: LeaseId, is_in_time: bool) -> Result<Option<Renewed>> {
+async fn read_terms(
+    leader: &ShardLeader,
+    view: &View,
+    lease: LeaseId,
+    is_in_time: bool,
+) -> Result<Option<Renewed>> {
     if let Err(error) = leases::current(view, lease).await {
         let is_over = error.kind == ErrorKind::Fenced;
         return Err(if is_over { leases::fenced_at(view, lease).await? } else { error });
     }
     let ttl_ms = leases::terms(view, lease.session).await?.ttl_ms;
+    unrenewed::unmark(view, lease).await?;
+    // This leader may have first heard of the lease meanwhile, and have found the mark.
+    let is_in_time = is_in_time && leader.holders.restart_ttl(lease);
     Ok((is_in_time && ttl_ms != EXPIRED).then_some(Renewed { lease, ttl_ms }))
 }
 
@@ -156,6 +177,7 @@ impl Turns {
 }
 
 pub async fn pause_expired(leader: Arc<ShardLeader>) {
+    leader.shard.spawn(unrenewed::keep_watch(leader.clone()));
     let turns = Turns { to_commit: Semaphore::new(PAUSES_AT_ONCE), by_host: Mutex::default() };
     let (mut pauses, turns) = (JoinSet::new(), Arc::new(turns));
     loop {

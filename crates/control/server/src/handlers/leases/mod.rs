@@ -8,3 +8,4 @@ pub(crate) mod own_mounts;
 pub(crate) mod resumes;
 pub(crate) mod saves;
 pub(crate) mod settling;
+pub(crate) mod unrenewed;

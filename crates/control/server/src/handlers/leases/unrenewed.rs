@@ -1,0 +1,94 @@
+//! Ends the terms that no leader stays in office long enough to see out.
+//!
+//! A new leader grants every lease a full term, since renewals are not stored. If the leader before
+//! it also left with leases unrenewed, it marks each one with the time of a clock that leaders hand on.
+//! A renewal removes its lease's mark before it is answered. So a mark that is a term old proves that
+//! leaders have waited for a whole term, and a lone failover writes nothing for each lease.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::limits::LEASE_TERM;
+use forklog_core::{LeaseId, Result};
+use forklog_ledger::unrenewed::{Unrenewed, Watch};
+use forklog_ledger::{Reader, Writer, begin_on, leases};
+use forklog_log::View;
+use tokio::time::sleep;
+
+use crate::ShardLeader;
+use crate::handlers::NO_FAMILY_LOCK;
+
+const TICK: Duration = Duration::from_millis(500);
+/// A client may need several seconds to find each new leader, so no shorter term is handed on.
+const TERM_MIN: Duration = Duration::from_secs(20);
+/// The clock is stored ever more seldom, so a leader's successor misses at most this part of its time.
+const PARTS: u32 = 8;
+
+pub async fn keep_watch(leader: Arc<ShardLeader>) {
+    let (holders, mut inherited) = (&leader.holders, None);
+    let (mut watched, mut looked) = (Duration::ZERO, holders.term_clock());
+    let (mut stored, mut marks) = (None, BTreeMap::new());
+    loop {
+        sleep(TICK).await;
+        leader.node.stalled_renewals.settled().await;
+        // Time for which this process was frozen does not count.
+        let now = holders.term_clock();
+        watched += (now - std::mem::replace(&mut looked, now)).min(TICK * 5 / 4);
+        if inherited.is_none() {
+            inherited = leader.shard.row::<Watch>(()).await.ok().map(Option::unwrap_or_default);
+        }
+        let Some(inherited) = inherited else { continue };
+        let (stored, unrenewed) = (stored.get_or_insert(inherited), holders.unrenewed());
+        let clock_ms = inherited.clock_ms + watched.as_millis() as u64;
+        let watch = Watch { clock_ms, is_unfinished: !unrenewed.is_empty() };
+        let is_due = match watch.is_unfinished {
+            true => Duration::from_millis(clock_ms - stored.clock_ms) >= watched / PARTS,
+            // By then every live host has named its leases.
+            false => stored.is_unfinished && watched > LEASE_TERM,
+        };
+        if is_due && store(&leader, watch).await.is_ok() {
+            *stored = watch;
+        }
+        let known = std::mem::take(&mut marks);
+        for (lease, term) in unrenewed.into_iter().filter(|_| inherited.is_unfinished) {
+            let since_ms = match known.get(&lease) {
+                Some(since_ms) => Ok(*since_ms),
+                None => mark(&leader, lease, clock_ms).await,
+            };
+            let Ok(since_ms) = since_ms else { continue };
+            marks.insert(lease, since_ms);
+            if Duration::from_millis(clock_ms.saturating_sub(since_ms)) >= term.max(TERM_MIN) {
+                holders.use_up_term(lease);
+            }
+        }
+    }
+}
+
+async fn store(leader: &ShardLeader, watch: Watch) -> Result<()> {
+    let mut txn = leader.shard.begin(NO_FAMILY_LOCK).await?;
+    txn.set((), &watch);
+    txn.stage().map(drop)
+}
+
+/// Gives the time of the lease's mark, which may be an earlier leader's.
+async fn mark(leader: &ShardLeader, lease: LeaseId, since_ms: u64) -> Result<u64> {
+    let mut txn = leader.begin_on(lease.session).await?;
+    leases::current(&txn, lease).await?;
+    let earlier = txn.row::<Unrenewed>(lease.session).await?;
+    if let Some(earlier) = earlier.filter(|it| it.epoch == lease.epoch) {
+        return Ok(earlier.since_ms);
+    }
+    txn.set(lease.session, &Unrenewed { epoch: lease.epoch, since_ms });
+    leader.holders.while_unrenewed(lease, || txn.stage()).transpose().map(|_| since_ms)
+}
+
+/// `view` must be from after the renewal was noted. The caller waits for the commit.
+pub async fn unmark(view: &View, lease: LeaseId) -> Result<()> {
+    if view.row::<Unrenewed>(lease.session).await?.is_none() {
+        return Ok(());
+    }
+    let mut txn = Box::pin(begin_on(view.shard(), lease.session)).await?;
+    txn.unset::<Unrenewed>(lease.session);
+    txn.stage().map(drop)
+}
