@@ -33,6 +33,16 @@ A third attempt, which was not kept, had the host hold a descriptor of each file
 
 That write-back is the one that runs every 4 s anyway, so the host holds no descriptor, and a `stat` of a file that is not mapped waits for no page. After 32 answers in 0.1 s a file is cached for one clock tick, which keeps a database's `fstat` in each query off the host.
 
+**Cost.** Three alternate runs of debug builds on Linux 7.3, on a shared machine, from Python, in µs:
+
+| | before | after |
+|---|---|---|
+| a small `SELECT` on an open database | 10, 9, 10 | 11, 9, 10 |
+| making, writing and reading a temporary file | 374, 273, 375 | 496, 279, 297 |
+| opening a database for one `SELECT` | 181, 138, 155 | 304, 249, 285 |
+
+The last is the price: the first few `fstat`s after each such `open` reach the host, mapped or not. Caching them for a tick would hide the write of a program that asks for the size, maps and writes, as most do.
+
 **What is left, and why.** The opener's own `stat` sees the time after its `msync` or `munmap`, which is what POSIX asks, or within 4 s. So does everyone if the mapping is in a process that was only handed the descriptor. The kernel sends nothing for `mmap`, so to be exact there, every `fstat` of every such file would have to look, at the costs above. A `stat` of a dirty mapping waits in an outage if there is no room for its pages.
 
 No program can rely on more on ext4 either. On Linux 7.3 we wrote to a mapped page, waited 1 s and wrote to it again. ext4 and tmpfs kept the first write's time, even after `msync` and `munmap`.

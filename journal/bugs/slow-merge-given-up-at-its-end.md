@@ -8,4 +8,4 @@
 
 **Fix.** A merge that advances gets at least the 5 s that a save gets to finish a pack. The test is unchanged, and then passed 10 runs of 10. That is too few to prove much, since the fault was rare.
 
-**What is left.** The Rust client has no such allowance. It has not been seen to fail.
+**The fix on the server.** The Rust client had no such allowance. The count that both clients watch now also rises as a merge begins each step of storing a root, and when its record is staged. It used to fall to 0 at that point, which looked like a restart, and now lasts until the commit ends. So the longest silence is one upload or one commit, and no longer the sum. No test singles this out, since the Rust client was never seen to fail.

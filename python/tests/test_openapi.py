@@ -100,6 +100,7 @@ def test_every_call_answers_as_described(pulling, tree):
         call("show-lease", {"lease": mount["lease"]})
     merge = {"from": mounts[0]["session"], "into": parent}
     assert call("merge", {**merge, "key": "m"})["conflicts"]
+    assert call("merge-many", {**merge, "from": [merge["from"]], "key": "many"})["merges"]
     assert call("merge", {**merge, "policy": {"take_source": ["*"]}, "key": "n"})["decided"]
     for name in "show", "log", "graph", "check":
         call(name, {"session": parent})

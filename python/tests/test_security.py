@@ -17,7 +17,7 @@ READS = """list show log graph list-bases show-base ls cat diff check export hos
     build-cache cluster/strangers is-own-mount"""
 WRITES = """create resume sync pause fork spawn merge delete delete-base trim gc
     import import/begin import/write import/touch import/finish import/finish-local import/files
-    import/share import/index pull commit renew renew-many
+    merge-many import/share import/index pull commit renew renew-many
     build build/plan
     exec exec/read exec/write exec/control exec/kill services forward put"""
 BETWEEN_NODES = ("server/", "host/", "mount/", "cache/")
@@ -104,6 +104,7 @@ def calls_on(session, lease, base):
         **{name: {} for name in ["list", "list-bases", "hosts", "gc", "cluster/status"]},
         "create": {"base": base, "key": "k"},
         "resume": {"session": session, "takeover": True, "key": "k"},
+        "merge-many": {"from": [session], "into": session, "key": "k"},
         "merge": {"from": session, "into": session, "key": "k"},
         "diff": {"to": session},
         "commit": {"from": session, "name": "n", "key": "k"},

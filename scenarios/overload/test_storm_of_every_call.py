@@ -76,6 +76,7 @@ def largest_calls(cluster: Cluster, registry: PacedRegistry) -> dict[str, dict |
         "renew-many": {"leases": [mount.lease] * 1000},
         "sync": lease,
         "merge": {"from": child, "into": session, "key": key, "dry_run": True},
+        "merge-many": {"from": [child] * 64, "into": session, "key": f"m{key}", "dry_run": True},
         "commit": {"from": child, "name": "n" * 512, "key": key},
         "create": {"base": base, "labels": labels, "key": f"c{key}"},
         "fork": {"from": session, "count": 10_000, "key": f"f{key}"},

@@ -5,8 +5,12 @@ use std::time::Duration;
 
 use forklog_core::retry::{FOREVER, retry_while};
 use forklog_core::{Error, ErrorKind, Result, SessionId};
-use forklog_protocol::api::{ListBases, Merge, Merged, Show, ShowUnsaved, Unsaved};
+use forklog_protocol::api::{
+    ListBases, Merge, MergeMany, Merged, MergedMany, Show, ShowUnsaved, Unsaved,
+};
 use forklog_protocol::{Call, Series};
+use futures::FutureExt;
+use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::Client;
@@ -92,13 +96,28 @@ impl Client {
     /// For a call that first has the holder of `session` save. It gets the timeout afresh for as
     /// long as the holder keeps uploading its backlog.
     pub async fn call_saving<C: Call>(&self, call: &C, session: SessionId) -> Result<C::Reply> {
-        self.call_advancing(call, session, &AtomicBool::new(false)).await
+        self.call_advancing(call, &[session], &AtomicBool::new(false)).await
     }
 
     /// As [`Self::call_saving`]. It also gets the timeout afresh for as long as it goes on reading,
     /// or the merges whose turns come first do, or they keep moving the target.
     pub async fn call_merging(&self, call: &Merge) -> Result<Merged> {
-        let (has_advanced, session) = (AtomicBool::new(false), call.into);
+        self.call_into(call, &[call.from.session], call.into).await
+    }
+
+    /// As [`Self::call_merging`], for several sources.
+    pub async fn call_merging_many(&self, call: &MergeMany) -> Result<MergedMany> {
+        let sources = Vec::from_iter(call.from.iter().map(|at| at.session));
+        self.call_into(call, &sources, call.into).await
+    }
+
+    async fn call_into<C: Call>(
+        &self,
+        call: &C,
+        sources: &[SessionId],
+        session: SessionId,
+    ) -> Result<C::Reply> {
+        let has_advanced = AtomicBool::new(false);
         let watch = async {
             let (mut last, mut reads, mut restarts) = (None, 0, 0);
             loop {
@@ -115,7 +134,7 @@ impl Client {
             }
         };
         tokio::select! {
-            answer = self.call_advancing(call, call.from.session, &has_advanced) => answer,
+            answer = self.call_advancing(call, sources, &has_advanced) => answer,
             never = watch => never,
         }
     }
@@ -123,7 +142,7 @@ impl Client {
     async fn call_advancing<C: Call>(
         &self,
         call: &C,
-        session: SessionId,
+        saved: &[SessionId],
         has_advanced: &AtomicBool,
     ) -> Result<C::Reply> {
         let series = self.servers.series(call);
@@ -144,7 +163,7 @@ impl Client {
                 answer = self.servers.pursue(&series, FOREVER) => answer,
             }
         };
-        let watch = async {
+        let watch = |session: SessionId| async move {
             let look = async || loop {
                 sleep(self.timeout / LOOKS_PER_TIMEOUT).await;
                 let (show, unsaved) = (Show { session }, ShowUnsaved { session });
@@ -171,7 +190,7 @@ impl Client {
         };
         tokio::select! {
             answer = answer => answer,
-            never = watch => never,
+            Some(never) = join_all(saved.iter().copied().map(watch)).map(|mut all| all.pop()) => never,
         }
     }
 }

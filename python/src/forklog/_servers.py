@@ -48,7 +48,7 @@ PIECE_BYTES_MAX = 512 << 10
 IDLE_MAX = 60.0
 # The calls that a server may refuse now and allow later.
 NUMBERED = {"create", "resume", "spawn", "fork", "merge", "commit", "trim", "delete", "delete-base"}
-NUMBERED |= {"exec", "put", "pull", "cluster/drain"}
+NUMBERED |= {"merge-many", "exec", "put", "pull", "cluster/drain"}
 # A key that was refused takes only a try that quotes the refusal, which no late copy can. The
 # second try does, and more are needed only beside other callers with the key.
 QUOTES_MAX = 4

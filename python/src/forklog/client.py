@@ -404,7 +404,7 @@ class AsyncClient:
 
     async def merge(
         self,
-        source: At,
+        source: At | Sequence[At],
         into: str,
         *,
         exclude: Sequence[str] = (),
@@ -415,7 +415,10 @@ class AsyncClient:
         dry_run: bool = False,
         key: str | None = None,
     ) -> models.Merged:
-        """A three-way merge. Conflicts are in the answer, and then nothing was changed."""
+        """A three-way merge. Conflicts are in the answer, and then nothing was changed.
+
+        A list of sources is merged in order, in one commit. One that conflicts is left out whole.
+        """
         policy = {
             "exclude": as_list(exclude),
             "keep_target": as_list(keep_target),
@@ -423,9 +426,14 @@ class AsyncClient:
             "lines": lines,
             "preset": preset,
         }
-        body = {"from": str(source), "into": into, "policy": policy, "dry_run": dry_run}
-        body["key"] = key_or_fresh(key)
-        reply = await self._call_saving("merge", body, source, into=into)
+        body = {"into": into, "policy": policy, "dry_run": dry_run, "key": key_or_fresh(key)}
+        if isinstance(source, str | Point):
+            body["from"] = str(source)
+            return models.Merged(**await self._call_saving("merge", body, source, into=into))
+        body["from"] = [str(it) for it in source]
+        reply = await self._call_saving("merge-many", body, *source, into=into)
+        for name in "conflicts", "decided", "left_behind", "lost", "notes":
+            reply[name] = [item for merged in reply["merges"] for item in merged.get(name, [])]
         return models.Merged(**reply)
 
     async def delete(self, session: str, *, force: bool = False) -> None:

@@ -17,8 +17,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Value};
 
 use crate::api::{
-    Commit, Create, Delete, DeleteBase, DrainHost, Exec, Fork, Merge, Pull, Put, Resume, Spawn,
-    Trim,
+    Commit, Create, Delete, DeleteBase, DrainHost, Exec, Fork, Merge, MergeMany, Pull, Put, Resume,
+    Spawn, Trim,
 };
 use crate::{Access, Call, Wire};
 
@@ -57,12 +57,13 @@ impl Attempt {
 
     /// The calls that take one: those that a leader may refuse now and allow later, those that go
     /// by a base's name, and one that a later request undoes.
-    pub const CALLS: [&str; 13] = [
+    pub const CALLS: [&str; 14] = [
         Create::NAME,
         Resume::NAME,
         Spawn::NAME,
         Fork::NAME,
         Merge::NAME,
+        MergeMany::NAME,
         Trim::NAME,
         Delete::NAME,
         DeleteBase::NAME,

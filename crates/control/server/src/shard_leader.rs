@@ -72,14 +72,6 @@ impl ShardLeader {
         forklog_ledger::begin_on(&self.shard, session).await
     }
 
-    /// Locks `session`, and `other` too if it is in the same family.
-    pub(crate) async fn begin_on_both(&self, session: SessionId, other: SessionId) -> Result<Txn> {
-        let other = if other.family == session.family { other } else { session };
-        let mut txn = self.begin_on(session.min(other)).await?;
-        forklog_ledger::lock(&mut txn, session.max(other)).await?;
-        Ok(txn)
-    }
-
     /// Gives back what was read with no transaction, once it is known to have been current.
     pub(crate) async fn confirmed<T>(&self, read: Result<T>) -> Result<T> {
         if !read.as_ref().is_err_and(Error::is_retryable) {

@@ -21,6 +21,35 @@ pub struct Merge {
 }
 call!(Merge => Merged, "merge", Json, Write, |c| [c.into.family, c.from.session.family]);
 
+/// Bounds what one call holds in memory, and the size of its commit.
+pub const MERGE_SOURCES_MAX: usize = 64;
+
+/// Merges each source in order, in one commit. One that conflicts is left out whole.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MergeMany {
+    /// From 1 to 64 sources.
+    pub from: Vec<At>,
+    pub into: SessionId,
+    #[serde(default)]
+    pub policy: MergePolicy,
+    #[serde(default)]
+    pub dry_run: bool,
+    pub key: String,
+}
+call!(MergeMany => MergedMany, "merge-many", Json, Write,
+    |c| [c.into.family].into_iter().chain(c.from.iter().map(|it| it.session.family)));
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MergedMany {
+    /// Whether every source was merged.
+    pub applied: bool,
+    /// The target's, afterwards.
+    pub position: Position,
+    /// The answer for each source, in order.
+    pub merges: Vec<Merged>,
+}
+
 /// Globs are as in `.gitignore`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]

@@ -7,8 +7,9 @@ use forklog_core::{Error, Result};
 use forklog_ledger::Reader;
 use forklog_ledger::keys::{Digest, IdempotencyKey};
 use forklog_log::Txn;
-use forklog_protocol::Call;
-use forklog_protocol::api::{Merge, Merged};
+use forklog_protocol::Wire;
+use forklog_protocol::api::{Merged, MergedMany};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// Well within what one value of a map can hold.
@@ -22,22 +23,45 @@ struct Page {
     is_last: bool,
 }
 
-/// Refuses an answer that could not reach its caller.
-pub fn encode(merged: &Merged) -> Result<Bytes> {
-    let json = Merge::WIRE.encode(merged);
-    if json.len() > ANSWER_BYTES_MAX {
-        let (conflicts, decided) = (merged.conflicts.len(), merged.decided.len());
-        return Err(Error::invalid(format!(
-            "the merge has {conflicts} conflicts and {decided} decided paths, more than one answer holds"
-        ))
-        .with_hint("remove generated files from the source, or merge an earlier position first"));
-    }
-    let compressed = zstd::bulk::compress(&json, 1);
-    Ok(compressed.map_err(|cause| Error::internal(format!("compression failed: {cause}")))?.into())
+#[derive(Clone, Debug)]
+pub struct Encoded {
+    compressed: Bytes,
+    pub json_bytes: usize,
 }
 
-pub fn record(txn: &mut Txn, call_key: &IdempotencyKey, mut encoded: Bytes) {
-    let mut call_key = *call_key;
+pub fn encode(merged: &Merged) -> Result<Encoded> {
+    compress(&Wire::Json.encode(merged), std::slice::from_ref(merged))
+}
+
+pub fn encode_many(merged: &MergedMany) -> Result<Encoded> {
+    compress(&Wire::Json.encode(merged), &merged.merges)
+}
+
+fn compress(json: &[u8], merges: &[Merged]) -> Result<Encoded> {
+    check_size(json.len(), merges.iter())?;
+    let compressed = zstd::bulk::compress(json, 1)
+        .map_err(|cause| Error::internal(format!("compression failed: {cause}")))?;
+    Ok(Encoded { compressed: compressed.into(), json_bytes: json.len() })
+}
+
+/// Refuses an answer that could not reach its caller.
+pub fn check_size<'a>(
+    json_bytes: usize,
+    merges: impl Iterator<Item = &'a Merged> + Clone,
+) -> Result<()> {
+    if json_bytes <= ANSWER_BYTES_MAX {
+        return Ok(());
+    }
+    let conflicts: usize = merges.clone().map(|it| it.conflicts.len()).sum();
+    let decided: usize = merges.map(|it| it.decided.len()).sum();
+    Err(Error::invalid(format!(
+        "the merge has {conflicts} conflicts and {decided} decided paths, more than one answer holds"
+    ))
+    .with_hint("remove generated files from the source, or merge an earlier position first"))
+}
+
+pub fn record(txn: &mut Txn, call_key: &IdempotencyKey, answer: Encoded) {
+    let (mut call_key, mut encoded) = (*call_key, answer.compressed);
     while !encoded.is_empty() {
         let bytes = encoded.split_to(encoded.len().min(PAGE_BYTES));
         call_key.record(txn, &Page { bytes, is_last: encoded.is_empty() });
@@ -45,14 +69,17 @@ pub fn record(txn: &mut Txn, call_key: &IdempotencyKey, mut encoded: Bytes) {
     }
 }
 
-pub async fn lookup(from: &impl Reader, call_key: &IdempotencyKey) -> Result<Option<Merged>> {
+pub async fn lookup<T: DeserializeOwned>(
+    from: &impl Reader,
+    call_key: &IdempotencyKey,
+) -> Result<Option<T>> {
     let (mut call_key, mut encoded) = (*call_key, Vec::new());
     // Pages go only with their session, and all at once.
     while let Some(page) = call_key.lookup::<Page>(from).await? {
         encoded.extend_from_slice(&page.bytes);
         if page.is_last {
             let json = zstd::decode_all(&encoded[..]).ok();
-            let merged = json.and_then(|json| Merge::WIRE.decode(&json).ok());
+            let merged = json.and_then(|json| Wire::Json.decode(&json).ok());
             return merged
                 .map(Some)
                 .ok_or_else(|| Error::corrupt("a merge's stored answer is damaged"));
@@ -72,7 +99,7 @@ mod tests {
     use forklog_core::{ErrorKind, Position, SessionId};
     use forklog_ledger::keys::Scope;
     use forklog_log::Shard;
-    use forklog_protocol::api::{Conflict, ConflictKind, FilePath, MergePolicy};
+    use forklog_protocol::api::{Conflict, ConflictKind, FilePath, Merge, MergePolicy};
 
     use super::*;
 
@@ -94,11 +121,11 @@ mod tests {
         let call = Merge { from, into, policy, dry_run: false, key: "k".into() };
         let call_key = IdempotencyKey::new(Scope::Session(into), &call.key, &call).unwrap();
         let shard = Shard::in_memory(into.shard()).await;
-        assert_eq!(lookup(&shard, &call_key).await, Ok(None));
+        assert_eq!(lookup::<Merged>(&shard, &call_key).await, Ok(None));
 
         let (merged, mut txn) = (refusal(30_000), shard.begin(1).await.unwrap());
         let encoded = encode(&merged).unwrap();
-        assert!(encoded.len() > forklog_tree::VALUE_BYTES_MAX);
+        assert!(encoded.compressed.len() > forklog_tree::VALUE_BYTES_MAX);
         record(&mut txn, &call_key, encoded);
         txn.commit().await.unwrap();
         shard.checkpoint().await.unwrap();

@@ -1,10 +1,12 @@
-//! One merge in the ledger, under one upload. If it is dropped, it leaves only that upload for the
+//! The merges of one call in the ledger, under one upload. If it is dropped, it leaves only that upload for the
 //! collector.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
-use forklog_core::{Epoch, Error, Result, Snapshot};
+use forklog_core::{Epoch, Error, Result, SessionId, Snapshot};
 use forklog_ledger::history::{self, MergeRecord};
 use forklog_ledger::keys::IdempotencyKey;
 use forklog_ledger::pins::{self, Held};
@@ -12,17 +14,25 @@ use forklog_ledger::sessions::{self, Session};
 use forklog_ledger::{Writer, uploads};
 use forklog_log::Staged;
 use forklog_merge::{Exclusion, Policy, State};
-use forklog_protocol::api::{Merge, Merged, Point};
+use forklog_protocol::api::{At, MergePolicy, Point};
+use forklog_protocol::node::AfterFlush;
 use forklog_tree::{Chunks, PackWriter, Tree};
 use futures::FutureExt;
 use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::answer;
+use super::answer::{self, Encoded};
 use super::draft::{Draft, Prepared};
 use crate::ShardLeader;
 use crate::soft_state::Work;
+
+pub struct Request<'a> {
+    pub from: &'a [At],
+    pub into: SessionId,
+    pub policy: &'a MergePolicy,
+    pub dry_run: bool,
+}
 
 pub struct Attempt {
     shared: Arc<Shared>,
@@ -35,17 +45,16 @@ pub struct Attempt {
 /// What stays the same however the target moves.
 pub struct Shared {
     pub leader: Arc<ShardLeader>,
-    pub call: Merge,
+    pub dry_run: bool,
     pub policy: Policy,
-    /// Counts what it reads, which tells its caller that it is not stuck.
+    /// Counts its reads and writes, which tells its caller that it is not stuck.
+    progress: Arc<AtomicU64>,
     pub chunks: Chunks,
     /// Holds both sides and their ancestors. Its opening is staged, but may not be durable yet.
     pub work: Work,
-    pub source: Held,
+    pub sources: Vec<Source>,
     /// Holding one in another family takes several commits, which a second plan is spared.
     pub ancestors: Mutex<BTreeMap<Point, State>>,
-    /// The exclusions of older links whose records do not show that the caller gave every glob.
-    pub doubted: Mutex<BTreeSet<Exclusion>>,
     /// Names the packs of every try.
     pub writer: PackWriter,
     /// Ends once the opening of `work` is durable. It does not wait for what was staged later, such
@@ -53,60 +62,93 @@ pub struct Shared {
     pub opened: future::Shared<BoxFuture<'static, Result<()>>>,
 }
 
+pub struct Source {
+    pub held: Held,
+    /// The exclusions of older links whose records do not show that the caller gave every glob.
+    pub doubted: Mutex<BTreeSet<Exclusion>>,
+}
+
+impl Shared {
+    pub fn note_progress(&self) {
+        self.progress.fetch_add(1, Relaxed);
+    }
+}
+
 impl Attempt {
-    pub async fn begin(leader: Arc<ShardLeader>, call: Merge, policy: Policy) -> Result<Self> {
-        let mut txn = leader.begin_on_both(call.into, call.from.session).await?;
-        let session = sessions::get(&txn, call.into).await?;
+    pub async fn begin(leader: Arc<ShardLeader>, request: Request<'_>) -> Result<Self> {
+        let Request { from, into, policy, dry_run } = request;
+        let policy = Policy::new(policy)?;
+        if from.iter().any(|it| it.session == into) {
+            return Err(Error::invalid(format!("session {into} cannot be merged into itself")));
+        }
+        leader.check_unheld(&sessions::get(&leader.shard, into).await?).await?;
+        let (near, far): (Vec<_>, Vec<_>) =
+            from.iter().copied().enumerate().partition(|(_, it)| it.session.family == into.family);
+        // Another family's holder is asked by its own shard.
+        let saves = near.iter().map(|(_, at)| leader.settle(*at, AfterFlush::CarryOn));
+        future::try_join_all(Vec::from_iter(saves)).await?;
+
+        let mut to_lock = BTreeSet::from_iter(near.iter().map(|(_, at)| at.session).chain([into]));
+        let mut txn = leader.begin_on(to_lock.pop_first().unwrap_or(into)).await?;
+        for session in to_lock {
+            forklog_ledger::lock(&mut txn, session).await?;
+        }
+        let session = sessions::get(&txn, into).await?;
         leader.check_unheld(&session).await?;
-        let work = leader.open_work(&mut txn, call.into.family).await?;
+        let work = leader.open_work(&mut txn, into.family).await?;
         let target = pins::hold(&mut txn, work.id, session.at_head()).await?;
-        let (source, opened) = if call.from.session.family == call.into.family {
-            let point = sessions::get(&txn, call.from.session).await?.resolve(call.from.when)?;
-            let source = pins::hold(&mut txn, work.id, point).await?;
+        let mut held = BTreeMap::new();
+        for (index, at) in near {
+            let point = sessions::get(&txn, at.session).await?.resolve(at.when)?;
+            held.insert(index, pins::hold(&mut txn, work.id, point).await?);
+        }
+        let opened = if far.is_empty() {
             // Nothing is answered or stored before this is durable, so it can go with the record.
-            (source, txn.stage_unsent()?.durable().boxed().shared())
+            txn.stage_unsent()?.durable().boxed().shared()
         } else {
             txn.commit().await?;
-            (leader.hold_at(&work, call.from).await?, future::ok(()).boxed().shared())
+            let holds = Vec::from_iter(far.iter().map(|(_, at)| leader.hold_at(&work, *at)));
+            let holds = future::try_join_all(holds).await?;
+            held.extend(far.iter().map(|(index, _)| *index).zip(holds));
+            future::ok(()).boxed().shared()
         };
-        if source.base != target.base {
-            let (from, into) = (call.from.session, call.into);
+        if let Some(source) = held.values().find(|it| it.base != target.base) {
             return Err(Error::invalid(format!(
-                "{from} and {into} have no common ancestor: they come from bases {} and {}",
-                source.base, target.base
+                "{} and {into} have no common ancestor: they come from bases {} and {}",
+                source.point.session, source.base, target.base
             )));
         }
-        let idle_since = Instant::now();
-        let chunks = leader.node.chunks.counting(leader.merge_reads.counter(call.into));
+        let (idle_since, progress) = (Instant::now(), leader.merge_reads.counter(into));
+        let chunks = leader.node.chunks.counting(progress.clone());
         let base = Tree::open(chunks.clone(), &Snapshot::of_root(target.base_root));
         let policy = policy.for_base(&base).await?;
-        let writer = PackWriter::new(chunks.clone(), work.id);
-        let (ancestors, doubted) = Default::default();
+        let sources = held.into_values().map(|held| Source { held, doubted: Mutex::default() });
         let shared = Shared {
             leader,
-            call,
+            dry_run,
             policy,
+            progress,
+            writer: PackWriter::new(chunks.clone(), work.id),
             chunks,
             work,
-            source,
-            ancestors,
-            doubted,
-            writer,
+            sources: sources.collect(),
+            ancestors: Mutex::default(),
             opened,
         };
         Ok(Self { shared: Arc::new(shared), target, epoch: session.epoch, idle_since })
     }
 
-    pub fn draft(&self) -> Draft {
+    /// The merge of the source with that index into the target as the ledger has it.
+    pub fn draft(&self, index: usize) -> Draft {
         let (shared, target) = (self.shared.clone(), self.target.clone());
-        Draft { shared, target, idle_since: self.idle_since }
+        Draft { shared, index, target, pending_links: Vec::new(), idle_since: self.idle_since }
     }
 
     /// Holds the target as it is now.
     pub async fn follow_target(&mut self) -> Result<()> {
-        let Shared { leader, call, work, .. } = &*self.shared;
-        let mut txn = leader.begin_on(call.into).await?;
-        let session = sessions::get(&txn, call.into).await?;
+        let (Shared { leader, work, .. }, into) = (&*self.shared, self.target.point.session);
+        let mut txn = leader.begin_on(into).await?;
+        let session = sessions::get(&txn, into).await?;
         leader.check_unheld(&session).await?;
         if self.is_against(&session) {
             return Ok(());
@@ -122,39 +164,42 @@ impl Attempt {
     /// `None` if the target has moved, and the merge must be planned again.
     pub async fn finish(
         &self,
-        prepared: Prepared,
+        merges: Vec<Prepared>,
         call_key: &IdempotencyKey,
-    ) -> Result<Option<(Merged, Staged)>> {
-        let Shared { leader, call, policy, work, source, .. } = &*self.shared;
-        let Prepared { merged, encoded, is_recorded, change, excludes, left_behind } = prepared;
-        let mut txn = leader.begin_on(call.into).await?;
-        let mut session = sessions::get(&txn, call.into).await?;
+        answer: Encoded,
+    ) -> Result<Option<Staged>> {
+        let Shared { leader, dry_run, policy, work, sources, .. } = &*self.shared;
+        let mut txn = leader.begin_on(self.target.point.session).await?;
+        let mut session = sessions::get(&txn, self.target.point.session).await?;
         if !self.is_against(&session) {
             return Ok(None);
         }
         leader.check_unheld(&session).await?;
-        if is_recorded {
-            leader.vacate(&mut txn, &mut session).await?;
-            let record = MergeRecord {
-                upload: work.id,
-                source: source.point,
-                source_depth: source.depth,
-                change,
-                policy: policy.recorded_with(&left_behind),
-                exclusion: excludes.then(|| policy.exclusion_with(&left_behind)),
-            };
-            history::merge(&mut txn, &mut session, record, leader.node.env.now()).await?;
-        } else if merged.applied {
-            // A target that is merged into is in use, even if nothing is new to it.
-            session.touched = leader.node.env.now().seconds;
-            txn.set(session.id, &session);
+        for (prepared, Source { held: source, .. }) in merges.into_iter().zip(sources) {
+            let Prepared { merged, is_new, change, exclusion, left_behind, .. } = prepared;
+            if merged.applied && is_new {
+                leader.vacate(&mut txn, &mut session).await?;
+                let record = MergeRecord {
+                    upload: work.id,
+                    source: source.point,
+                    source_depth: source.depth,
+                    change,
+                    policy: policy.recorded_with(&left_behind),
+                    exclusion,
+                };
+                history::merge(&mut txn, &mut session, record, leader.node.env.now()).await?;
+            } else if merged.applied {
+                // A target that is merged into is in use, even if nothing is new to it.
+                session.touched = leader.node.env.now().seconds;
+                txn.set(session.id, &session);
+            }
+            assert_eq!(session.head, merged.position, "the answer names another position");
         }
-        assert_eq!(session.head, merged.position, "the answer names another position");
-        if !call.dry_run {
-            answer::record(&mut txn, call_key, encoded);
+        if !dry_run {
+            answer::record(&mut txn, call_key, answer);
         }
         uploads::close(&mut txn, work.id).await?;
-        Ok(Some((merged, txn.stage()?)))
+        txn.stage().map(Some)
     }
 
     fn is_against(&self, target: &Session) -> bool {

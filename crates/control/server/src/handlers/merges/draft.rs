@@ -6,18 +6,17 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 
-use bytes::Bytes;
 use forklog_core::{
-    Change, ChunkRef, Edits, Reservation, Result, Snapshot, Timestamp, compute, offload,
+    Change, ChunkRef, Edits, Position, Reservation, Result, Snapshot, Timestamp, compute, offload,
 };
 use forklog_ledger::pins::Held;
-use forklog_merge::{Action, Inputs, LeftBehind, Plan, Rewrite, choose_stamp, newest_time};
-use forklog_protocol::api::{FilePath, Merged, Point};
+use forklog_merge::{Action, Inputs, LeftBehind, Link, Plan, Rewrite, choose_stamp, newest_time};
+use forklog_protocol::api::{FilePath, MergePolicy, Merged, Point};
 use forklog_tree::Tree;
 use tokio::time::Instant;
 
-use super::answer;
-use super::attempt::Shared;
+use super::answer::{self, Encoded};
+use super::attempt::{Shared, Source};
 use super::lineage::{Searches, state};
 
 /// Enough for a merge of a thousand files, and little enough to start beside large jobs.
@@ -38,7 +37,11 @@ const LISTED_BYTES: u64 = 128;
 #[derive(Clone)]
 pub struct Draft {
     pub shared: Arc<Shared>,
+    /// Which of the call's sources it merges.
+    pub index: usize,
     pub target: Held,
+    /// The target's links to the call's earlier sources, which the ledger does not have yet.
+    pub pending_links: Vec<Link>,
     /// Nothing has run in the target since then, and the source's files are older.
     pub idle_since: Instant,
 }
@@ -64,15 +67,46 @@ impl Planned {
 /// All that the commit needs. A root is stored by now.
 pub struct Prepared {
     pub merged: Merged,
-    pub encoded: Bytes,
-    /// Whether the target gets a record.
-    pub is_recorded: bool,
+    pub encoded: Encoded,
+    /// Whether the target gets a record, or would but for a dry run.
+    pub is_new: bool,
     pub change: Option<Change>,
-    pub excludes: bool,
+    /// What its link says was left out, if anything was.
+    pub exclusion: Option<MergePolicy>,
     pub left_behind: LeftBehind,
 }
 
+impl Prepared {
+    /// Moves the answer's lists out, which may be long, and leaves what the commit needs.
+    pub fn take_answer(&mut self) -> Merged {
+        let Merged { applied, position, .. } = self.merged;
+        std::mem::replace(&mut self.merged, Merged { applied, position, ..Merged::default() })
+    }
+}
+
 impl Draft {
+    pub fn source(&self) -> &Source {
+        &self.shared.sources[self.index]
+    }
+
+    /// Becomes the merge of the next source, into the target as this one's record will leave it.
+    pub fn go_past(&mut self, prepared: &Prepared) {
+        let Held { point: to, depth, .. } = self.source().held;
+        self.index += 1;
+        self.shared.note_progress();
+        if !prepared.is_new {
+            return;
+        }
+        let (at, depth) = (self.target.point.position.next(), self.target.depth.max(depth) + 1);
+        (self.target.point.position, self.target.depth) = (at, depth);
+        if let Some(change) = &prepared.change {
+            self.target.snapshot.apply(change.clone());
+        }
+        let policies = Vec::from_iter(prepared.exclusion.clone());
+        self.pending_links.push(Link { at, depth, to, policies });
+        self.idle_since = Instant::now();
+    }
+
     /// `None` if the merge is too large to be planned before its turn.
     pub async fn plan_early(self, may_fast_forward: bool) -> Result<Option<Planned>> {
         let job = self.reserve().await?;
@@ -123,7 +157,8 @@ impl Draft {
     }
 
     async fn plan(&self, job: Arc<Reservation>, may_fast_forward: bool) -> Result<Planned> {
-        let (Shared { chunks, policy, source, .. }, started) = (&*self.shared, Instant::now());
+        let (Shared { chunks, policy, .. }, started) = (&*self.shared, Instant::now());
+        let source = &self.source().held;
         let plan = forklog_merge::plan(Inputs {
             chunks,
             job: &job,
@@ -143,10 +178,16 @@ impl Draft {
 
     async fn carry_out(&self, plan: Plan, job: &Reservation) -> Result<Prepared> {
         let (excludes, Plan { action, decided, left_behind, .. }) = (plan.excludes(), plan);
-        let applied = !self.shared.call.dry_run && !matches!(action, Action::Refuse(_));
-        let is_recorded = applied && !matches!(action, Action::Nothing);
+        let Shared { dry_run, policy, sources, .. } = &*self.shared;
+        let exclusion = excludes.then(|| policy.exclusion_with(&left_behind));
+        let applied = !dry_run && !matches!(action, Action::Refuse(_));
+        let is_new = matches!(action, Action::FastForward | Action::Rewrite(_));
         let head = self.target.point.position;
-        let position = if is_recorded { head.next() } else { head };
+        let position = match dry_run {
+            true => Position(head.0 - self.pending_links.len() as u64),
+            false if is_new => head.next(),
+            false => head,
+        };
         let (conflicts, action) = match action {
             Action::Refuse(conflicts) => (conflicts, Action::Nothing),
             action => (Vec::new(), action),
@@ -169,29 +210,31 @@ impl Draft {
         let (encoded, merged) = compute(move || (answer::encode(&merged), merged)).await;
         let encoded = encoded?;
 
+        // Even a dry run plans the next source against this one's result.
+        let is_needed = applied || self.index + 1 < sources.len();
         let change = match action {
-            Action::FastForward if applied => self.fast_forward(job).await?,
-            Action::Rewrite(rewrite) if applied => {
+            Action::FastForward if is_needed => self.fast_forward(job).await?,
+            Action::Rewrite(rewrite) if is_needed => {
                 let stamp = self.stamp(&rewrite).await?;
                 let edits = compute(move || rewrite.edits(stamp)).await?;
                 self.change_by(edits, job).await?
             }
             _ => None,
         };
-        Ok(Prepared { merged, encoded, is_recorded, change, excludes, left_behind })
+        Ok(Prepared { merged, encoded, is_new, change, exclusion, left_behind })
     }
 
     async fn stamp(&self, rewrite: &Rewrite) -> Result<Timestamp> {
         let (env, ancestor) = (&self.shared.leader.node.env, self.tree(rewrite.ancestor()));
         let [source, target] =
-            [&self.shared.source, &self.target].map(|it| self.tree(&it.snapshot));
+            [&self.source().held, &self.target].map(|it| self.tree(&it.snapshot));
         let newest = |side| newest_time(&ancestor, side, env.now());
         let (theirs, ours) = futures::try_join!(newest(&source), newest(&target))?;
         Ok(choose_stamp(env, &rewrite.seconds_to_avoid(), self.idle_since, theirs.max(ours)).await)
     }
 
     async fn fast_forward(&self, job: &Reservation) -> Result<Option<Change>> {
-        let (source, target) = (&self.shared.source.snapshot, &self.target.snapshot);
+        let (source, target) = (&self.source().held.snapshot, &self.target.snapshot);
         if source.root == target.root {
             let differences = self.tree(target).diff(&self.tree(source)).await?;
             self.change_by(differences.into_iter().map(|it| (it.key, it.new)).collect(), job).await
@@ -222,6 +265,7 @@ impl Draft {
         opened.clone().await?;
         let mut steps = edits.0.chunks(EDITS_AT_ONCE);
         loop {
+            self.shared.note_progress();
             tree.raw_mut().extend(steps.next().unwrap_or_default().iter().cloned());
             let root = tree.fold(writer).await?;
             if steps.len() == 0 {

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::attempt::Shared;
+use super::attempt::{Shared, Source};
 use super::draft::Draft;
 use crate::ShardLeader;
 
@@ -113,6 +113,7 @@ struct Ledgers<'a> {
     /// What `job` is charged for `others`.
     charged: AtomicU64,
     tips: [Point; 2],
+    pending_links: &'a [Link],
     doubted: &'a Mutex<BTreeSet<Exclusion>>,
 }
 
@@ -168,6 +169,10 @@ impl Ledgers<'_> {
 
     async fn read_last_links(&self, point: Point) -> Result<Vec<Link>> {
         let session = point.session;
+        let is_pending = self.pending_links.first().is_some_and(|first| first.at <= point.position);
+        if session == self.tips[1].session && is_pending {
+            return Ok(last_links_among(self.pending_links, point.position));
+        }
         if session.shard() == self.leader.shard.id() {
             return Ok(convert(history::last_links(&self.own, point).await?));
         }
@@ -212,9 +217,19 @@ pub struct Searches<'a> {
 impl Searches<'_> {
     fn graph(&self) -> Ledgers<'_> {
         let Self { draft, job } = self;
-        let Shared { leader, source, doubted, .. } = &*draft.shared;
+        let (leader, Source { held: source, doubted }) = (&draft.shared.leader, draft.source());
+        let pending_links = &draft.pending_links;
         let (own, tips) = (leader.shard.view(), [source.point, draft.target.point]);
-        Ledgers { leader, own, others: Mutex::default(), job, charged: 0.into(), tips, doubted }
+        Ledgers {
+            leader,
+            own,
+            others: Mutex::default(),
+            job,
+            charged: 0.into(),
+            tips,
+            pending_links,
+            doubted,
+        }
     }
 }
 
@@ -224,7 +239,7 @@ impl Ancestry for Searches<'_> {
         ignored: &BTreeSet<Exclusion>,
         met: &mut BTreeSet<Exclusion>,
     ) -> Result<Vec<State>> {
-        let Shared { source, ancestors, .. } = &*self.draft.shared;
+        let (source, ancestors) = (&self.draft.source().held, &self.draft.shared.ancestors);
         let (tips, graph, mut states) = ([source, &self.draft.target], self.graph(), Vec::new());
         for point in newest_common_ancestors(&graph, graph.tips, ignored, met).await? {
             let tip = tips.into_iter().find(|tip| tip.point == point);
@@ -245,11 +260,11 @@ impl Ancestry for Searches<'_> {
     }
 
     async fn is_source_at(&self, ancestor: &State) -> Result<bool> {
-        is_only_forked_from(&self.graph(), self.draft.shared.source.point, ancestor).await
+        is_only_forked_from(&self.graph(), self.draft.source().held.point, ancestor).await
     }
 
     fn is_doubted(&self, exclusion: &Exclusion) -> bool {
-        self.draft.shared.doubted.lock().contains(exclusion)
+        self.draft.source().doubted.lock().contains(exclusion)
     }
 }
 

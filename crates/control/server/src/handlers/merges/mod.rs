@@ -5,23 +5,23 @@ mod attempt;
 mod draft;
 mod fold;
 mod lineage;
+mod many;
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use forklog_core::{Error, Result, SessionId};
 use forklog_ledger::keys::{IdempotencyKey, Scope};
-use forklog_ledger::sessions;
 use forklog_log::{Guard, Staged};
-use forklog_merge::Policy;
-use forklog_protocol::api::{Merge, Merged};
-use forklog_protocol::node::AfterFlush;
+use forklog_protocol::api::{Merge, MergeMany, Merged};
 use forklog_protocol::while_wanted;
 use futures::FutureExt;
+use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use self::attempt::Attempt;
+use self::attempt::{Attempt, Request};
 use self::draft::Planned;
 use crate::{Routes, ShardLeader};
 
@@ -35,6 +35,8 @@ const PLAN_KEPT_MAX: Duration = Duration::from_millis(500);
 pub fn register(routes: &mut Routes) {
     let target = |it: &Merge| Scope::Session(it.into);
     routes.on_keyed(target, |it| &it.key, |leader, it, _| merge(leader, it));
+    let target = |it: &MergeMany| Scope::Session(it.into);
+    routes.on_keyed(target, |it| &it.key, |leader, it, _| many::merge_many(leader, it));
     routes.on_leader(lineage::links_below);
     routes.on_leader(lineage::forked_from);
 }
@@ -42,17 +44,32 @@ pub fn register(routes: &mut Routes) {
 #[tracing::instrument(name = "merge", skip_all, fields(into = %call.into))]
 async fn merge(leader: Arc<ShardLeader>, call: Merge) -> Result<Merged> {
     let call_key = IdempotencyKey::new(Scope::Session(call.into), &call.key, &call)?;
+    let staging = Box::pin(stage(&leader, &call, &call_key));
+    let merged = answer_once(&leader, call.into, &call_key, staging).await?;
+    if merged.applied {
+        fold::start_if_long(&leader, call.into);
+    }
+    Ok(merged)
+}
+
+/// The key's first answer, or else that of `stage` once it is durable.
+async fn answer_once<T: DeserializeOwned>(
+    leader: &Arc<ShardLeader>,
+    target: SessionId,
+    call_key: &IdempotencyKey,
+    stage: impl Future<Output = Result<(T, Staged)>>,
+) -> Result<T> {
     // No other copy of this call can store an answer until this one ends.
-    let _flight = leader.in_flight.enter(&call_key).await?;
-    if let Some(first) = answer::lookup(&leader.shard, &call_key).await.transpose() {
+    let _flight = leader.in_flight.enter(call_key).await?;
+    if let Some(first) = answer::lookup(&leader.shard, call_key).await.transpose() {
         return leader.confirmed(first).await;
     }
-    match stage(&leader, &call, &call_key).await {
+    // The count must outlast the commit, or the caller would see it fall and give up.
+    let progress = leader.merge_reads.counter(target);
+    match stage.await {
         Ok((merged, staged)) => {
+            progress.fetch_add(1, Relaxed);
             staged.durable().await?;
-            if merged.applied {
-                fold::start_if_long(&leader, call.into);
-            }
             Ok(merged)
         }
         Err(refusal) => leader.confirmed(Err(refusal)).await,
@@ -65,28 +82,24 @@ async fn stage(
     call: &Merge,
     call_key: &IdempotencyKey,
 ) -> Result<(Merged, Staged)> {
-    let policy = Policy::new(&call.policy)?;
-    let target = call.into;
-    if call.from.session == target {
-        return Err(Error::invalid(format!("session {target} cannot be merged into itself")));
-    }
-    leader.check_unheld(&sessions::get(&leader.shard, target).await?).await?;
-    // Another family's holder is asked by its own shard.
-    if call.from.session.family == target.family {
-        leader.settle(call.from, AfterFlush::CarryOn).await?;
-    }
-
+    let &Merge { from, into: target, ref policy, dry_run, .. } = call;
+    let request = Request { from: &[from], into: target, policy, dry_run };
     // Racing merges plan side by side, and in its turn each plan mostly just follows the target.
-    let mut attempt = Attempt::begin(leader.clone(), call.clone(), policy).await?;
+    let mut attempt = Attempt::begin(leader.clone(), request).await?;
     let (_turn, mut early) = while_wanted(plan_and_take_turn(leader, &mut attempt, target)).await?;
     for _ in 0..ATTEMPTS_MAX {
-        let prepared = while_wanted(attempt.draft().prepare(early.take())).await?;
-        if let Some(staged) = attempt.finish(prepared, call_key).await? {
-            return Ok(staged);
+        let mut prepared = while_wanted(attempt.draft(0).prepare(early.take())).await?;
+        let (merged, encoded) = (prepared.take_answer(), prepared.encoded.clone());
+        if let Some(staged) = attempt.finish(vec![prepared], call_key, encoded).await? {
+            return Ok((merged, staged));
         }
         attempt.follow_target().await?;
     }
-    Err(Error::unavailable(format!("session {target} keeps changing while the merge is computed")))
+    Err(keeps_changing(target))
+}
+
+fn keeps_changing(target: SessionId) -> Error {
+    Error::unavailable(format!("session {target} keeps changing while the merge is computed"))
 }
 
 /// Gives a plan for the target as it is in that turn, unless one has to be made there.
@@ -98,11 +111,11 @@ async fn plan_and_take_turn(
     let mut plans_left = EARLY_PLANS_MAX;
     loop {
         plans_left -= 1;
-        let early = attempt.draft().plan_early(true).await?;
+        let early = attempt.draft(0).plan_early(true).await?;
         let (turn, early) = wait_for_turn(leader, attempt, target, early).await?;
         attempt.follow_target().await?;
         let Some(early) = early else { return Ok((turn, None)) };
-        let (draft, may_step_aside) = (attempt.draft(), plans_left > 0 && early.may_follow());
+        let (draft, may_step_aside) = (attempt.draft(0), plans_left > 0 && early.may_follow());
         match draft.follow(early).await? {
             None if may_step_aside => {}
             followed => return Ok((turn, followed)),
@@ -122,7 +135,7 @@ async fn wait_for_turn(
     }
     // Only the first of several forks of an idle target can be a fast-forward.
     if early.take_if(|it| it.is_fast_forward()).is_some() {
-        early = attempt.draft().plan_early(false).await?;
+        early = attempt.draft(0).plan_early(false).await?;
     }
     let mut turn = pin!(leader.merge_turns.acquire(turn_of(target)));
     match timeout(PLAN_KEPT_MAX, &mut turn).await {
