@@ -38,7 +38,8 @@ def test_several_sources_merge_as_they_would_in_turn(cluster: Cluster) -> None:
     promise([it["conflicts"] for it in dry["merges"]] == [it["conflicts"] for it in singles], dry)
     promise(merge(*sources, "--into", at_once, "--key=all") == (4, merged))
     with cluster.client() as client:
-        answer = client.merge([it for it in sources if it != rival], by_python, exclude=["*.log"])
+        clean = [it for it in sources if it != rival]
+        answer = client.merge_many(clean, by_python, exclude=["*.log"])
     promise(answer.applied and answer.position == merged["position"] and len(answer.merges) == 7)
 
     for source in large, stranger, heir:

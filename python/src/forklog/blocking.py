@@ -229,6 +229,7 @@ class Client(_Facade[AsyncClient]):
     fork = _blocking(AsyncClient.fork)
     spawn = _making(Workspaces, AsyncClient.spawn)
     merge = _blocking(AsyncClient.merge)
+    merge_many = _blocking(AsyncClient.merge_many)
     delete = _blocking(AsyncClient.delete)
     delete_labelled = _blocking(AsyncClient.delete_labelled)
     delete_base = _blocking(AsyncClient.delete_base)

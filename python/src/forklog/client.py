@@ -404,7 +404,7 @@ class AsyncClient:
 
     async def merge(
         self,
-        source: At | Sequence[At],
+        source: At,
         into: str,
         *,
         exclude: Sequence[str] = (),
@@ -415,26 +415,35 @@ class AsyncClient:
         dry_run: bool = False,
         key: str | None = None,
     ) -> models.Merged:
-        """A three-way merge. Conflicts are in the answer, and then nothing was changed.
+        """A three-way merge. Conflicts are in the answer, and then nothing was changed."""
+        policy = _merge_policy(exclude, keep_target, take_source, lines, preset)
+        body = {"from": str(source), "into": into, "policy": policy, "dry_run": dry_run}
+        body["key"] = key_or_fresh(key)
+        return models.Merged(**await self._call_saving("merge", body, source, into=into))
 
-        A list of sources is merged in order, in one commit. One that conflicts is left out whole.
-        """
-        policy = {
-            "exclude": as_list(exclude),
-            "keep_target": as_list(keep_target),
-            "take_source": as_list(take_source),
-            "lines": lines,
-            "preset": preset,
+    async def merge_many(
+        self,
+        sources: Sequence[At],
+        into: str,
+        *,
+        exclude: Sequence[str] = (),
+        keep_target: Sequence[str] = (),
+        take_source: Sequence[str] = (),
+        lines: bool = False,
+        preset: Literal["code"] | None = None,
+        dry_run: bool = False,
+        key: str | None = None,
+    ) -> models.MergedMany:
+        """Merges each source in order, in one commit. One that conflicts is left out whole."""
+        policy = _merge_policy(exclude, keep_target, take_source, lines, preset)
+        body = {
+            "from": [str(it) for it in sources],
+            "into": into,
+            "policy": policy,
+            "dry_run": dry_run,
         }
-        body = {"into": into, "policy": policy, "dry_run": dry_run, "key": key_or_fresh(key)}
-        if isinstance(source, str | Point):
-            body["from"] = str(source)
-            return models.Merged(**await self._call_saving("merge", body, source, into=into))
-        body["from"] = [str(it) for it in source]
-        reply = await self._call_saving("merge-many", body, *source, into=into)
-        for name in "conflicts", "decided", "left_behind", "lost", "notes":
-            reply[name] = [item for merged in reply["merges"] for item in merged.get(name, [])]
-        return models.Merged(**reply)
+        body["key"] = key_or_fresh(key)
+        return models.MergedMany(**await self._call_saving("merge-many", body, *sources, into=into))
 
     async def delete(self, session: str, *, force: bool = False) -> None:
         """Deletes a session that nobody holds, or ends its lease by `force`. Its forks live on."""
@@ -736,3 +745,19 @@ def _limiting(limits: LimitOptions) -> dict[str, Any]:
 def _mounting(owner: Owner | None, fsync: Fsync, ttl: float | None) -> dict[str, Any]:
     term = {} if ttl is None else {"ttl_ms": round(ttl * 1000)}
     return {"owner": owner_field(owner), "fsync": fsync, **term}
+
+
+def _merge_policy(
+    exclude: Sequence[str],
+    keep_target: Sequence[str],
+    take_source: Sequence[str],
+    lines: bool,
+    preset: str | None,
+) -> dict[str, Any]:
+    return {
+        "exclude": as_list(exclude),
+        "keep_target": as_list(keep_target),
+        "take_source": as_list(take_source),
+        "lines": lines,
+        "preset": preset,
+    }

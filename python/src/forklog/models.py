@@ -84,8 +84,13 @@ class Merged(Model):
     """The ignored files and directories that the preset removed from the target."""
     notes: list[str] = []
     """A line for a person about each of those two, with how to bring what stayed behind."""
-    merges: list["Merged"] = []
-    """For a list of sources, the answer for each. The lists above then hold those of all."""
+
+
+class MergedMany(Model):
+    applied: bool
+    """Whether every source was merged."""
+    position: int
+    merges: list[Merged]
 
 
 class MergePolicy(Model):
