@@ -91,6 +91,13 @@ def test_every_call_answers_as_described(pulling, tree):
     call("renew-many", {"leases": [lease["lease"]]})
     call("du", {"by": "base"})
     call("hosts", {})
+    call("label", {"session": parent, "labels": {"reward": "1"}, "key": "l"})
+    call("set-quota", {"namespace": "red", "leases": 4})
+    call("quota", {"namespace": "red"})
+    call("leave-queue", {"session": parent, "key": "q"})
+    call("cluster/overview", {})
+    call("top", {"by": "memory"})
+    call("show-lease", lease)
     call("list", {"limit": 1})
     for mount in mounts:
         sh(f"echo {mount['session']} > file; ln -s file link", mount["path"])

@@ -12,10 +12,11 @@ from rig import PATIENCE, kind_of, sh
 
 import forklog
 
-READS = """list show log graph list-bases show-base ls cat diff check export hosts unsaved
+READS = """quota cluster/overview top
+    list show log graph list-bases show-base ls cat diff check export hosts unsaved
     cluster/status files/open files/chunks pack/read du get check/progress show-lease
     build-cache cluster/strangers is-own-mount"""
-WRITES = """create resume sync pause fork spawn merge delete delete-base trim gc
+WRITES = """label leave-queue create resume sync pause fork spawn merge delete delete-base trim gc
     import import/begin import/write import/touch import/finish import/finish-local import/files
     merge-many import/share import/index pull commit renew renew-many
     build build/plan
@@ -114,6 +115,11 @@ def calls_on(session, lease, base):
         "build/plan": {"dockerfile": "FROM scratch"},
         "build-cache": {},
         "du": {"by": "base"},
+        "label": {"session": session, "labels": {"a": "b"}, "key": "label"},
+        "leave-queue": {"session": session, "key": "k"},
+        "quota": {"namespace": "red"},
+        "cluster/overview": {},
+        "top": {},
         "exec": {"lease": lease, "key": "k", "command": ["true"]},
         "exec/read": {"lease": lease, "key": "k", "stdout_offset": 0, "stderr_offset": 0},
         "exec/write": {"lease": lease, "key": "k", "offset": 0},

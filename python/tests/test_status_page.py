@@ -2,10 +2,11 @@
 
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
-from rig import PATIENCE
+from rig import PATIENCE, running
 
 MARKUP = "<img src=x onerror=alert(1)><b>bold</b>"
 QUIET = ["--disable-quic", "--disable-background-networking", "--disable-component-update"]
@@ -45,6 +46,30 @@ def test_it_shows_nothing_without_a_good_token(cluster, page):
     expect(page.get_by_label("Token")).to_be_visible()
     assert "host-0" not in page.content()
     keep_picture(page, "refused")
+
+
+def test_it_shows_capacity_the_queue_teams_and_endings(page, tree):
+    with (
+        running("--hosts=1", "--servers=1", "--host-arg=--capacity=3") as cluster,
+        cluster.client(cluster.url, token=cluster.token("--namespace", "red")) as red,
+        ThreadPoolExecutor() as threads,
+    ):
+        cluster.cli("quota", "red", "--weight=7")
+        parent = red.create(red.import_dir(tree))
+        lost = red.resume(parent, host="any")
+        red.resume(parent, host="any", takeover=True)
+        page.goto(cluster.url)
+        sign_in(page, cluster.token("--scope", "read-only"))
+        with red.spawn(parent, 2):
+            waiting = threads.submit(red.spawn, parent, 2, wait=True)
+            expect(page.locator("#capacity")).to_contain_text("3 of 3")
+            expect(page.locator("#teams td")).to_contain_text(["red", "3", "7", "1 call for 2"])
+            expect(page.locator("#hosts")).to_contain_text("GiB")
+            ending = [lost.lease, "taken over", "host-0", "red"]
+            expect(page.locator("#endings td")).to_contain_text(ending)
+            keep_picture(page, "full")
+        assert len(waiting.result()) == 2
+        expect(page.locator("#capacity")).to_contain_text("none")
 
 
 def test_it_shows_a_family_latencies_and_killed_nodes(own_cluster, page, tree):

@@ -88,6 +88,12 @@ def largest_calls(cluster: Cluster, registry: PacedRegistry) -> dict[str, dict |
         "delete": {"session": spare},
         "delete-base": {"base": empty},
         "cluster/status": {},
+        "cluster/overview": {},
+        "top": {},
+        "label": {"session": ending.session, "labels": {"reward": "1"}, "key": f"l{key}"},
+        "leave-queue": {"session": session, "key": key},
+        "quota": {"namespace": "red"},
+        "set-quota": {"namespace": "red", "weight": 2},
         "cluster/add-shards": {"total": 8},
         "cluster/drain": {"host": "host-0", "draining": False},
     }

@@ -16,6 +16,9 @@ pub struct Context {
     /// How long to wait and retry. It does not bound work that is making progress
     #[arg(long, global = true, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
     pub timeout: Duration,
+    /// The default timeout does not bound a wait in the cluster's queue.
+    #[arg(skip)]
+    pub is_timeout_given: bool,
     #[command(flatten)]
     pub endpoint: Endpoint,
     /// A TOML file of defaults for flags [default: $FORKLOG_CONFIG, ~/.config/forklog/config.toml]

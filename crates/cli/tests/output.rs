@@ -54,7 +54,7 @@ fn assert_seen(name: &str, text: &str) {
     let filters = vec![
         (r"\d{4}-\d\d-\d\dT[\d:]{8}Z", "[..date and time...]"),
         (r#"("(created|touched|time)":)\d+"#, "$1[seconds]"),
-        (r#"("cpu_seconds":)[\d.e-]+"#, "$1[seconds]"),
+        (r#"("(?:cpu|read|save)_seconds":)[\d.e-]+"#, "$1[seconds]"),
         (r"/run/forklog-[0-9a-f]+", "~/cluster/mounts"),
     ];
     insta::with_settings!({ filters => filters, prepend_module_to_snapshot => false, omit_expression => true }, {

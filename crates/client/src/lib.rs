@@ -11,6 +11,7 @@ mod mount;
 mod packs;
 mod patience;
 mod ports;
+mod queue;
 
 use std::time::Duration;
 
@@ -47,7 +48,19 @@ pub fn latest(session: SessionId) -> At {
 pub fn plain_spawn(parent: SessionId, count: u32) -> Spawn {
     let (hosts, labels, limits, startup) = Default::default();
     let (from, fsync, key) = (latest(parent), Fsync::Wait, fresh_key());
-    Spawn { from, count, hosts, owner: None, fsync, ttl_ms: None, labels, limits, startup, key }
+    Spawn {
+        from,
+        count,
+        hosts,
+        owner: None,
+        fsync,
+        wait: None,
+        ttl_ms: None,
+        labels,
+        limits,
+        startup,
+        key,
+    }
 }
 
 /// Cheap to clone. Clones share their connections.
@@ -136,6 +149,7 @@ impl Client {
             takeover: false,
             owner: None,
             fsync: Fsync::Wait,
+            wait: None,
             ttl_ms: None,
             key: fresh_key(),
         }
@@ -150,7 +164,8 @@ impl Client {
         session: SessionId,
         host: Option<&str>,
     ) -> Result<Resumed> {
-        self.call_when_free(&Self::resume_call(session, host), || false).await
+        let call = Self::resume_call(session, host);
+        self.when_free(|| self.call(&call), || false).await
     }
 
     pub async fn take_over(&self, session: SessionId, host: Option<&str>) -> Result<Resumed> {

@@ -72,16 +72,16 @@ impl Client {
         retry_while(attempt, should_repeat).await
     }
 
-    /// As [`Self::call`], but waits for a live holder to leave. `Held` if it stays for
+    /// Repeats `call` until a live holder has left. `Held` if it stays for
     /// the whole timeout, or until the caller `gives_up`.
-    pub async fn call_when_free<C: Call>(
+    pub async fn when_free<T, F: Future<Output = Result<T>>>(
         &self,
-        call: &C,
+        call: impl Fn() -> F,
         gives_up: impl Fn() -> bool,
-    ) -> Result<C::Reply> {
+    ) -> Result<T> {
         let started = Instant::now();
         loop {
-            match self.call(call).await {
+            match call().await {
                 Err(error) if error.kind == ErrorKind::Held && started.elapsed() < self.timeout => {
                     if gives_up() {
                         return Err(error);

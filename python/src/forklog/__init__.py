@@ -7,6 +7,7 @@ from . import models
 from ._exec import AsyncProcess, Printed
 from ._output import CompletedCommand
 from ._ports import AsyncForward
+from ._queue import Wait
 from .blocking import Client, Forward, Process, Workspace, Workspaces
 from .client import AsyncClient
 from .errors import (
@@ -50,6 +51,7 @@ __all__ = [
     "TimedOut",
     "Trimmed",
     "Unavailable",
+    "Wait",
     "Workspace",
     "Workspaces",
     "models",

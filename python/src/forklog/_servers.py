@@ -48,7 +48,7 @@ PIECE_BYTES_MAX = 512 << 10
 IDLE_MAX = 60.0
 # The calls that a server may refuse now and allow later.
 NUMBERED = {"create", "resume", "spawn", "fork", "merge", "commit", "trim", "delete", "delete-base"}
-NUMBERED |= {"merge-many", "exec", "put", "pull", "cluster/drain"}
+NUMBERED |= {"merge-many", "exec", "put", "pull", "cluster/drain", "label", "set-quota"}
 # A key that was refused takes only a try that quotes the refusal, which no late copy can. The
 # second try does, and more are needed only beside other callers with the key.
 QUOTES_MAX = 4
@@ -270,6 +270,8 @@ class Servers:
             try:
                 return await self._while_alive(url, attempt(url), None if long else deadline)
             except Unavailable as error:
+                if error._queued is not None:
+                    raise
                 # Many calls fail together, and only the first may move on.
                 if self._urls[0] == url:
                     self._urls.append(self._urls.pop(0))

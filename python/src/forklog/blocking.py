@@ -233,6 +233,7 @@ class Client(_Facade[AsyncClient]):
     delete = _blocking(AsyncClient.delete)
     delete_labelled = _blocking(AsyncClient.delete_labelled)
     delete_base = _blocking(AsyncClient.delete_base)
+    label = _blocking(AsyncClient.label)
     trim = _blocking(AsyncClient.trim)
 
     show = _blocking(AsyncClient.show)
@@ -251,6 +252,9 @@ class Client(_Facade[AsyncClient]):
     gc = _blocking(AsyncClient.gc)
     du = _blocking(AsyncClient.du)
     status = _blocking(AsyncClient.status)
+    overview = _blocking(AsyncClient.overview)
+    top = _blocking(AsyncClient.top)
+    quota = _blocking(AsyncClient.quota)
     hosts = _blocking(AsyncClient.hosts)
     drain = _blocking(AsyncClient.drain)
     add_shards = _blocking(AsyncClient.add_shards)

@@ -18,6 +18,7 @@ from ._config import StrPath, as_list, check_keywords, find_endpoint, key_or_fre
 from ._files import Owner, owner_field, path_fields
 from ._output import CompletedCommand
 from ._progress import Progress
+from ._queue import Wait, in_turn
 from ._renewals import Renewals
 from ._servers import Servers, new_series
 from ._startup import StartupOptions, start_services, startup_field
@@ -250,7 +251,7 @@ class AsyncClient:
         *,
         host: str | None = None,
         takeover: bool = False,
-        wait: bool = False,
+        wait: bool | Wait = False,
         owner: Owner | None = None,
         fsync: Fsync = "wait",
         ttl: float | None = None,
@@ -261,6 +262,8 @@ class AsyncClient:
         Raises `Held` while a live holder exists, unless told to `wait` for it or to fence it with
         `takeover`. `owner` is the user and group that the files appear to belong to. With
         `fsync="background"`, a program's `fsync` starts a save and does not wait for it.
+
+        With `wait`, it also queues for room in a full cluster, for as long as that takes.
 
         With a `ttl`, this client renews the lease until it is paused. If the client closes or dies,
         the cluster pauses the mount that many seconds after the last renewal.
@@ -276,7 +279,10 @@ class AsyncClient:
         deadline = time.monotonic() + self._servers.timeout
         while True:
             try:
-                return self._workspace(await self._call("resume", body), owner, fsync, ttl)
+                reply = await in_turn(
+                    self._servers, lambda it: self._call("resume", it), body, session, wait
+                )
+                return self._workspace(reply, owner, fsync, ttl)
             except Held:
                 if not wait or time.monotonic() >= deadline:
                     raise
@@ -385,6 +391,7 @@ class AsyncClient:
         count: int,
         *,
         hosts: Sequence[str] = (),
+        wait: bool | Wait = False,
         owner: Owner | None = None,
         fsync: Fsync = "wait",
         ttl: float | None = None,
@@ -395,7 +402,10 @@ class AsyncClient:
         """Forks and mounts in one call: on `hosts` in turn, or else where the cluster chooses."""
         body = {**_forking(at, count, labels, key), **_mounting(owner, fsync, ttl)}
         body |= {"hosts": as_list(hosts), **_recording(options)}
-        reply = await self._call_saving("spawn", body, at)
+        session = str(at).partition("@")[0]
+        reply = await in_turn(
+            self._servers, lambda it: self._call_saving("spawn", it, at), body, session, wait
+        )
         if given := reply.get("owner"):
             owner = (given["uid"], given["gid"])
         children = [self._workspace(child, owner, fsync, ttl) for child in reply["children"]]
@@ -486,6 +496,18 @@ class AsyncClient:
     async def delete_base(self, base: str) -> None:
         """Deletes a base that no session uses."""
         await self._call("delete-base", {"base": base})
+
+    async def label(
+        self, session: str, labels: Mapping[str, str | None], *, key: str | None = None
+    ) -> dict[str, str]:
+        """Adds or changes labels, removes those whose value is `None`, and returns all it has."""
+        body = {
+            "session": session,
+            "labels": {name: value for name, value in labels.items() if value is not None},
+            "remove": sorted(name for name, value in labels.items() if value is None),
+            "key": key_or_fresh(key),
+        }
+        return dict((await self._call("label", body))["labels"])
 
     async def trim(self, session: str, *, before: int) -> int:
         """Gives up the positions before `before`, and returns the oldest that is left."""
@@ -595,6 +617,30 @@ class AsyncClient:
 
     async def status(self) -> models.ClusterState:
         return models.ClusterState(**await self._call("cluster/status", {}))
+
+    async def overview(self) -> models.Overview:
+        """How full the cluster is, who uses it, who waits, and which leases were lately lost."""
+        return models.Overview(**await self._call("cluster/overview", {}))
+
+    async def top(
+        self, by: Literal["cpu", "memory", "store"] = "cpu", *, limit: int = 20
+    ) -> models.Top:
+        """The live leases that use the most over the next half second."""
+        return models.Top(**await self._call("top", {"by": by, "limit": limit}))
+
+    async def quota(
+        self,
+        namespace: str,
+        *,
+        leases: int | Literal["unlimited"] | None = None,
+        weight: int | None = None,
+    ) -> models.Quota:
+        """Shows a team's limit and its share of a full cluster. Setting either needs an admin."""
+        if leases is None and weight is None:
+            return models.Quota(**await self._call("quota", {"namespace": namespace}))
+        body: dict[str, Any] = {"namespace": namespace, "weight": weight}
+        body |= {"unlimited": True} if leases == "unlimited" else {"leases": leases}
+        return models.Quota(**await self._call("set-quota", body))
 
     async def hosts(self) -> list[models.HostInfo]:
         return [models.HostInfo(**host) for host in (await self._call("hosts", {}))["hosts"]]

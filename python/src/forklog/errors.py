@@ -11,6 +11,7 @@ class ForklogError(Exception):
     code: str | None = None
     """Tells apart some errors of one kind. Unlike the message, it is never reworded."""
     _last_refusal: int | None = None
+    _queued: Mapping[str, int] | None = None
 
     def __init__(self, message: str, hint: str | None = None) -> None:
         super().__init__(message, hint)
@@ -101,6 +102,12 @@ class Usage:
     """For how long outages kept its lease waiting. Mere slowness is not counted."""
     cpu_seconds: float | None = None
     """The CPU time of its processes, apart from those that outlive it."""
+    throttled_seconds: float | None = None
+    """For how long the limit on cores held its lease's container back while it ran."""
+    read_seconds: float | None = None
+    """For how long any program of its lease waited for data that the host did not have at hand."""
+    save_seconds: float | None = None
+    """For how long any program of its lease waited for a save, in `fsync` or for room to write."""
     peak_memory_bytes: int | None = None
     """The most that the lease's container has used so far, with its cached files."""
 
@@ -125,6 +132,7 @@ def from_json(error: Mapping[str, Any]) -> ForklogError:
     failure = BY_KIND.get(error["kind"], Internal)(error["message"], error.get("hint"))
     failure.code = error.get("code")
     failure._last_refusal = error.get("last_refusal")
+    failure._queued = error.get("queued")
     if isinstance(failure, Fenced):
         failure.position = error.get("position")
         failure.cause = error.get("cause")

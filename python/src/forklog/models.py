@@ -171,6 +171,52 @@ class LeaseEnd(Model):
     cause: str | None
 
 
+class ExecOutcome(Model):
+    exit: int | None = None
+    signal: int | None = None
+    timed_out: bool = False
+    killed: bool = False
+    out_of_memory: bool = False
+    output_open: bool = False
+    waited_seconds: float = 0.0
+    outage_seconds: float = 0.0
+    cpu_seconds: float | None = None
+    throttled_seconds: float | None = None
+    read_seconds: float | None = None
+    save_seconds: float | None = None
+    peak_memory_bytes: int | None = None
+
+
+class CommandInfo(Model):
+    """It is running if it has neither `outcome` nor `error`."""
+
+    command: str
+    started: int
+    seconds: float
+    outcome: ExecOutcome | None
+    error: str | None
+
+
+class LeaseActivity(Model):
+    """`throttled`, `reading` and `saving` are shares of the time, from 0 to 1."""
+
+    lease: str
+    namespace: str | None
+    host: str
+    cpus: float
+    throttled: float
+    memory_bytes: int
+    reading: float
+    saving: float
+    uploaded_bytes_per_second: int
+    commands: int
+
+
+class Top(Model):
+    leases: list[LeaseActivity]
+    silent_hosts: list[str]
+
+
 class LeaseInfo(Model):
     lease: str
     session: str
@@ -178,6 +224,8 @@ class LeaseInfo(Model):
     position: int | None
     live: bool
     ended: LeaseEnd | None
+    commands: list[CommandInfo] | None = None
+    """`None` if the lease has ended, or its host does not answer at once."""
 
 
 class Pulled(Model):
@@ -358,6 +406,56 @@ class HostInfo(Model):
     containers: Limits | None = None
     """The most that it gives a container. `None` if it has no runtime."""
     leases: list[str]
+
+
+class Backlog(Model):
+    calls: int
+    leases: int
+    longest_seconds: float
+
+
+class Quota(Model):
+    namespace: str | None
+    leases: int | None
+    """The most that it may have, or `None` for no limit."""
+    weight: int
+    used: int
+    waiting: Backlog
+
+
+class HostLoad(Model):
+    name: str
+    machine: str
+    state: str
+    leases: int
+    capacity: int
+    memory_bytes: int | None
+    available_memory_bytes: int | None
+
+
+class HostSummary(Model):
+    known: int
+    live: int
+    listed: list[HostLoad]
+    """At most 100: those in trouble, and then the fullest."""
+
+
+class RecentEnding(Model):
+    lease: str
+    namespace: str | None
+    host: str
+    cause: str
+    time: int
+
+
+class Overview(Model):
+    capacity: int
+    used: int
+    kept: int
+    waiting: Backlog
+    hosts: HostSummary
+    teams: list[Quota]
+    endings: list[RecentEnding]
 
 
 class Draining(Model):

@@ -109,6 +109,7 @@ impl Demo {
             hosts: cluster.hosts().split_off(1),
             owner: None,
             fsync: Fsync::Wait,
+            wait: None,
             ttl_ms: None,
             labels: Default::default(),
             startup: Default::default(),

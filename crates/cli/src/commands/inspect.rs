@@ -170,7 +170,9 @@ fn show_lease(info: &LeaseInfo) -> Report {
         ("state", state.into()),
         ("cause", or_dash(info.ended.as_ref().and_then(|it| it.cause).map(|it| word(&it)))),
     ];
-    Report::lines(info, fields.map(field))
+    let commands = info.commands.as_deref().filter(|it| !it.is_empty());
+    let commands = commands.map(|it| format!("\n{}", super::top::commands_table(it).trim_end()));
+    Report::lines(info, fields.map(field).into_iter().chain(commands))
 }
 
 fn show_base(info: &BaseInfo) -> Report {

@@ -18,10 +18,13 @@ mod import;
 mod inspect;
 mod merge;
 mod pull;
+mod queue;
 mod run;
 mod services;
 mod sessions;
 mod status;
+mod teams;
+mod top;
 mod transfer;
 mod upkeep;
 
@@ -62,6 +65,8 @@ pub enum Command {
     #[command(flatten)]
     Inspect(inspect::Command),
     #[command(flatten)]
+    Teams(teams::Command),
+    #[command(flatten)]
     Files(files::Command),
     /// Copy the files of a session or a base into a new directory
     Export(export::ExportArgs),
@@ -71,10 +76,12 @@ pub enum Command {
         #[arg(value_name = "S")]
         session: Option<SessionId>,
     },
+    /// List the live leases that use the most CPU, memory or store
+    Top(top::TopArgs),
     /// Say what the stored bytes belong to
     Du {
-        /// Group them by `base`, by `family`, or by the values of a label
-        #[arg(long, value_name = "base|family|LABEL", default_value = "base")]
+        /// Group them by `base`, by `family`, by `namespace`, or by the values of a label
+        #[arg(long, value_name = "base|family|namespace|LABEL", default_value = "base")]
         by: String,
     },
     /// Compact and collect now, and return when the space is free
@@ -125,6 +132,8 @@ impl Command {
             Self::Build(args) => args.run(cx).await,
             Self::BuildCache(args) => args.run(cx).await,
             Self::Inspect(command) => command.run(cx).await,
+            Self::Top(args) => args.run(cx).await,
+            Self::Teams(command) => command.run(cx).await,
             Self::Files(command) => command.run(cx).await,
             Self::Export(args) => args.run(cx).await,
             Self::Check { session } => upkeep::check(cx, session).await,

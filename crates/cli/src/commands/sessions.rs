@@ -12,6 +12,7 @@ use super::build::ImageFlags;
 use super::delete::DeleteArgs;
 use super::enter::bound_at;
 use super::flags::{Key, Labels, LimitFlags, Ttl, fsync, owner};
+use super::queue::{self, Waiting};
 use super::services::StartupFlags;
 use crate::context::Context;
 use crate::launch::refuse_in_sandbox;
@@ -87,7 +88,7 @@ pub struct ResumeArgs {
     /// Fence a live holder, whose unsaved writes are lost
     #[arg(long)]
     takeover: bool,
-    /// Wait for a live holder to leave
+    /// Wait for a live holder to leave, and queue for room until any --timeout that is given
     #[arg(long)]
     wait: bool,
     /// Show the files as owned by this user and group
@@ -129,6 +130,9 @@ pub struct ForkArgs {
     /// Whether a program's `fsync` waits for a save or only starts one
     #[arg(long, value_name = "MODE", value_parser = fsync(), default_value = "wait", requires = "resume")]
     fsync: Fsync,
+    /// Queue for room, until any --timeout that is given
+    #[arg(long, requires = "resume")]
+    wait: bool,
     #[command(flatten)]
     ttl: Ttl,
     #[command(flatten)]
@@ -163,7 +167,7 @@ impl Command {
             Self::Resume { resume, ttl, key } => {
                 let resume = ResumeArgs { ttl, ..resume };
                 let resumed =
-                    key.with(async |key| resume.resume(&client, key, || false).await).await?;
+                    key.with(async |key| resume.resume(cx, &client, key, || false).await).await?;
                 Report::new(&resumed, &resumed.path)
             }
             Self::Renew(mount) => {
@@ -186,7 +190,7 @@ impl Command {
                 let saved = client.pause(mount.lease(cx).await?).await?;
                 Report::new(&saved, format!("{}@{}", saved.session, saved.position))
             }
-            Self::Fork(args) => args.fork(&client).await?,
+            Self::Fork(args) => args.fork(cx, &client).await?,
             Self::Delete(args) => args.delete(&client).await?,
             Self::Trim { session, before } => {
                 let trimmed = client.call(&Trim { session, before: Position(before) }).await?;
@@ -236,6 +240,7 @@ impl ResumeArgs {
     /// `gives_up` ends a `--wait` early, between two attempts.
     pub async fn resume(
         &self,
+        cx: &Context,
         client: &Client,
         key: String,
         gives_up: impl Fn() -> bool,
@@ -249,15 +254,19 @@ impl ResumeArgs {
             key,
             ..plain
         };
-        client.call_when_free(&call, || !self.wait || gives_up()).await
+        match self.wait {
+            true => queue::resume(cx, client, &call, gives_up).await,
+            false => client.call(&call).await,
+        }
     }
 }
 
 impl ForkArgs {
-    async fn fork(self, client: &Client) -> Result<Report> {
+    async fn fork(self, cx: &Context, client: &Client) -> Result<Report> {
         let Self {
             from,
             count,
+            wait,
             resume,
             host: hosts,
             owner,
@@ -277,6 +286,7 @@ impl ForkArgs {
                 return Ok(Report::lines(&forked, &forked.children));
             }
             let call = Spawn {
+                wait: None,
                 from,
                 count,
                 hosts,
@@ -288,7 +298,11 @@ impl ForkArgs {
                 startup,
                 key,
             };
-            let spawned = client.call_saving(&call, from.session).await?;
+            let mut waiting = Waiting::new(cx);
+            let spawned = match wait {
+                true => client.spawn_in_turn(&call, |answer| waiting.goes_on(answer)).await?,
+                false => client.call_saving(&call, from.session).await?,
+            };
             let line = |it: &Resumed| format!("{} {} {}", it.session, it.host, it.path);
             Ok(Report::lines(&spawned, spawned.children.iter().map(line)))
         };

@@ -1,15 +1,18 @@
 //! `cluster status`: what the servers say, beside the processes of a cluster on this machine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use forklog_client::Client;
 use forklog_cluster::{LocalCluster, Node, NodeStatus, State};
 use forklog_core::{LeaseId, Result, SessionId};
-use forklog_protocol::api::{ClusterStatus, HostInfo, ListHosts, ServerState, ShardState};
+use forklog_protocol::api::{
+    ClusterStatus, HostInfo, ListHosts, Overview, ServerState, ShardState, ShowOverview,
+};
 use forklog_protocol::node::MountReport;
 use serde::Serialize;
 
+use super::teams::overview_tables;
 use crate::context::Context;
 use crate::report::{Report, note, or_dash, table, word};
 
@@ -25,6 +28,7 @@ struct Status {
     shards: Vec<ShardState>,
     hosts: Vec<HostInfo>,
     mounts: Vec<Mount>,
+    overview: Option<Overview>,
 }
 
 #[derive(Serialize)]
@@ -46,8 +50,11 @@ pub async fn status(cx: &Context) -> Result<Report> {
 
 impl Status {
     async fn of_servers(client: &Client) -> Result<Self> {
-        let (state, list) =
-            tokio::try_join!(client.call(&ClusterStatus {}), client.call(&ListHosts {}))?;
+        let (state, list, overview) = tokio::try_join!(
+            client.call(&ClusterStatus {}),
+            client.call(&ListHosts {}),
+            client.call(&ShowOverview {})
+        )?;
         let mounts =
             list.hosts.iter().filter(|host| host.live).flat_map(|host| {
                 host.leases.iter().map(|lease| Mount::new(*lease, &host.name, None))
@@ -60,6 +67,7 @@ impl Status {
             shards: state.shards,
             mounts: mounts.collect(),
             hosts: list.hosts,
+            overview: Some(overview),
         })
     }
 
@@ -77,7 +85,13 @@ impl Status {
                 Err(error) => note(format_args!("no server answers: {error}")),
             }
         }
-        for host in cluster.mounts().await? {
+        // Hosts are asked with the directory's own token, which may see more than the caller's.
+        let visible = cx
+            .endpoint
+            .token()?
+            .map(|_| BTreeSet::from_iter(status.mounts.iter().map(|it| it.lease)));
+        for mut host in cluster.mounts().await? {
+            host.mounts.retain(|it| visible.as_ref().is_none_or(|all| all.contains(&it.lease)));
             status.mounts.retain(|mount| mount.host != host.name);
             let mount = |it: MountReport| Mount::new(it.lease, &host.name, Some(it.path));
             status.mounts.extend(host.mounts.into_iter().map(mount));
@@ -121,6 +135,7 @@ impl Status {
             table(["HOST", "STATE", "MACHINE"], hosts),
             table(["SESSION", "LEASE", "HOST", "PATH"], mounts),
         ];
+        tables.extend(self.overview.iter().flat_map(overview_tables));
         tables.retain(|table| table.lines().count() > 1);
         tables.join("\n")
     }

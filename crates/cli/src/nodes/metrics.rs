@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forklog_cache::CacheStats;
 use forklog_core::flow::{FlowStats, Link};
-use forklog_core::{Condition, ErrorKind, Listed, Object, PutOutcome, Result, Store};
+use forklog_core::{Condition, EndCause, ErrorKind, Listed, Object, PutOutcome, Result, Store};
 use forklog_exec::ContainerMetrics;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -119,6 +119,14 @@ impl Gauges {
             family.get_or_create(&[(label, key.escape_default().to_string())]).set(value.into());
         }
         self.0.register(name, help, family);
+    }
+
+    pub fn set_endings(&mut self, totals: Vec<(EndCause, u64)>) {
+        let family = Family::<[(&str, String); 1], Counter>::default();
+        for (cause, total) in totals {
+            family.get_or_create(&[("cause", crate::report::word(&cause))]).inc_by(total);
+        }
+        self.0.register("leases_ended", "Leases of this server's shards that have ended", family);
     }
 
     pub fn set_cache(&mut self, cache: &CacheStats) {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use forklog_core::compute;
 use forklog_host::Host;
-use forklog_protocol::node::Power;
+use forklog_protocol::node::{HostMemory, Power};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::sleep;
 
@@ -47,6 +47,9 @@ impl Meter {
 
     pub async fn report_to(mut self, host: Host) {
         loop {
+            host.set_memory(
+                std::fs::read_to_string("/proc/meminfo").ok().as_deref().and_then(memory),
+            );
             sleep(INTERVAL).await;
             self.samples.truncate(SAMPLES_MAX - 1);
             self.samples.push_front(compute(time_job).await);
@@ -78,6 +81,15 @@ fn time_job() -> Duration {
         black_box(rustix::fs::stat("/proc").is_ok());
     }
     used().saturating_sub(started).max(Duration::from_micros(1))
+}
+
+fn memory(meminfo: &str) -> Option<HostMemory> {
+    let mebibytes = |name| {
+        let line = meminfo.lines().find_map(|line| line.strip_prefix(name))?;
+        Some(HostMemory::mebibytes(line.strip_suffix("kB")?.trim().parse::<u64>().ok()? << 10))
+    };
+    let (total_mib, available_mib) = (mebibytes("MemTotal:")?, mebibytes("MemAvailable:")?);
+    Some(HostMemory { total_mib, available_mib, asked_mib: 0 })
 }
 
 /// The share of the time for which programs wait for a core or for memory, if the kernel tells.

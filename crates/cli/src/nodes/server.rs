@@ -157,6 +157,12 @@ impl Vitals for ServerVitals {
     async fn report(&self, gauges: &mut Gauges) {
         let reserved = self.1.reserved() as usize;
         gauges.set("work_reserved_bytes", "Memory that work on trees has reserved", reserved);
+        gauges.set(
+            "calls_waiting",
+            "Calls that wait for room at this server",
+            self.2.node.waiting_calls(),
+        );
+        gauges.set_endings(self.2.node.ending_totals());
         if let Ok(state) = self.ask(ClusterStatus {}).await {
             let led_by = |name: Option<&String>| {
                 state.shards.iter().filter(|shard| shard.leader.as_ref() == name).count()

@@ -163,7 +163,15 @@ pub fn lease_endings(mount: &Mount) -> [String; 4] {
 
 /// A command's outcome, without the measurements that differ from run to run.
 pub fn unmeasured(mut outcome: Value) -> Value {
-    for name in ["waited_seconds", "outage_seconds", "cpu_seconds", "peak_memory_bytes"] {
+    for name in [
+        "waited_seconds",
+        "outage_seconds",
+        "cpu_seconds",
+        "throttled_seconds",
+        "read_seconds",
+        "save_seconds",
+        "peak_memory_bytes",
+    ] {
         outcome.as_object_mut().unwrap().remove(name);
     }
     outcome

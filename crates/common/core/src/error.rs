@@ -54,6 +54,21 @@ pub enum ErrorCode {
     LinkOrSpecialFile,
     /// A `put` with this key was refused after it had written some of its files.
     PartlyPut,
+    /// The hosts are full, or their free places are for calls that wait.
+    NoRoom,
+    /// The namespace has as many leases as it may.
+    OverQuota,
+}
+
+/// A call's place in the queue of a full cluster. Nothing has changed yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Queued {
+    /// When it began to wait. Send it back as `wait.since_ms`.
+    pub since_ms: u64,
+    /// How many calls of its namespace come first.
+    pub ahead: u64,
+    /// Send the call again after this long, or it loses its place.
+    pub retry_ms: u64,
 }
 
 /// A later server may have more codes, and its errors must still reach this client.
@@ -100,6 +115,9 @@ pub struct Error {
     pub last_refusal: Option<u32>,
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "known_code")]
     pub code: Option<ErrorCode>,
+    /// Set if a call that has `wait` is waiting its turn.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub queued: Option<Box<Queued>>,
 }
 
 /// What follows the message in a binary encoding, which cannot leave a field out. Without a
@@ -111,12 +129,17 @@ enum Details {
     Position(Position, Option<String>),
     All(Option<String>, Option<Position>, Option<u32>, Option<EndCause>),
     Coded(Option<String>, Option<Position>, Option<u32>, Option<EndCause>, ErrorCode),
+    Queued(Option<ErrorCode>, Queued),
 }
 
 impl Serialize for Error {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if serializer.is_human_readable() {
             return Self::serialize(self, serializer);
+        }
+        if let Some(queued) = &self.queued {
+            return (self.kind, &self.message, Details::Queued(self.code, **queued))
+                .serialize(serializer);
         }
         let Self { position, last_refusal, cause, .. } = *self;
         let details = match (self.code, position, self.hint.clone()) {
@@ -140,6 +163,7 @@ impl<'de> Deserialize<'de> for Error {
         let bare = Self::new(kind, message);
         Ok(match details {
             Details::None => bare,
+            Details::Queued(code, queued) => Self { code, queued: Some(queued.into()), ..bare },
             Details::Hint(hint) => bare.with_hint(hint),
             Details::Position(position, hint) => Self { position: Some(position), hint, ..bare },
             Details::All(hint, position, last_refusal, cause) => {
@@ -170,6 +194,7 @@ impl Error {
             cause: None,
             last_refusal: None,
             code: None,
+            queued: None,
         }
     }
 
@@ -246,10 +271,11 @@ impl Error {
 
     /// Whether it ends its call, so that no copy of that may apply afterwards.
     pub fn is_final(&self) -> bool {
-        !self.is_retryable() && self.last_refusal.is_none()
+        self.kind != ErrorKind::Unavailable && self.last_refusal.is_none()
     }
 
+    /// A queued call has had an answer, and says itself when it should be sent again.
     pub fn is_retryable(&self) -> bool {
-        self.kind == ErrorKind::Unavailable
+        self.kind == ErrorKind::Unavailable && self.queued.is_none()
     }
 }

@@ -21,7 +21,7 @@ pub mod text;
 mod work;
 
 pub use env::{Clock, Env, Timestamp, compute};
-pub use error::{EndCause, Error, ErrorCode, ErrorKind, Result};
+pub use error::{EndCause, Error, ErrorCode, ErrorKind, Queued, Result};
 pub use ids::{BaseId, Epoch, FamilyId, LeaseId, PackId, Position, SessionId, ShardId, UploadId};
 pub use loopback::is_loopback;
 pub use namespace::{Namespace, NamespaceName};

@@ -16,7 +16,7 @@ const COUNT_BITS: u32 = 36;
 const NAME_BYTES_MAX: usize = 63;
 
 /// The number that the cluster gave to a [`NamespaceName`] when it first met it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Namespace(pub u64);
 
 impl Namespace {

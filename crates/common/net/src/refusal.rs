@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use axum::http::header::RETRY_AFTER;
 use axum::response::{IntoResponse, Response};
-use forklog_core::{Error, ErrorKind};
+use forklog_core::{Error, ErrorCode, ErrorKind};
 use serde::{Deserialize, Serialize};
 
 /// The body is `{"error": {"kind", "message", "hint"}}`.
@@ -35,7 +35,13 @@ impl Refusal {
             ErrorKind::Trimmed => StatusCode::GONE,
             ErrorKind::Denied => StatusCode::FORBIDDEN,
             // A load balancer would take 503 for a fault of the server's.
-            ErrorKind::Unavailable if self.retry_after.is_some() => StatusCode::TOO_MANY_REQUESTS,
+            ErrorKind::Unavailable
+                if self.retry_after.is_some()
+                    || self.error.queued.is_some()
+                    || self.error.is(ErrorCode::OverQuota) =>
+            {
+                StatusCode::TOO_MANY_REQUESTS
+            }
             ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         }
     }

@@ -17,8 +17,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Value};
 
 use crate::api::{
-    Commit, Create, Delete, DeleteBase, DrainHost, Exec, Fork, Merge, MergeMany, Pull, Put, Resume,
-    Spawn, Trim,
+    Commit, Create, Delete, DeleteBase, DrainHost, Exec, Fork, Label, Merge, MergeMany, Pull, Put,
+    Resume, SetQuota, Spawn, Trim,
 };
 use crate::{Access, Call, Wire};
 
@@ -57,7 +57,7 @@ impl Attempt {
 
     /// The calls that take one: those that a leader may refuse now and allow later, those that go
     /// by a base's name, and one that a later request undoes.
-    pub const CALLS: [&str; 14] = [
+    pub const CALLS: [&str; 16] = [
         Create::NAME,
         Resume::NAME,
         Spawn::NAME,
@@ -72,6 +72,8 @@ impl Attempt {
         Put::NAME,
         Pull::NAME,
         DrainHost::NAME,
+        Label::NAME,
+        SetQuota::NAME,
     ];
 }
 

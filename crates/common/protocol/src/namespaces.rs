@@ -31,6 +31,9 @@ const SELF_CONFINING: &[&str] = &[
     ReadFile::NAME,
     ReadPack::NAME,
     ShowBase::NAME,
+    ShowOverview::NAME,
+    ShowQuota::NAME,
+    ShowTop::NAME,
 ];
 
 tokio::task_local! {

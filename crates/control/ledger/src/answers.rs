@@ -95,7 +95,11 @@ pub fn keep_last_refusal(
 
 fn shortened(refusal: &Error) -> Error {
     let cut = |text: &str| text[..text.floor_char_boundary(TEXT_BYTES_MAX)].to_owned();
-    Error { message: cut(&refusal.message), hint: refusal.hint.as_deref().map(cut), ..*refusal }
+    Error {
+        message: cut(&refusal.message),
+        hint: refusal.hint.as_deref().map(cut),
+        ..refusal.clone()
+    }
 }
 
 /// The session that a `create` made, if that has lately been deleted. `KeyReused` if the key was

@@ -53,12 +53,26 @@ pub async fn of(from: &impl Reader, lease: LeaseId) -> Result<(Option<EndCause>,
     let Some(Ending { cause, host }) = from.row(lease).await? else {
         return Ok((leases::released(from, lease).await?.map(|_| EndCause::Paused), None));
     };
-    let cause = match cause {
-        Cause::Expired => EndCause::Expired,
-        Cause::Drained => EndCause::Drained,
-        Cause::TakenOver => EndCause::TakenOver,
-        Cause::HostLost => EndCause::HostLost,
-        Cause::Failed | Cause::NeverMounted => EndCause::Failed,
-    };
-    Ok((Some(cause), Some(host)))
+    Ok((Some(cause.into()), Some(host)))
+}
+
+/// As [`of`], but `None` for a lease that is current, and the same after its session is deleted for as
+/// long as the rows last. The host of a paused lease has an empty name.
+pub async fn as_recorded(from: &impl Reader, lease: LeaseId) -> Result<Option<(EndCause, String)>> {
+    Ok(match from.row(lease).await? {
+        Some(Ending { cause, host }) => Some((cause.into(), host)),
+        None => leases::released(from, lease).await?.map(|_| (EndCause::Paused, String::new())),
+    })
+}
+
+impl From<Cause> for EndCause {
+    fn from(cause: Cause) -> Self {
+        match cause {
+            Cause::Expired => Self::Expired,
+            Cause::Drained => Self::Drained,
+            Cause::TakenOver => Self::TakenOver,
+            Cause::HostLost => Self::HostLost,
+            Cause::Failed | Cause::NeverMounted => Self::Failed,
+        }
+    }
 }

@@ -26,6 +26,7 @@ use crate::mirrors::{Mirror, Mirrored, Proxy};
 use crate::origins::{LocalFiles, Origin, PulledName};
 use crate::pins::{Pin, Use};
 use crate::private::{Event, Owned, Pending, Private};
+use crate::quotas::QuotaRow;
 use crate::repair::Repaired;
 use crate::sessions::{Labelled, Session};
 use crate::startup::RecordedStartup;
@@ -37,6 +38,7 @@ pub const PROXY_COUNTER: &[u8] = b"cp";
 pub const UPLOAD_COUNTER: &[u8] = b"cu";
 pub const CHANGE_COUNTER: &[u8] = b"cc";
 pub const NAMESPACE_COUNTER: &[u8] = b"cn";
+pub const QUOTA_COUNTER: &[u8] = b"cq";
 
 // The first byte of a key.
 pub const MIRRORS: u8 = b'a';
@@ -57,6 +59,7 @@ pub const PENDING: u8 = b'q';
 const MIRRORED: u8 = b'r';
 pub(crate) const NAMESPACES: u8 = b't';
 const WATCH: u8 = b'w';
+pub(crate) const QUOTAS: u8 = b'u';
 const LABELS: u8 = b'x';
 const LOCAL_FILES: u8 = b'y';
 
@@ -230,6 +233,7 @@ rows! {
     ShardCount: |_: ()| Key::new(COUNTERS).tag(b's');
     Namespace: |name: NamespaceName| Key::new(NAMESPACES).bytes(name.to_string().as_bytes());
     Watch: |_: ()| Key::new(WATCH);
+    QuotaRow: |namespace: Namespace| Key::new(QUOTAS).number(namespace.0);
     Repaired: |_: ()| Key::new(COUNTERS).tag(b'r');
     Heard: |name: Name| match name {
         Name::Host(name) => Key::new(HOSTS).bytes(name.as_bytes()),

@@ -20,6 +20,7 @@ pub mod namespaces;
 pub mod origins;
 pub mod pins;
 pub mod private;
+pub mod quotas;
 pub mod repair;
 pub mod rotation;
 pub mod scan;

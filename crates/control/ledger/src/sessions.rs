@@ -172,6 +172,19 @@ fn insert(txn: &mut Txn, session: &Session, first: &Record, index_labels: &[Dige
     }
 }
 
+/// Replaces the session's labels, and its entries in their index.
+pub fn relabel(txn: &mut Txn, session: &mut Session, labels: Labels) {
+    let (old, new) = (index_labels(&session.labels), index_labels(&labels));
+    for label in old.iter().filter(|it| !new.contains(it)) {
+        txn.unset::<Labelled>((*label, session.id));
+    }
+    for label in new.iter().filter(|it| !old.contains(it)) {
+        txn.set((*label, session.id), &Labelled(session.id));
+    }
+    session.labels = labels;
+    txn.set(session.id, session);
+}
+
 /// Gives up the positions before `before`. The collector removes what only they needed.
 pub async fn trim(txn: &mut Txn, session: &mut Session, before: Position) -> Result<()> {
     if before > session.oldest {

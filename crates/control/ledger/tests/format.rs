@@ -206,6 +206,21 @@ async fn the_digest_of_a_local_import_is_frozen() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn the_rows_of_a_quota_are_frozen_and_a_late_copy_leaves_them() -> Result<()> {
+    use forklog_ledger::quotas::{self, Quota};
+    let shard = Shard::in_memory(ShardId(0)).await;
+    let txn = &mut shard.begin(0).await?;
+    for (series, weight) in [(7, 2), (8, 3), (7, 2)] {
+        let set = |it: &mut Quota| *it = Quota { leases: Some(5), weight };
+        quotas::change(txn, Namespace(1), series, set).await?;
+    }
+    let rows = txn.scan(Bytes::from_static(b"u")..Bytes::from_static(b"v"), usize::MAX).await?;
+    assert_eq!(rows, frozen_rows("750101 01010503020807"));
+    assert_eq!(quotas::all(txn).await?.of(Namespace(1)).weight, 3);
+    Ok(())
+}
+
 /// An older server reads a family's row before it forks or resumes, and refuses this version of it.
 #[tokio::test]
 async fn a_family_with_limits_has_a_row_of_version_2() -> Result<()> {

@@ -14,6 +14,7 @@ mod node;
 mod routes;
 mod server;
 mod shard_leader;
+mod sharing;
 mod soft_state;
 
 pub use cluster::log_bucket::LogBucket;

@@ -37,6 +37,7 @@ pub struct Node {
     pub(crate) relay: Relay,
     pub(crate) mounts: Mounts,
     pub(crate) pages: Pages,
+    pub(crate) sharing: crate::sharing::Sharing,
     pub(crate) namespace_names: crate::handlers::namespaces::KnownNames,
     /// The time for which renewals have been held up here, which no time to live counts.
     pub(crate) stalled_renewals: Outages,

@@ -12,7 +12,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::{self, Cluster, WatchedStore};
 use crate::soft_state::Hosts;
-use crate::{Collection, LogBucket, Node, Routes, collector, handlers, host_calls, inspect};
+use crate::{
+    Collection, LogBucket, Node, Routes, collector, handlers, host_calls, inspect, sharing,
+};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -56,7 +58,7 @@ impl Config {
 pub struct Server {
     node: Arc<Node>,
     router: Arc<Router>,
-    _duties: [AbortOnDropHandle<()>; 5],
+    _duties: [AbortOnDropHandle<()>; 6],
 }
 
 impl Server {
@@ -98,6 +100,7 @@ impl Server {
             relay: Default::default(),
             mounts: Default::default(),
             pages: Default::default(),
+            sharing: Default::default(),
             namespace_names: Default::default(),
             stalled_renewals: Outages::after_silence(handlers::leases::lifetimes::STALL_MIN),
             builder: Default::default(),
@@ -114,6 +117,7 @@ impl Server {
         host_calls::register(&mut routes);
         inspect::register(&mut routes);
         collector::register(&mut routes);
+        sharing::register(&mut routes);
         let mut router = routes.finish();
         register(&mut router);
         let router = Arc::new(router);
@@ -123,6 +127,7 @@ impl Server {
             tokio::spawn(cluster::lead_assigned_shards(node.clone())),
             tokio::spawn(handlers::hosts::gossip::run(node.clone())),
             tokio::spawn(handlers::leases::mounting::grants::announce(node.clone())),
+            tokio::spawn(sharing::run(node.clone())),
         ];
         Ok(Self { node, router, _duties: duties.map(AbortOnDropHandle::new) })
     }

@@ -58,6 +58,7 @@ impl ShardLeader {
         leader.shard.spawn(collector::run(leader.clone(), leader.node.collection));
         let timed = leader.clone();
         leader.shard.spawn(async move { timed.holders.keep_time().await });
+        leader.shard.spawn(crate::sharing::keep_places(leader.clone()));
         leader.shard.spawn(liveness::revoke_ended_leases(leader.clone()));
         leader.shard.spawn(lifetimes::pause_expired(leader.clone()));
         leader
@@ -114,6 +115,10 @@ impl ShardLeader {
 
     pub(crate) async fn end_lease(&self, txn: &mut Txn, session: &mut Session) -> Result<()> {
         let is_live = self.holders.is_live(session.lease());
+        if session.holder.is_some() {
+            // A new leader may end a lease before any heartbeat has told it of that.
+            self.holders.places.inherit(session.lease());
+        }
         self.holders.forget(session.lease());
         if let Some(Holder { host, .. }) = &session.holder {
             let is_there = is_live

@@ -4,6 +4,7 @@ import { call, forgetToken, hasToken, metrics, setToken } from "./api.js";
 import { byId, holderOf, html, labelsOf, show, span, table } from "./dom.js";
 import { drawFamily } from "./graph.js";
 import { addScrape, latencyTable } from "./latencies.js";
+import { showOverview } from "./overview.js";
 
 const INTERVAL_MS = 2000;
 const SESSIONS_LISTED = 50;
@@ -19,32 +20,21 @@ function showServers({ servers, gone, shards }) {
   show("servers", table(["Server", "State", "Address", "Shards"], rows, "No server is a member."));
 }
 
-function showHosts(hosts) {
-  const state = ({ live, draining }) => {
-    if (!live) return span("bad", "down");
-    return draining ? span("warn", "draining") : span("good", "up");
-  };
-  // Among thousands, those in trouble must be on top.
-  const ordered = hosts.toSorted((a, b) => a.live - b.live || b.draining - a.draining);
-  const rows = ordered.map((it) => [it.name, state(it), it.machine, it.address, it.leases.length]);
-  show("hosts", table(["Host", "State", "Machine", "Address", "Mounts"], rows, "No host is heard."));
-}
-
 async function refreshCluster() {
-  const [cluster, { hosts }, scrape] =
-    await Promise.all([call("cluster/status"), call("hosts"), metrics()]);
+  const [cluster, overview, scrape] =
+    await Promise.all([call("cluster/status"), call("cluster/overview"), metrics()]);
   showServers(cluster);
-  showHosts(hosts);
+  showOverview(overview);
   addScrape(scrape);
   show("calls", latencyTable("call"));
   show("store", latencyTable("store_request"));
-  const live = hosts.filter((host) => host.live).length;
+  const { live, known } = overview.hosts;
   const [members, seen] = [cluster.servers.length, cluster.servers.length + cluster.gone.length];
   show(
     "summary",
     cluster.ready ? span("good", "Ready. ") : span("bad", "Not ready. "),
     span(members < seen ? "bad" : "", `${members} of ${seen} servers up, `),
-    span(live < hosts.length ? "bad" : "", `${live} of ${hosts.length} hosts up. `),
+    span(live < known ? "bad" : "", `${live} of ${known} hosts up. `),
     span("note", `As ${cluster.server} sees it.`),
   );
 }

@@ -39,6 +39,8 @@ fn document() -> Value {
     api.call::<PlanBuild>().call::<Build>().call::<ListBuildCache>();
     api.call::<Put>().call::<Get>();
     api.call::<StartServices>().forward();
+    api.call::<Label>().call::<ShowQuota>().call::<SetQuota>().call::<LeaveQueue>();
+    api.call::<ShowOverview>().call::<ShowTop>();
     api.archives();
     let failure = json!({
         "type": "object", "required": ["error"], "properties": { "error": api.schema::<Error>() },

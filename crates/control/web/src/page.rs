@@ -9,13 +9,14 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; c
     img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'";
 
-const FILES: [(&str, &str, &str); 7] = [
+const FILES: [(&str, &str, &str); 8] = [
     ("/", "text/html", include_str!("../page/index.html")),
     ("/page/style.css", "text/css", include_str!("../page/style.css")),
     ("/page/api.js", "text/javascript", include_str!("../page/api.js")),
     ("/page/dom.js", "text/javascript", include_str!("../page/dom.js")),
     ("/page/graph.js", "text/javascript", include_str!("../page/graph.js")),
     ("/page/latencies.js", "text/javascript", include_str!("../page/latencies.js")),
+    ("/page/overview.js", "text/javascript", include_str!("../page/overview.js")),
     ("/page/main.js", "text/javascript", include_str!("../page/main.js")),
 ];
 

@@ -15,6 +15,7 @@ use forklog_core::retry::FOREVER;
 use forklog_core::{Error, LeaseId, Result};
 use forklog_host::Host;
 use forklog_protocol::api::ExecOutcome;
+use forklog_workspace::Waits;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use rustix::process::Pid;
@@ -31,6 +32,7 @@ use crate::registry::{
     ACCEPT_PAUSE, address, bind_patiently, is_listed, listen_async, registry_of,
 };
 use crate::threads::Threads;
+use crate::wait_meter::WaitMeter;
 
 const SOCKET: &str = "outages";
 const TICK: Duration = Duration::from_millis(250);
@@ -52,6 +54,9 @@ struct Question {
     is_backed_up: bool,
     /// Whether to wait until a silent service has answered or counts as failing.
     settles: bool,
+    /// Whether it only wants the waits, and must start no look at the store.
+    #[serde(default)]
+    is_passive: bool,
 }
 
 /// How long a command may run, and how long it may be kept waiting besides.
@@ -130,6 +135,10 @@ impl Clock {
             answered: started,
             asked: None,
         }
+    }
+
+    pub fn meter_waits(&self) -> WaitMeter {
+        WaitMeter::start(self.registry.clone(), self.lease)
     }
 
     pub fn spares_daemons(&self) -> bool {
@@ -233,7 +242,7 @@ impl Clock {
         // To say so has the host ask a server, which an idle shell should not keep doing.
         let is_input_awaited = streams.is_input_awaited && self.limits.time_limit.is_some();
         let is_backed_up = streams.is_output_full || is_input_awaited;
-        let question = Question { lease: self.lease, is_backed_up, settles };
+        let question = Question { lease: self.lease, is_backed_up, settles, is_passive: false };
         let usual = SILENCE_MAX * (1 + u32::from(settles));
         let left = if self.outwaits_host { FOREVER } else { end.saturating_sub(self.elapsed()) };
         let asked = *self.asked.insert(Instant::now());
@@ -259,6 +268,13 @@ impl Clock {
         Error::interrupted(format!("the command was killed after {cause} for {waited:.1} s"))
             .with_hint("do not score it; part of its writes may be in the workspace")
     }
+}
+
+/// For how long the lease's programs have waited in its mount so far.
+pub async fn waits_of(registry: &File, lease: LeaseId) -> Waits {
+    ask(registry, &Question { lease, is_backed_up: false, settles: false, is_passive: true })
+        .await
+        .waits
 }
 
 /// A clock for each lease whose caller keeps limits of its own. It sees background processes too.
@@ -321,14 +337,14 @@ pub fn serve(host: Host, pace: Arc<Pace>, mount_dir: &Path) -> io::Result<()> {
 }
 
 async fn answer(host: Host, pace: Arc<Pace>, mut caller: UnixStream) -> io::Result<()> {
-    let Question { lease, is_backed_up, settles } =
+    let Question { lease, is_backed_up, settles, is_passive } =
         timeout(SILENCE_MAX, receive(&mut caller)).await??;
     // The end of a lease kills its commands.
     let waits = |should_confirm| host.waits_of(lease, should_confirm).unwrap_or_default();
     let is_waiting = waits(is_backed_up).longest.is_some() || is_backed_up;
     let workspace = host.live_workspace(lease).now_or_never().and_then(Result::ok);
     let is_light = workspace.as_ref().is_some_and(|it| it.unsaved_bytes() <= BULK_BYTES);
-    if is_light && is_waiting {
+    if is_light && is_waiting && !is_passive {
         pace.look();
     }
     let outages = if settles { host.outages().settled().await } else { host.outages().total() };

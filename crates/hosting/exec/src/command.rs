@@ -123,12 +123,13 @@ impl Running {
     pub async fn wait(&self, limits: Limits, stop: impl Future<Output = ()>) -> Result<Ending> {
         let mut clock = Clock::start(self.registry.clone(), self.lease, limits, false);
         clock.watch(Some(self.joiner));
+        let waits = clock.meter_waits();
         let ending =
             self.supervisor.wait(&mut clock, Streams::default, async {}, stop, |_| Ok(())).await;
         let mut ending = ending.inspect_err(|_| reap(self.joiner))?;
         match &mut ending {
             Ending::Exited(outcome) | Ending::Killed(outcome) | Ending::NotStarted(outcome, _) => {
-                *outcome = clock.stamp(*outcome);
+                *outcome = waits.stop().await.stamp(clock.stamp(*outcome));
             }
             Ending::Unconfirmed(_) | Ending::Unknown => {}
         }

@@ -36,6 +36,7 @@ mod user;
 mod user_namespace;
 mod verdict;
 mod view;
+mod wait_meter;
 
 pub use clock::Limits;
 pub use command::{Invocation, Running};

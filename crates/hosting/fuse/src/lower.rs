@@ -161,6 +161,7 @@ impl Use {
         };
         self.waits = Waits {
             total: grown(|it| it.total),
+            saving: own.saving,
             overdue: grown(|it| it.overdue),
             late_answers: own.late_answers + shared.late_answers,
             longest: own.longest.max(shared.longest),

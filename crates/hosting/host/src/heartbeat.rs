@@ -18,7 +18,7 @@ use std::time::Duration;
 use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
 use forklog_core::{Error, Result};
 use forklog_protocol::Address;
-use forklog_protocol::node::{Heartbeat, HeartbeatReply, ServerList};
+use forklog_protocol::node::{Heartbeat, HeartbeatReply, HostMemory, ServerList};
 use forklog_protocol::same_store::Greet;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -39,11 +39,12 @@ const DROPPED_MAX: usize = 8;
 /// How long a host stays with a server that is not its first choice.
 const DETOUR_MAX: Duration = Duration::from_secs(30);
 /// Servers place sessions by the loads that they last heard, so a host reports early when it has
-/// lost this many sessions. It looks this often.
+/// lost this many sessions, or any if it was full and calls may be waiting. It looks this often.
 const LOSS_WORTH_TELLING: usize = 4;
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub fn next(host: &Shared) -> Heartbeat {
+    let memory = *host.memory.lock();
     Heartbeat {
         host: host.run.clone(),
         sequence: host.heartbeats.fetch_add(1, Relaxed),
@@ -58,6 +59,7 @@ pub fn next(host: &Shared) -> Heartbeat {
         peers_version: 0,
         offer: host.config.offer.clone(),
         power: *host.power.lock(),
+        memory: memory.map(|it| HostMemory { asked_mib: host.table.asked_memory() >> 20, ..it }),
     }
 }
 
@@ -77,7 +79,11 @@ pub async fn run(host: Arc<Shared>) {
 }
 
 async fn load_falls_from(host: &Shared, load: usize) {
-    while host.table.count() + LOSS_WORTH_TELLING > load {
+    let loss = if load >= host.config.capacity as usize { 1 } else { LOSS_WORTH_TELLING };
+    if load < loss {
+        return std::future::pending().await;
+    }
+    while host.table.count() + loss > load {
         sleep(LOSS_CHECK_INTERVAL).await;
     }
 }
@@ -134,7 +140,7 @@ impl Sender<'_> {
                 biased;
                 _ = draining.changed() => {}
                 () = sleep_until(sent + pause) => {}
-                () = load_falls_from(self.host, load), if load >= LOSS_WORTH_TELLING => {}
+                () = load_falls_from(self.host, load) => {}
             }
         }
     }

@@ -8,8 +8,8 @@ use std::time::Duration;
 use forklog_core::{Env, Epoch, Error, LeaseId, Outages, Position, Result};
 use forklog_protocol::api::{Draining, Owner};
 use forklog_protocol::node::{
-    Files, Flush, HostReport, HostRun, HostStatus, Mount, Offer, Power, Prepare, Probe, Rehearse,
-    Revoke, SetDraining,
+    Files, Flush, HostMemory, HostReport, HostRun, HostStatus, Mount, Offer, Power, Prepare, Probe,
+    Rehearse, Revoke, SetDraining,
 };
 use forklog_protocol::{Address, Router, Servers};
 use forklog_tree::{Chunks, Tree};
@@ -78,6 +78,7 @@ pub(crate) struct Shared {
     pub draining: watch::Sender<bool>,
     pub drains: Mutex<Drains>,
     pub power: Mutex<Option<Power>>,
+    pub memory: Mutex<Option<HostMemory>>,
     pub has_lost_store: AtomicBool,
     /// The sequence number of the next heartbeat.
     pub heartbeats: AtomicU64,
@@ -118,6 +119,7 @@ impl Host {
             run: HostRun { name, run, address },
             resources: Resources::new(env, chunks, servers, config.limits),
             power: Mutex::new(config.power),
+            memory: Mutex::default(),
             has_lost_store: AtomicBool::new(false),
             config,
             mounter,
@@ -233,6 +235,11 @@ impl Host {
     /// Servers hear of it with the next heartbeat.
     pub fn set_power(&self, power: Power) {
         *self.0.power.lock() = Some(power);
+    }
+
+    /// Servers hear of it with the next heartbeat, which adds what the sessions have asked for.
+    pub fn set_memory(&self, memory: Option<HostMemory>) {
+        *self.0.memory.lock() = memory;
     }
 
     /// Servers hear of it with the next heartbeat, and then prefer every other host.

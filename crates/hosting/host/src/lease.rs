@@ -97,6 +97,10 @@ impl Lease {
         lease
     }
 
+    pub fn asked_memory(&self) -> u64 {
+        self.grant.files.given.memory.map_or(0, |it| it.bytes)
+    }
+
     pub async fn path(&self) -> Result<String> {
         match self.opened().await {
             Ok(open) => Ok(open.mount.path()),

@@ -58,6 +58,16 @@ impl Table {
         self.entries.lock().held.len()
     }
 
+    /// The sum of the memory limits that were asked for the sessions, in bytes.
+    pub fn asked_memory(&self) -> u64 {
+        self.entries
+            .lock()
+            .held
+            .values()
+            .map(|lease| lease.asked_memory())
+            .fold(0, u64::saturating_add)
+    }
+
     pub fn leases(&self) -> Vec<Arc<Lease>> {
         self.entries.lock().held.values().cloned().collect()
     }

@@ -189,6 +189,7 @@ impl<'a> Chain<'a> {
             hosts,
             owner: None,
             fsync: Fsync::Wait,
+            wait: None,
             ttl_ms: None,
             labels: Labels::new(),
             startup: Default::default(),

@@ -37,6 +37,7 @@ pub struct Fleet {
     pub shape: Shape,
     /// The servers whose addresses a process is not given at its start.
     pub unlisted: Mutex<Vec<Address>>,
+    host_capacity: u32,
     members: Mutex<BTreeMap<String, Member>>,
     mounts: Mounts,
 }
@@ -59,8 +60,19 @@ enum Program {
 
 impl Fleet {
     pub fn start(world: &Arc<World>, shape: Shape) -> Arc<Self> {
+        Self::with_capacity(world, shape, 1000)
+    }
+
+    pub fn with_capacity(world: &Arc<World>, shape: Shape, host_capacity: u32) -> Arc<Self> {
         let (unlisted, members, mounts) = Default::default();
-        let fleet = Arc::new(Self { world: world.clone(), shape, unlisted, members, mounts });
+        let fleet = Arc::new(Self {
+            world: world.clone(),
+            shape,
+            host_capacity,
+            unlisted,
+            members,
+            mounts,
+        });
         fleet.names().for_each(|name| fleet.restart(&name));
         fleet
     }
@@ -219,7 +231,7 @@ impl Fleet {
                 name,
                 machine,
                 zone: String::new(),
-                capacity: 1000,
+                capacity: self.host_capacity,
                 address,
                 owner: OWNER,
                 limits,

@@ -101,6 +101,7 @@ async fn mount(lab: &Lab, base: BaseId) -> Workspace {
             takeover: false,
             owner,
             fsync: Fsync::Wait,
+            wait: None,
             ttl_ms: None,
             key,
         })

@@ -4,7 +4,7 @@ use forklog_core::{BaseId, EndCause, Epoch, LeaseId, Position, SessionId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Labels, Limits, MergePolicy, Point, Startup};
+use super::{CommandInfo, Labels, Limits, MergePolicy, Point, Startup};
 use crate::{Address, call};
 
 /// A page of the sessions that have all of `labels`.
@@ -75,7 +75,7 @@ pub struct ShowLease {
 }
 call!(ShowLease => LeaseInfo, "show-lease", Json, Read, |c| [c.lease.session.family]);
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct LeaseInfo {
     pub lease: LeaseId,
     pub session: SessionId,
@@ -86,6 +86,9 @@ pub struct LeaseInfo {
     /// False once it has ended, and while it has lapsed and no call has ended it yet.
     pub live: bool,
     pub ended: Option<LeaseEnd>,
+    /// Those that are running and the last 32 that have ended, oldest first. It is null if the lease
+    /// has ended, or its host does not answer at once.
+    pub commands: Option<Vec<CommandInfo>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -1,5 +1,6 @@
 //! The public calls. Their JSON is the HTTP API and the command line's `--json` output.
 
+mod activity;
 mod at;
 mod bases;
 mod builds;
@@ -7,6 +8,7 @@ mod check;
 mod cluster;
 mod files;
 mod hosts;
+mod labels;
 mod limits;
 mod listings;
 mod merges;
@@ -17,9 +19,11 @@ mod renewals;
 mod sessions;
 mod startup;
 mod subject;
+mod teams;
 mod transfer;
 mod usage;
 
+pub use activity::*;
 pub use at::*;
 pub use bases::*;
 pub use builds::*;
@@ -27,6 +31,7 @@ pub use check::*;
 pub use cluster::*;
 pub use files::*;
 pub use hosts::*;
+pub use labels::*;
 pub use limits::*;
 pub use listings::*;
 pub use merges::*;
@@ -37,5 +42,6 @@ pub use renewals::*;
 pub use sessions::*;
 pub use startup::*;
 pub use subject::*;
+pub use teams::*;
 pub use transfer::*;
 pub use usage::*;

@@ -121,6 +121,15 @@ pub struct ExecOutcome {
     /// The CPU time of its processes, apart from those that outlive it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cpu_seconds: Option<f64>,
+    /// For how long the limit on cores held its lease's container back while it ran.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub throttled_seconds: Option<f64>,
+    /// For how long any program of its lease waited for data that the host did not have at hand.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub read_seconds: Option<f64>,
+    /// For how long any program of its lease waited for a save, in `fsync` or for room to write.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub save_seconds: Option<f64>,
     /// The most memory that the lease's container has used so far, with its cached files.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub peak_memory_bytes: Option<u64>,

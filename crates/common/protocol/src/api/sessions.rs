@@ -6,7 +6,7 @@ use forklog_core::{Epoch, LeaseId, Position, SessionId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{At, Limits, Startup};
+use super::{At, Limits, Startup, Wait};
 use crate::call;
 
 /// Names and values to find sessions by. A fork has its parent's, unless it is given other values.
@@ -86,6 +86,9 @@ pub struct Resume {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ttl_ms: Option<u64>,
     pub key: String,
+    /// It is no part of the request that `key` names.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wait: Option<Wait>,
 }
 call!(Resume => Resumed, "resume", Json, Write, |c| [c.session.family]);
 
@@ -196,6 +199,9 @@ pub struct Spawn {
     #[serde(default, skip_serializing_if = "Startup::is_empty")]
     pub startup: Startup,
     pub key: String,
+    /// It is no part of the request that `key` names.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wait: Option<Wait>,
 }
 call!(Spawn => Spawned, "spawn", Json, Write, |c| [c.from.session.family]);
 

@@ -9,7 +9,8 @@ use crate::call;
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct DiskUsage {
-    /// `base`, which is the default, `family`, or the name of a label.
+    /// `base`, which is the default, `family`, `namespace`, or the name of a label. Write
+    /// `label=NAME` for a label that has one of those names.
     pub by: Option<String>,
 }
 call!(DiskUsage => Usage, "du", Json, Read);
@@ -24,7 +25,7 @@ pub struct Usage {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct UsageGroup {
-    /// The id of a base or a family, or a label's value. Absent for what has no such label.
+    /// The id of a base or a family, a namespace's name, or a label's value. Absent for what has none.
     pub name: Option<String>,
     pub bytes: u64,
     pub sessions: u64,

@@ -46,6 +46,8 @@ pub struct Heartbeat {
     pub offer: Option<Offer>,
     /// `None` until the host has measured it.
     pub power: Option<Power>,
+    /// `None` if its machine does not tell.
+    pub memory: Option<HostMemory>,
 }
 call!(Heartbeat => HeartbeatReply, "host/heartbeat", Binary, Host);
 
@@ -63,6 +65,22 @@ pub struct Offer {
 /// number and speed of its cores, and from the pressure on them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Power(pub NonZeroU32);
+
+/// The memory of a host's machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostMemory {
+    pub total_mib: u32,
+    /// What programs could still take without swapping.
+    pub available_mib: u32,
+    /// The sum of the limits that were asked for the host's sessions.
+    pub asked_mib: u64,
+}
+
+impl HostMemory {
+    pub fn mebibytes(bytes: u64) -> u32 {
+        (bytes >> 20).try_into().unwrap_or(u32::MAX)
+    }
+}
 
 /// A short name for a base's root. Two bases that share one are merely placed alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -19,7 +19,7 @@ use crate::{Node, Routes, ShardLeader};
 
 impl Routes {
     /// Answers a call that clients number, on the leader of what `scope_of` gives.
-    pub(super) fn on_attempt<C, F>(
+    pub(crate) fn on_attempt<C, F>(
         &mut self,
         scope_of: fn(&C) -> Scope,
         handler: impl Fn(Arc<ShardLeader>, C, Attempt) -> F + Send + Sync + 'static,

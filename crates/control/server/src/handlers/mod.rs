@@ -16,6 +16,7 @@ use crate::Routes;
 pub(crate) const NO_FAMILY_LOCK: u64 = 0;
 
 pub fn register(routes: &mut Routes) {
+    leases::activity::register(routes);
     leases::appends::register(routes);
     bases::builds::register(routes);
     bases::catalog::register(routes);
@@ -41,5 +42,6 @@ pub fn register(routes: &mut Routes) {
     leases::resumes::register(routes);
     leases::saves::register(routes);
     sessions::forks::register(routes);
+    sessions::labels::register(routes);
     sessions::usage::register(routes);
 }

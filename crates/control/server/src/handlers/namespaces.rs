@@ -46,9 +46,13 @@ pub async fn name_to_show(node: &Node, family: FamilyId) -> Result<Option<String
     if own == Namespace::ROOT || own == namespace()? {
         return Ok(None);
     }
+    name_of(node, own).await.map(Some)
+}
+
+pub async fn name_of(node: &Node, own: Namespace) -> Result<String> {
     let known = node.namespace_names.write().entry(own.0).or_default().clone();
     let ask = || Box::pin(async { node.call(BASES_SHARD, &NameNamespace(own)).await });
-    known.get_or_try_init(ask).await.cloned().map(Some)
+    known.get_or_try_init(ask).await.cloned()
 }
 
 async fn name(leader: Arc<ShardLeader>, NameNamespace(namespace): NameNamespace) -> Result<String> {

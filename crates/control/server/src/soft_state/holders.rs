@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use crate::sharing::Places;
+
 const TICK: Duration = Duration::from_millis(250);
 const TICKS_PER_PRUNING: u64 = 240;
 /// Ticks that are further apart than this show that the process was frozen.
@@ -24,6 +26,7 @@ const TICK_GAP_MAX: Duration = TICK.saturating_mul(2);
 const RECHECK_AFTER: Duration = Duration::from_secs(60);
 
 pub struct Holders {
+    pub places: Places,
     state: Mutex<State>,
     claimed: Notify,
     stalled_renewals: Outages,
@@ -138,7 +141,12 @@ impl Holders {
             ticked: Instant::now(),
             caught_up_at: Instant::now(),
         };
-        Self { state: Mutex::new(state), claimed: Notify::new(), stalled_renewals }
+        Self {
+            places: Places::default(),
+            state: Mutex::new(state),
+            claimed: Notify::new(),
+            stalled_renewals,
+        }
     }
 
     /// Notices when this process has been frozen, and drops the entries of dead hosts.
@@ -175,6 +183,7 @@ impl Holders {
             ttl,
         };
         self.state.lock().entries.insert(lease, entry);
+        self.places.take(lease);
     }
 
     /// The time by which terms run. It stands still while renewals are held up.
@@ -300,6 +309,7 @@ impl Holders {
 
     /// The lease is being ended. Its entry keeps its time, since the commit may yet fail.
     pub fn forget(&self, lease: LeaseId) {
+        self.places.note_ending(lease);
         let mut state = self.state.lock();
         let entry = state.entry(lease);
         (entry.mounting, entry.stranded) = (false, false);

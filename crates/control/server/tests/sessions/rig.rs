@@ -222,6 +222,7 @@ impl Rig {
             takeover: false,
             owner: None,
             fsync: Fsync::Wait,
+            wait: None,
             ttl_ms: None,
             key,
         }
@@ -252,6 +253,7 @@ impl Rig {
             hosts,
             owner: None,
             fsync: Fsync::Wait,
+            wait: None,
             ttl_ms: None,
             labels,
             startup: Default::default(),
@@ -282,6 +284,7 @@ impl FakeHost {
         Heartbeat {
             offer: self.offer.clone(),
             power: None,
+            memory: None,
             has_lost_store: false,
             host: HostRun { name: name.into(), run: self.run, address: Address(name.into()) },
             sequence: 0,

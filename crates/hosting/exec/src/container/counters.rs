@@ -16,6 +16,7 @@ use rustix::process::Pid;
 use tokio::time::{Instant, sleep};
 
 use super::command_cgroups::{Cells, Tenant};
+use super::cpu_times::CpuTimes;
 
 const HIERARCHY: &str = "/sys/fs/cgroup";
 const VERSION_1_FILES: [&str; 2] = ["memory.max_usage_in_bytes", "memory.usage_in_bytes"];
@@ -26,6 +27,7 @@ const VERSION_2_EVENTS: &str = "memory.events.local";
 const KILL_DELAY_MAX: Duration = Duration::from_secs(2);
 
 pub struct Counters {
+    pub cpu: CpuTimes,
     refused_forks: Counter,
     /// Those outside its cells.
     kills: Counter,
@@ -111,16 +113,22 @@ impl Counters {
     pub fn of(init: Pid, id: &str, may_have_cells: bool) -> io::Result<Self> {
         let groups = fs::read_to_string(format!("/proc/{}/cgroup", init.as_raw_pid()));
         let groups = groups.unwrap_or_default();
-        let find = |mark: &str| groups.lines().find_map(|line| Some(line.split_once(mark)?.1));
-        let dir_of = |controller| match find(&format!(":{controller}:")) {
-            Some(group) => locate(&Path::new(HIERARCHY).join(controller), group),
-            None => locate(HIERARCHY.as_ref(), find("0::").unwrap_or_default()),
+        // Several controllers may share a line, as in `3:cpu,cpuacct:/group`. Version 2 names none.
+        let find = |controller: &str| {
+            let mut lines =
+                groups.lines().filter_map(|line| line.split_once(':')?.1.split_once(':'));
+            Some(lines.find(|(names, _)| names.split(',').any(|name| name == controller))?.1)
         };
-        let group = Group { dir: dir_of("memory"), is_version_1: find(":memory:").is_some() };
+        let dir_of = |controller| match find(controller) {
+            Some(group) => locate(&Path::new(HIERARCHY).join(controller), group),
+            None => locate(HIERARCHY.as_ref(), find("").unwrap_or_default()),
+        };
+        let group = Group { dir: dir_of("memory"), is_version_1: find("memory").is_some() };
         let [peak, current] = if group.is_version_1 { VERSION_1_FILES } else { VERSION_2_FILES };
         // A runtime may have been told to leave its containers in the host's own cgroup.
         let is_own = may_have_cells && group.dir.ends_with(id);
         Ok(Self {
+            cpu: CpuTimes::of(dir_of, find("cpu").is_some()),
             refused_forks: Counter::open(&dir_of("pids").join("pids.events"), "max "),
             kills: group.kills(),
             cells: is_own.then(|| Cells::open(&group, init)).transpose()?,
@@ -253,6 +261,7 @@ mod tests {
         let events = tempfile::NamedTempFile::new().unwrap();
         let counter = |label| Counter::open(events.path(), label);
         let counters = Arc::new(Counters {
+            cpu: CpuTimes::default(),
             refused_forks: counter("max "),
             kills: counter("oom_kill "),
             cells: None,

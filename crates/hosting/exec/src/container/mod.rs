@@ -6,6 +6,7 @@ pub(crate) mod cgroups;
 pub(crate) mod children;
 pub(crate) mod command_cgroups;
 pub(crate) mod counters;
+mod cpu_times;
 pub(crate) mod images;
 pub(crate) mod lifecycle;
 pub(crate) mod limits;

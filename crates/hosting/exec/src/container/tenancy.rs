@@ -242,7 +242,12 @@ impl Container {
         fds.extend(cell.as_ref().map(Tenant::door));
         greeting::send(&self.channel.0, &has_terminal, &fds)?;
         self.started.fetch_add(1, Relaxed);
-        Ok(Tenancy { container: self.clone(), counts, cell })
+        Ok(Tenancy {
+            container: self.clone(),
+            counts,
+            cell,
+            throttled: self.counters.cpu.throttled(),
+        })
     }
 }
 
@@ -251,9 +256,15 @@ pub struct Tenancy {
     container: Arc<Container>,
     counts: Counts,
     cell: Option<Tenant>,
+    throttled: Duration,
 }
 
 impl Tenancy {
+    /// For how long the container has been held back since the command started.
+    pub fn throttled(&self) -> Duration {
+        self.container.counters.cpu.throttled().saturating_sub(self.throttled)
+    }
+
     /// Has the init start one more supervisor on `socket`, which runs no command.
     pub fn start_helper(&self, socket: UnixStream) -> io::Result<()> {
         let (unused, _) = io::pipe()?;

@@ -17,13 +17,14 @@ use forklog_protocol::api::{
     ControlCommand, Done, EXEC_TIMEOUT, Exec, ExecOutcome, ExecProgress, InputWritten, KillCommand,
     PIECE_BYTES_MAX, ReadOutput, TerminalSize, WriteInput,
 };
-use forklog_protocol::node::{Refusal, RefuseExec};
+use forklog_protocol::node::{ListCommands, Refusal, RefuseExec};
 use forklog_protocol::{Attempt, Attempted, Call, Router, while_wanted};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::WAIT_MAX;
+use super::history::History;
 use super::metrics::{Event, ShowUsage, Usage};
 use super::refusals::Refusals;
 use super::running::{Command, Launched};
@@ -62,6 +63,7 @@ pub struct Commands {
 struct Table {
     by_key: HashMap<Hash, Arc<Command>>,
     refusals: Refusals,
+    history: History,
     running: usize,
     /// How much output each finished command has, until its outcome has been sent.
     unsent: HashMap<Hash, usize>,
@@ -90,6 +92,8 @@ impl Commands {
         router.on(move |call| this.clone().kill(call));
         let this = commands.clone();
         router.on(move |call| std::future::ready(this.control(&call)));
+        let this = commands.clone();
+        router.on(move |_: ListCommands| std::future::ready(Ok(this.table.lock().history.list())));
         let this = commands.clone();
         router.on(move |ShowUsage {}| std::future::ready(Ok(this.usage())));
         let containers = commands.containers.clone();
@@ -248,6 +252,7 @@ impl Commands {
         let command = Command::new(asked, attempt, &launched, input);
         table.by_key.insert(key, command.clone());
         table.running += 1;
+        table.history.note_start(&call.command, command.clone());
         let (this, run) = (self.clone(), command.clone());
         tokio::spawn(async move {
             run.run(launched, &this.containers, || this.retire(key, &run)).await
@@ -257,13 +262,17 @@ impl Commands {
 
     fn retire(&self, key: Hash, command: &Command) {
         self.table.lock().retire(key);
+        self.table.lock().history.note_end(command);
         let outcome = command.state.borrow().outcome.clone();
         self.containers.report(&Event::CommandEnded(outcome.and_then(Result::ok)));
     }
 
     fn usage(&self) -> Usage {
         let container = self.containers.current();
+        let cpu = container.as_ref().map(|it| &it.counters.cpu);
         Usage {
+            cpu_time: cpu.map(|it| it.used()).unwrap_or_default(),
+            throttled_time: cpu.map(|it| it.throttled()).unwrap_or_default(),
             containers: container.is_some().into(),
             commands: self.table.lock().running as u64,
             memory_bytes: container.map_or(0, |it| it.counters.current_bytes()),

@@ -12,7 +12,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::Result;
 use forklog_protocol::api::ExecOutcome;
 use forklog_protocol::{Call, call};
 use futures::StreamExt;
@@ -62,6 +61,15 @@ pub struct Usage {
     pub commands: u64,
     /// With their cached files.
     pub memory_bytes: u64,
+    /// These are of one container, since it started.
+    pub cpu_time: Duration,
+    pub throttled_time: Duration,
+}
+
+/// `None` if the lease has no shim.
+pub async fn usage_of(mount: &LeaseMount) -> Option<Usage> {
+    let reply = ask_running_shim(mount, ShowUsage::NAME, b"{}").await.ok()?.ok()?;
+    ShowUsage::WIRE.decode(&reply).ok()
 }
 
 /// Counted since this program started.
@@ -134,15 +142,13 @@ impl ContainerMetrics {
         let listed = fs::read_dir(registry_of(&self.mount_dir)).into_iter().flatten().flatten();
         let leases = Vec::from_iter(listed.filter_map(|it| it.file_name().to_str()?.parse().ok()));
         let ask = |lease| async move {
-            let mount = LeaseMount { lease, mount_dir: self.mount_dir.clone() };
-            let answer = ask_running_shim(&mount, ShowUsage::NAME, b"{}").await.ok()?;
-            answer.and_then(|reply| -> Result<Usage> { ShowUsage::WIRE.decode(&reply) }).ok()
+            usage_of(&LeaseMount { lease, mount_dir: self.mount_dir.clone() }).await
         };
         let mut answers = futures::stream::iter(leases).map(ask).buffer_unordered(ASKED_AT_ONCE);
         let mut sum = Usage::default();
         let add_all = async {
             while let Some(usage) = answers.next().await {
-                let Usage { containers, commands, memory_bytes } = usage.unwrap_or_default();
+                let Usage { containers, commands, memory_bytes, .. } = usage.unwrap_or_default();
                 sum.containers += containers;
                 sum.commands += commands;
                 sum.memory_bytes += memory_bytes;

@@ -7,8 +7,10 @@
 //!
 //! A shim registers as an init does, and so ends with its lease or its host in the same way.
 
+mod activity;
 pub(crate) mod commands;
 pub(crate) mod files;
+mod history;
 pub(crate) mod metrics;
 mod pipes;
 mod ports;

@@ -28,6 +28,7 @@ use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{sleep, timeout};
 
 use super::WAIT_MAX;
+use super::activity::Activity;
 use super::metrics::ContainerMetrics;
 use super::process as shim;
 use crate::container::bundle::COVERED_PATHS;
@@ -102,6 +103,7 @@ impl Relay {
             .and_then(|()| images::serve(self.lowers.clone(), &self.mount_dir))
             .and_then(|()| ContainerMetrics::listen(&self.mount_dir))
             .map_err(|cause| Error::unavailable(format!("cannot listen for commands: {cause}")))?;
+        Activity { host: self.host.clone(), mount_dir: self.mount_dir.clone() }.register(router);
         let relay = Arc::new(self);
         let this = relay.clone();
         router.on(move |StartContainers { leases, limits, start }| {

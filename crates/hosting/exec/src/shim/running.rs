@@ -223,6 +223,7 @@ impl Command {
             input: stdin,
             outputs: [mut stdout, mut stderr],
         } = launched;
+        let waits = clock.meter_waits();
         let ending = {
             tokio::spawn(self.clone().feed(stdin.clone()));
             let pumps =
@@ -254,6 +255,7 @@ impl Command {
             Ok(_) => {}
         }
         *self.controls.lock() = VecDeque::new();
+        let throttled = tenancy.throttled().min(started.elapsed());
         // The host looks at the lease, as it passes the outcome on.
         let (mut evidence, peak_memory_bytes) = tenancy.end(ending).await;
         let mut output_open = false;
@@ -268,6 +270,7 @@ impl Command {
         }
         let rests: [_; 2] = tokio::join!(stdout.drain(), stderr.drain()).into();
         output_open |= rests.iter().any(|(_, is_locked)| *is_locked);
+        let waits = waits.stop().await;
         self.state.send_modify(|state| {
             for (output, (rest, _)) in state.outputs.iter_mut().zip(rests) {
                 output.push(&rest);
@@ -281,9 +284,10 @@ impl Command {
                 killed,
                 output_open,
                 peak_memory_bytes,
+                throttled_seconds: Some(throttled.as_millis() as f64 / 1e3),
                 ..it
             });
-            state.outcome = Some(outcome.map(|it| clock.stamp(it)));
+            state.outcome = Some(outcome.map(|it| waits.stamp(clock.stamp(it))));
         });
         on_end();
         // A background process would be killed by its next write if the pipes closed.

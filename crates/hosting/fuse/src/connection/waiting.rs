@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use zerocopy::IntoBytes;
 
-use crate::fuse::abi::{Args, InHeader};
+use crate::fuse::abi::{Args, InHeader, opcode};
 use crate::procfs::is_dying;
 
 /// The kernel tells of a caller's first signal only, so a later `SIGKILL` has to be looked for.
@@ -47,8 +47,14 @@ pub struct Waiting {
 struct Meter {
     /// When each waiting request began, and its id.
     starts: BTreeSet<(Instant, u64)>,
+    /// How many of them wait for a save.
+    savers: usize,
     counted_until: Option<Instant>,
     waits: Waits,
+}
+
+fn waits_for_a_save(header: InHeader) -> bool {
+    matches!(header.opcode, opcode::FSYNC | opcode::FSYNCDIR | opcode::SYNCFS | opcode::WRITE)
 }
 
 impl Meter {
@@ -59,6 +65,9 @@ impl Meter {
         if let Some((newest, _)) = self.starts.last() {
             self.waits.total += now - since;
             self.waits.overdue += now.saturating_duration_since(since.max(*newest + Waits::PRICE));
+        }
+        if self.savers > 0 {
+            self.waits.saving += now - since;
         }
         self.waits.longest = self.starts.first().map(|(oldest, _)| now - *oldest);
         now
@@ -86,6 +95,7 @@ impl Waiting {
             let meter = &mut *self.meter.lock();
             let now = meter.advance();
             meter.starts.insert((now, header.unique));
+            meter.savers += usize::from(waits_for_a_save(header));
             now
         };
         let waiter = Waiter {
@@ -107,6 +117,7 @@ impl Waiting {
             let meter = &mut *self.meter.lock();
             let is_late = meter.advance() - waiter.began > Waits::PRICE;
             meter.starts.remove(&(waiter.began, unique));
+            meter.savers -= usize::from(waits_for_a_save(waiter.header));
             meter.waits.late_answers += u64::from(is_late && !waiter.signalled.is_cancelled());
             waiter.answered.cancel();
         }
@@ -191,7 +202,7 @@ mod tests {
         waiting.remove(2);
         tokio::time::advance(LONG).await;
         let (total, overdue) = (4 * price, 5 * price / 2);
-        assert_eq!(waiting.waits(), Waits { total, overdue, late_answers: 1, longest: None });
+        assert_eq!(waiting.waits(), Waits { total, overdue, late_answers: 1, ..Waits::default() });
     }
 
     #[tokio::test(start_paused = true)]

@@ -142,6 +142,7 @@ impl Lab {
             owner: None,
             fsync: Fsync::Wait,
             // Nobody renews it, so the mount is paused under its agent or after that has left.
+            wait: None,
             ttl_ms: self.world().odds(0.1).then(|| 5000 + self.world().below(20_000) as u64),
             key: self.fresh_key(),
         };
@@ -177,6 +178,7 @@ impl Lab {
             hosts,
             owner: None,
             fsync: Fsync::Wait,
+            wait: None,
             ttl_ms: None,
             labels,
             startup: Default::default(),

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::flow::Progress;
 use forklog_core::{Error, Result};
-use forklog_protocol::{Address, Caller, Incoming, Net, Router, Transport};
+use forklog_protocol::{Address, Incoming, Net, Router, Transport};
 use tokio::time::sleep;
 
 use super::{Life, Link, Process, digest};
@@ -93,7 +93,7 @@ impl Process {
         }
         Progress::default().watch(self.transmit(body.len(), &to.process)).await;
         self.reach(&to.process).await;
-        let incoming = Incoming { caller: Caller::Admin, name: &name, body: &body };
+        let incoming = Incoming { caller: self.caller, name: &name, body: &body };
         let reply = to.router.answer(incoming).await;
         to.process.running().await;
         let said = reply.as_ref().map(|bytes| digest(bytes));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use forklog_core::{Env, Timestamp};
-use forklog_protocol::Address;
+use forklog_protocol::{Address, Caller};
 use tokio::sync::watch;
 
 use super::World;
@@ -22,6 +22,8 @@ pub enum Life {
 pub struct Process {
     pub world: Arc<World>,
     pub address: Address,
+    /// What its token would allow.
+    pub caller: Caller,
     life: watch::Sender<Life>,
     clock_error_seconds: Arc<AtomicI64>,
 }
@@ -31,6 +33,7 @@ impl Process {
         Self {
             world: world.clone(),
             address: Address(name.into()),
+            caller: Caller::Admin,
             life: watch::Sender::new(Life::Running),
             clock_error_seconds: Arc::default(),
         }

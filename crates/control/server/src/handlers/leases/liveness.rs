@@ -95,6 +95,7 @@ pub async fn revoke_ended_leases(leader: Arc<ShardLeader>) {
         let view = leader.shard.view();
         let look_up = async |lease: LeaseId| {
             leases::current(&view, lease).await?;
+            leader.holders.places.take(lease);
             let terms = leases::terms(&view, lease.session).await;
             terms.map(|terms| leader.holders.learn_ttl(lease, terms.ttl_ms))
         };

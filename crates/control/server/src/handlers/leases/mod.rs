@@ -1,5 +1,6 @@
 //! Calls that grant, use and end leases.
 
+pub(crate) mod activity;
 pub(crate) mod appends;
 pub(crate) mod lifetimes;
 pub(crate) mod liveness;

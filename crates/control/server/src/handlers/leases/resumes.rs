@@ -14,6 +14,7 @@ use forklog_protocol::api::{Resume, Resumed, Spawn, Spawned};
 
 use super::mounting::{Plan, Request};
 use crate::handlers::limits;
+use crate::sharing::Applicant;
 use crate::soft_state::Wanted;
 use crate::{Routes, ShardLeader};
 
@@ -22,7 +23,8 @@ pub fn register(routes: &mut Routes) {
     routes.on_keyed(|it: &Spawn| Scope::Session(it.from.session), |it| &it.key, spawn);
 }
 
-async fn resume(leader: Arc<ShardLeader>, call: Resume, attempt: Attempt) -> Result<Resumed> {
+async fn resume(leader: Arc<ShardLeader>, mut call: Resume, attempt: Attempt) -> Result<Resumed> {
+    let wait = call.wait.take();
     limits::check_ttl(call.ttl_ms)?;
     let call_key = IdempotencyKey::new(Scope::Session(call.session), &call.key, &call)?;
     let wanted = match (&call.host, &call.machine) {
@@ -33,6 +35,17 @@ async fn resume(leader: Arc<ShardLeader>, call: Resume, attempt: Attempt) -> Res
     let terms = Terms { ttl_ms: call.ttl_ms, owner: call.owner };
     let request = Request::new(&leader, call_key, attempt, wanted, terms, call.fsync).await;
     let _flight = leader.in_flight.enter(&call_key).await?;
+    let (session, limits) = (call.session, &Default::default());
+    let applicant = Applicant {
+        call_key: &call_key,
+        session,
+        count: 1,
+        replaces: Some(session),
+        wanted,
+        limits,
+        wait,
+    };
+    let admission = leader.admit(applicant).await?;
     let _admitted = leader.node.mounts.admit(1).await?;
 
     let mut txn = leader.begin_on(call.session).await?;
@@ -40,7 +53,7 @@ async fn resume(leader: Arc<ShardLeader>, call: Resume, attempt: Attempt) -> Res
         Some(repeat) => repeat,
         None => acquire(&request, &mut txn, &call).await,
     };
-    let (_, mut mounts) = request.carry_out(txn, plan).await?;
+    let (_, mut mounts) = request.carry_out(txn, admission.conclude(plan)).await?;
     Ok(mounts.remove(0))
 }
 
@@ -59,7 +72,8 @@ async fn acquire(request: &Request<'_>, txn: &mut Txn, call: &Resume) -> Result<
     request.acquire(txn, session.at_head(), vec![session]).await
 }
 
-async fn spawn(leader: Arc<ShardLeader>, call: Spawn, attempt: Attempt) -> Result<Spawned> {
+async fn spawn(leader: Arc<ShardLeader>, mut call: Spawn, attempt: Attempt) -> Result<Spawned> {
+    let wait = call.wait.take();
     limits::check_fork(call.count, &call.labels)?;
     limits::check_ttl(call.ttl_ms)?;
     if call.hosts.len() > FORK_COUNT_MAX as usize {
@@ -74,6 +88,17 @@ async fn spawn(leader: Arc<ShardLeader>, call: Spawn, attempt: Attempt) -> Resul
     let _flight = leader.in_flight.enter(&call_key).await?;
     // The parent may have been resumed with another since the first copy.
     request.recall_owner().await?;
+    let (count, limits) = (call.count, &call.limits);
+    let applicant = Applicant {
+        call_key: &call_key,
+        session: parent,
+        count,
+        replaces: None,
+        wanted,
+        limits,
+        wait,
+    };
+    let admission = leader.admit(applicant).await?;
     let servers = leader.node.cluster.roster().members.len();
     let awaited = matches!(wanted, Wanted::Anywhere)
         .then(|| leader.node.hosts.await_sessions(call.count as usize, servers));
@@ -96,7 +121,7 @@ async fn spawn(leader: Arc<ShardLeader>, call: Spawn, attempt: Attempt) -> Resul
         request.acquire(&mut txn, from, children).await
     }
     .await;
-    match request.carry_out(txn, plan).await {
+    match request.carry_out(txn, admission.conclude(plan)).await {
         Ok((position, children)) => {
             Ok(Spawned { parent, position, children, owner: request.owner() })
         }

@@ -79,11 +79,14 @@ async fn delete(
         let fenced = session.holder.clone().filter(|_| force).map(|it| (session.lease(), it.host));
         if force {
             leader.end_lease(&mut txn, &mut session).await?;
+            fenced.as_ref().inspect(|(lease, _)| leader.holders.places.note_forced_delete(*lease));
         }
         leader.delete(&mut txn, session).await.map(|()| fenced)
     }
     .await;
-    if let Some((lease, host)) = finish(txn, outcome).await? {
+    let fenced = finish(txn, outcome).await?;
+    leader.holders.places.give_up(id);
+    if let Some((lease, host)) = fenced {
         liveness::revoke(leader, lease, host.address).await;
     }
     Ok(Deleted { deleted: vec![id.to_string()] })

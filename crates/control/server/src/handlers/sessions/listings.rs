@@ -12,6 +12,7 @@ use forklog_protocol::{call, namespace};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
+use crate::handlers::leases::activity::commands_of;
 use crate::handlers::limits;
 use crate::handlers::namespaces::name_to_show;
 use crate::{Node, Routes, ShardLeader};
@@ -81,8 +82,12 @@ async fn show(leader: Arc<ShardLeader>, call: Show) -> Result<SessionInfo> {
 async fn show_lease(leader: Arc<ShardLeader>, ShowLease { lease }: ShowLease) -> Result<LeaseInfo> {
     let view = leader.shard.view();
     let read = async {
+        let mut commands = None;
         let (host, position, ended) = match leases::current(&view, lease).await {
-            Ok((session, holder)) => (Some(holder.host.name), Some(session.head), None),
+            Ok((session, holder)) => {
+                commands = commands_of(&leader.node, lease, &holder.host.address).await;
+                (Some(holder.host.name), Some(session.head), None)
+            }
             Err(error) if error.kind == ErrorKind::Fenced => {
                 let (cause, host) = endings::of(&view, lease).await?;
                 (host, leases::last_saved(&view, lease).await?, Some(LeaseEnd { cause }))
@@ -90,7 +95,7 @@ async fn show_lease(leader: Arc<ShardLeader>, ShowLease { lease }: ShowLease) ->
             Err(error) => return Err(error),
         };
         let live = ended.is_none() && leader.holders.is_live(lease);
-        Ok(LeaseInfo { lease, session: lease.session, host, position, live, ended })
+        Ok(LeaseInfo { lease, session: lease.session, host, position, live, ended, commands })
     };
     leader.confirmed(read.await).await
 }

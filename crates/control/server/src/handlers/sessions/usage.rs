@@ -21,6 +21,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
+use crate::handlers::namespaces::name_of;
 use crate::{Node, Routes, ShardLeader};
 
 const GROUPS_MAX: usize = 1000;
@@ -38,6 +39,7 @@ const GROUP_BYTES: usize = 128;
 enum By {
     Base,
     Family,
+    Namespace,
     Label(String),
 }
 
@@ -61,7 +63,8 @@ async fn usage(
     let by = match by.as_deref() {
         None | Some("base") => By::Base,
         Some("family") => By::Family,
-        Some(label) => By::Label(label.to_owned()),
+        Some("namespace") => By::Namespace,
+        Some(label) => By::Label(label.strip_prefix("label=").unwrap_or(label).to_owned()),
     };
     let (namespace, node, mut tally) = (namespace()?, &node, Tally::default());
     let calls =
@@ -74,7 +77,14 @@ async fn usage(
         bytes += usage.bytes;
         usage.groups.into_iter().for_each(|group| _ = tally.add(group));
     }
-    Ok(Usage { bytes, ..tally.largest(GROUPS_MAX) })
+    let mut groups = tally.largest(GROUPS_MAX).groups;
+    // The shards know only the numbers of namespaces.
+    for name in groups.iter_mut().filter_map(|group| group.name.as_mut()) {
+        if let (By::Namespace, Ok(number)) = (&by, name.parse()) {
+            *name = name_of(node, Namespace(number)).await?;
+        }
+    }
+    Ok(Usage { bytes, groups })
 }
 
 async fn shard_usage(
@@ -173,6 +183,9 @@ impl Count {
         let is_base = base.is_none() && family.shard == BASES_SHARD;
         let name = match &self.by {
             By::Label(label) => session.and_then(|session| session.labels.get(label).cloned()),
+            By::Namespace => Some(family.namespace())
+                .filter(|it| *it != Namespace::ROOT)
+                .map(|it| it.0.to_string()),
             _ if is_base => Some(BaseId(family).to_string()),
             By::Base => base.map(|base| base.to_string()),
             By::Family => Some(family.to_string()),

@@ -1,10 +1,13 @@
 //! The hosts that this server has heard of, directly or through other servers.
 //!
 //! `placement` chooses among those that `offers` finds able to take a session, in groups whose size
-//! `backlog` may lower. `cells` says which hosts share their caches.
+//! `backlog` may lower, and with an eye on their `memory`. `capacity` says how many they take in all,
+//! and `cells` which hosts share their caches.
 
 mod backlog;
+mod capacity;
 mod cells;
+mod memory;
 mod offers;
 mod placement;
 #[cfg(test)]
@@ -22,8 +25,8 @@ use forklog_protocol::api::{HostInfo, Limits};
 use forklog_protocol::node::{BaseHint, Heartbeat, HostRun};
 pub use offers::Demand;
 use parking_lot::Mutex;
-use placement::Rank;
-pub use placement::{ANY_HOST, Need, Wanted};
+pub use placement::{ANY_HOST, Granted, Need, Wanted};
+use placement::{Grant, Rank};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -47,8 +50,10 @@ struct State {
     by_address: Index<Address>,
     /// The hosts that have a runtime.
     by_usual_limits: Index<Limits>,
-    /// How many sessions this server has given each host without telling the other servers.
-    unannounced: BTreeMap<Arc<str>, usize>,
+    /// How many sessions this server has given each host without telling the other servers, by the
+    /// memory that they asked for.
+    unannounced: BTreeMap<(Arc<str>, u32), usize>,
+    surveys: capacity::Surveys,
     backlog: backlog::Backlog,
     cells: cells::Schedule,
     started: Instant,
@@ -63,8 +68,8 @@ struct Host {
     /// The newest, with the bases added that it has been given since.
     beat: Heartbeat,
     heard: Instant,
-    /// When servers gave it sessions that `beat` may not list.
-    grants: Vec<Instant>,
+    /// The sessions that servers gave it, and that `beat` may not list.
+    grants: Vec<Grant>,
     /// A call to it has failed since its last heartbeat.
     is_suspect: bool,
     /// Its place on the ring of hosts, which is the same on every server.
@@ -102,6 +107,7 @@ impl Hosts {
             by_usual_limits: Index(BTreeMap::new()),
             unannounced: BTreeMap::new(),
             backlog: Default::default(),
+            surveys: Default::default(),
             cells: cells::Schedule::new(),
             started: Instant::now(),
             tidied: Instant::now(),
@@ -249,7 +255,7 @@ impl State {
         // The leases that it has gained are the oldest grants, which must not count twice.
         let gained = beat.leases.len().saturating_sub(old.leases.len());
         host.grants.drain(..gained.min(host.grants.len()));
-        host.grants.retain(|granted| granted.elapsed() < GRANT_IN_TRANSIT);
+        host.grants.retain(|grant| grant.at.elapsed() < GRANT_IN_TRANSIT);
         host.tie_break = host.hash.wrapping_add(offset);
         (host.beat, host.heard, host.is_suspect) = (beat, Instant::now(), false);
         host.rerank(&mut self.ranked);

@@ -3,8 +3,9 @@
 use forklog_core::Error;
 use forklog_ledger::limits::Recorded;
 use forklog_protocol::api::Limits;
+use forklog_protocol::node::HostMemory;
 
-use super::{Host, Hosts, Need, State, Wanted};
+use super::{Host, Hosts, State, Wanted};
 
 /// What a session needs of a host.
 #[derive(Clone, Debug, Default)]
@@ -12,11 +13,19 @@ pub struct Demand {
     pub limits: Limits,
     /// A caller asked for some of them, so the session is known to be meant for containers.
     pub was_asked: bool,
+    /// It is 0 if the session has the cluster's default, which says nothing of what it needs.
+    pub asked_memory_mib: u32,
 }
 
 impl From<Recorded> for Demand {
     fn from(recorded: Recorded) -> Self {
-        Self { limits: recorded.in_force(), was_asked: !recorded.asked.is_empty() }
+        let asked_memory_mib =
+            recorded.asked.memory.map_or(0, |it| HostMemory::mebibytes(it.bytes));
+        Self {
+            limits: recorded.in_force(),
+            was_asked: !recorded.asked.is_empty(),
+            asked_memory_mib,
+        }
     }
 }
 
@@ -51,16 +60,16 @@ impl Host {
 
 impl State {
     /// The refusal of a session that none of the wanted hosts could take, even if it were idle.
-    pub(super) fn unsatisfied(&self, need: Need<'_>) -> Option<Error> {
-        let hosts = Vec::from_iter(self.by_name.values().filter(|host| match need.wanted {
+    pub(super) fn unsatisfied(&self, wanted: Wanted<'_>, demand: &Demand) -> Option<Error> {
+        let hosts = Vec::from_iter(self.by_name.values().filter(|host| match wanted {
             Wanted::Anywhere => true,
             Wanted::Machine(machine) => host.beat.machine == machine,
             Wanted::Named(names) => names.contains(&host.beat.host.name),
         }));
-        if hosts.is_empty() || hosts.iter().any(|host| self.satisfies(host, need)) {
+        if hosts.is_empty() || hosts.iter().any(|host| self.satisfies(host, wanted, demand)) {
             return None;
         }
-        let limits = &need.demand.limits;
+        let limits = &demand.limits;
         let offers = hosts.iter().filter_map(|host| Some((&host.name, host.beat.offer.as_ref()?)));
         let lacks = offers.map(|(name, offer)| (name, limits.beyond(&offer.most), &offer.most));
         let nearest = lacks.min_by_key(|(_, lacking, _)| lacking.to_string().matches('=').count());
@@ -74,7 +83,7 @@ impl State {
                 "start a host, or `forklog cluster up`, with --runtime runc",
             ),
         };
-        let message = match need.wanted {
+        let message = match wanted {
             Wanted::Anywhere => format!("no host can give the session {limits}: {lacking}"),
             _ => format!("no host that was asked for can give the session {limits}: {lacking}"),
         };
@@ -85,7 +94,7 @@ impl State {
     /// A session that nobody has given limits may only ever be mounted, which needs no runtime. It
     /// goes to a host with none if the caller chose that host, or if the cluster has no other kind.
     /// An `exec` there is refused, so it never runs under other limits than its siblings'.
-    pub(super) fn satisfies(&self, host: &Host, Need { demand, wanted, .. }: Need<'_>) -> bool {
+    pub(super) fn satisfies(&self, host: &Host, wanted: Wanted<'_>, demand: &Demand) -> bool {
         if host.beat.offer.is_some() {
             return host.can_give(&demand.limits);
         }

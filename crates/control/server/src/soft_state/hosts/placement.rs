@@ -5,15 +5,17 @@
 //! group stays on the host that wrote that data, and fetches nothing. And the others go to hosts
 //! that have the base cached. The last two hold only for a host not much fuller than the emptiest.
 //! No host gets more than half of a call's sessions while another has room, so that one death
-//! does not take a whole fork. A host that has lost the store comes after all others, whatever it has.
+//! does not take a whole fork. A host that has lost the store comes after all others, whatever it has,
+//! and one that is short of memory just before those. A large session goes where most memory is left.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use forklog_core::{Error, Result};
+use forklog_core::{Error, ErrorCode, Result};
 use forklog_ledger::hosts::Name;
 use forklog_protocol::Address;
 use forklog_protocol::node::{BaseHint, HostRun};
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::{Demand, Host, Hosts, State};
@@ -23,8 +25,10 @@ pub const ANY_HOST: &str = "any";
 /// A host that has the base is worth this many more sessions than one that lacks it. The fullest
 /// host decides when a storm ends, so this stays below a group of siblings.
 const CACHED_BASE_WORTH: usize = 3;
-/// Bounds the search among the hosts that have a base.
+/// Bounds the search among the hosts that have a base, or have memory.
 const CANDIDATES_MAX: usize = 64;
+/// With less room than this, a host could be overfilled by lone sessions from several servers.
+const NEARLY_FULL: usize = 16;
 
 /// Where a caller wants a session.
 #[derive(Clone, Copy)]
@@ -55,9 +59,31 @@ pub struct Need<'a> {
     pub demand: &'a Demand,
 }
 
+#[derive(Clone, Copy)]
+pub struct Grant {
+    pub at: Instant,
+    pub memory_mib: u32,
+}
+
+/// Sessions that a server has given a host, as it tells the other servers.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Granted {
+    pub host: String,
+    pub count: usize,
+    /// What each of them asked for.
+    pub memory_mib: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Health {
+    Good,
+    ShortOfMemory,
+    LostStore,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank {
-    has_lost_store: bool,
+    health: Health,
     is_suspect: bool,
     /// Its sessions over its power, or over its capacity if that is less, in units of 2^-32.
     fullness: u64,
@@ -65,11 +91,19 @@ pub struct Rank {
 }
 
 impl Host {
-    fn load(&self) -> usize {
+    fn health(&self) -> Health {
+        match (self.beat.has_lost_store, self.is_short_of_memory()) {
+            (true, _) => Health::LostStore,
+            (false, true) => Health::ShortOfMemory,
+            (false, false) => Health::Good,
+        }
+    }
+
+    pub(super) fn load(&self) -> usize {
         self.beat.leases.len() + self.grants.len()
     }
 
-    fn room(&self) -> usize {
+    pub(super) fn room(&self) -> usize {
         (self.beat.capacity as usize).saturating_sub(self.load())
     }
 
@@ -77,12 +111,16 @@ impl Host {
         let capacity = 100 * u64::from(self.beat.capacity.max(1));
         let hundredths = self.beat.power.map_or(capacity, |it| capacity.min(it.0.get().into()));
         let fullness = ((100 * load as u64) << 32) / hundredths;
-        let has_lost_store = self.beat.has_lost_store;
-        Rank { has_lost_store, is_suspect: self.is_suspect, fullness, tie_break: self.tie_break }
+        Rank {
+            health: self.health(),
+            is_suspect: self.is_suspect,
+            fullness,
+            tie_break: self.tie_break,
+        }
     }
 
-    fn grant(&mut self, count: usize) {
-        self.grants.extend(std::iter::repeat_n(Instant::now(), count));
+    fn grant(&mut self, count: usize, memory_mib: u32) {
+        self.grants.extend(std::iter::repeat_n(Grant { at: Instant::now(), memory_mib }, count));
     }
 
     /// Whether it would be as good as `other` with `sessions` fewer.
@@ -91,7 +129,7 @@ impl Host {
         Some(Rank { tie_break: 0, ..rank }) <= other.rank
     }
 
-    fn takes_sessions(&self) -> bool {
+    pub(super) fn takes_sessions(&self) -> bool {
         self.is_live() && !self.beat.draining && self.room() > 0
     }
 
@@ -124,10 +162,10 @@ impl Hosts {
         let mut chosen = Vec::with_capacity(turns.len());
         let mut shares = BTreeMap::<Arc<str>, usize>::new();
         while let Some(&turn) = turns.get(chosen.len()) {
-            let are_all_sick = state.ranked.first().is_some_and(|(rank, _)| rank.has_lost_store);
+            let best_health = state.ranked.first().map(|(rank, _)| rank.health);
             let below_half = |host: &Host| {
                 shares.get(&host.name).is_none_or(|had| *had < half)
-                    && (are_all_sick || !host.beat.has_lost_store)
+                    && Some(host.health()) <= best_health
             };
             let writer = state.writer(need, group).filter(|_| chosen.is_empty());
             let best = writer.or_else(|| state.best(need, turn, below_half));
@@ -135,38 +173,46 @@ impl Hosts {
                 for (name, share) in shares {
                     state.change(&name, |host| host.grants.truncate(host.grants.len() - share));
                 }
-                let unsatisfied = state.unsatisfied(need);
-                return Err(unsatisfied.unwrap_or_else(|| Self::why_none(state, need.wanted)));
+                return Err(state.refusal(need.wanted, need.demand));
             };
             let (name, share) = (host.name.clone(), shares.entry(host.name.clone()).or_default());
             let count = group.min(half.saturating_sub(*share).max(1));
             let count = count.min(host.room()).min(turns.len() - chosen.len());
+            let count = count.min(host.siblings_max(need.demand));
             *share += count;
             chosen.extend(std::iter::repeat_n(host.beat.host.clone(), count));
-            state.grant(&name, count, need.base);
+            state.grant(&name, count, need);
         }
-        if matches!(need.wanted, Wanted::Anywhere) && chosen.len() > 1 {
-            for (name, share) in shares {
-                *state.unannounced.entry(name).or_default() += share;
+        let are_siblings = matches!(need.wanted, Wanted::Anywhere) && chosen.len() > 1;
+        for (name, share) in shares {
+            let host = &state.by_name[&name];
+            if are_siblings || host.room() < NEARLY_FULL || host.finds_large(need.demand) {
+                *state.unannounced.entry((name, need.demand.asked_memory_mib)).or_default() +=
+                    share;
+                self.has_unannounced.notify_one();
             }
-            self.has_unannounced.notify_one();
         }
         Ok(chosen)
     }
 
     /// Waits for this server to place siblings, and gives how many went to each host since the
-    /// last call. Lone sessions are left out: they are too light to upset another server's choice.
-    pub async fn unannounced_grants(&self) -> Vec<(String, usize)> {
+    /// last call. Most lone sessions are left out: they are too light to upset another server's choice.
+    pub async fn unannounced_grants(&self) -> Vec<Granted> {
         self.has_unannounced.notified().await;
         let grants = std::mem::take(&mut self.state.lock().unannounced);
-        grants.into_iter().map(|(name, count)| (name.to_string(), count)).collect()
+        let granted = |((name, memory_mib), count): ((Arc<str>, _), _)| Granted {
+            host: name.to_string(),
+            count,
+            memory_mib,
+        };
+        grants.into_iter().map(granted).collect()
     }
 
     /// Counts sessions that another server has placed, until their hosts report them.
-    pub fn hear_grants(&self, grants: &[(String, usize)]) {
+    pub fn hear_grants(&self, grants: &[Granted]) {
         let state = &mut *self.state.lock();
-        for (name, count) in grants {
-            state.change(name, |host| host.grant((*count).min(host.room())));
+        for Granted { host, count, memory_mib } in grants {
+            state.change(host, |host| host.grant((*count).min(host.room()), *memory_mib));
         }
     }
 
@@ -193,7 +239,10 @@ impl Hosts {
 
     fn why_none(state: &State, wanted: Wanted<'_>) -> Error {
         let is_known = |name: &String| state.by_name.contains_key(name.as_str());
-        let none = |place: String| Error::unavailable(format!("{place} dead, draining or full"));
+        let none = |place: String| {
+            Error::unavailable(format!("{place} dead, draining or full"))
+                .with_code(ErrorCode::NoRoom)
+        };
         match wanted {
             Wanted::Anywhere if state.by_name.is_empty() => {
                 Error::unavailable("the cluster has no hosts").with_hint("start `forklog host`")
@@ -213,10 +262,15 @@ impl Hosts {
 }
 
 impl State {
+    /// Why no host takes the session.
+    pub(super) fn refusal(&self, wanted: Wanted<'_>, demand: &Demand) -> Error {
+        self.unsatisfied(wanted, demand).unwrap_or_else(|| Hosts::why_none(self, wanted))
+    }
+
     fn is_usable(&self, host: &Host, need: Need<'_>) -> bool {
         host.takes_sessions()
             && !need.except.contains(&host.beat.host)
-            && self.satisfies(host, need)
+            && self.satisfies(host, need.wanted, need.demand)
     }
 
     /// The host that wrote the data, unless it has a whole group more than the emptiest. A lone
@@ -227,6 +281,7 @@ impl State {
         names
             .iter()
             .filter_map(|name| self.by_name.get(name))
+            .filter(|host| !host.finds_large(need.demand))
             .find(|host| self.is_usable(host, need) && host.is_within(group - 1, emptiest))
     }
 
@@ -241,7 +296,13 @@ impl State {
         match wanted {
             Wanted::Anywhere => {
                 let preferred = |name: &Arc<str>| usable(name).filter(|host| is_preferred(host));
-                let emptiest = self.ranked.iter().find_map(|(_, name)| preferred(name))?;
+                let by_rank = self.ranked.iter().filter_map(|(_, name)| preferred(name));
+                let emptiest = by_rank.clone().next()?;
+                if emptiest.finds_large(need.demand) {
+                    let burden =
+                        |it: &&Host| (it.health(), it.is_suspect, it.burden_with(need.demand));
+                    return by_rank.take(CANDIDATES_MAX).min_by_key(burden);
+                }
                 let holders = self.by_base.0.get(&base);
                 let Some(holders) = holders.filter(|names| !names.contains(&emptiest.name)) else {
                     return Some(emptiest);
@@ -267,10 +328,10 @@ impl State {
         }
     }
 
-    fn grant(&mut self, name: &Arc<str>, count: usize, base: BaseHint) {
+    fn grant(&mut self, name: &Arc<str>, count: usize, Need { base, demand, .. }: Need<'_>) {
         self.by_base.insert(base, name);
         self.change(name, |host| {
-            host.grant(count);
+            host.grant(count, demand.asked_memory_mib);
             if let Err(index) = host.beat.bases.binary_search(&base) {
                 host.beat.bases.insert(index, base);
             }

@@ -1,5 +1,5 @@
 use forklog_core::LeaseId;
-use forklog_protocol::node::Power;
+use forklog_protocol::node::{HostMemory, Power};
 use tokio::time::sleep;
 
 use super::cells::CELL_HOSTS_MAX;
@@ -25,6 +25,7 @@ fn beat(name: impl ToString, load: usize) -> Heartbeat {
         peers_version: 0,
         offer: None,
         power: None,
+        memory: None,
     }
 }
 
@@ -215,4 +216,47 @@ async fn cells_are_bounded_kept_to_a_zone_and_changed_only_by_their_own_hosts() 
     };
     let (before, after) = (cells(3000).await, cells(2999).await);
     assert_eq!(before.difference(&after).count(), 1);
+}
+
+fn with_memory(name: &str, load: usize, available_gib: u32, asked_gib: u64) -> Heartbeat {
+    let memory = HostMemory {
+        total_mib: 126 << 10,
+        available_mib: available_gib << 10,
+        asked_mib: asked_gib << 10,
+    };
+    Heartbeat { memory: Some(memory), ..beat(name, load) }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_host_that_is_short_of_memory_gets_sessions_only_if_no_other_can() {
+    let hosts = table([with_memory("short", 0, 2, 0), with_memory("busy", 90, 60, 0)]);
+    assert_eq!(place(&hosts, base(0), 8).unwrap(), [("busy".to_owned(), 8)].into());
+    assert_eq!(sizes(place(&hosts, base(0), 8)), [2, 6]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_sessions_spread_by_memory_and_reserve_none() {
+    let hosts = table([
+        with_memory("a", 0, 120, 200),
+        with_memory("b", 30, 120, 0),
+        with_memory("c", 60, 120, 0),
+    ]);
+    let demand = &Demand { asked_memory_mib: 100 << 10, ..Demand::default() };
+    let need = Need { wanted: Wanted::Anywhere, base: base(0), writer: None, except: &[], demand };
+    let names = |count| {
+        let chosen = hosts.choose(need, &Vec::from_iter(0..count)).unwrap();
+        String::from_iter(chosen.into_iter().map(|host| host.name))
+    };
+    assert_eq!([names(1), names(1), names(2), names(6)], ["b", "c", "bc", "abcabc"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_summary_of_3000_hosts_is_short_and_starts_with_those_in_trouble() {
+    let hosts =
+        table((1..3000).map(|number| beat(number, 40)).chain([with_memory("short", 0, 1, 0)]));
+    let summary = hosts.summary();
+    assert_eq!(
+        (summary.known, summary.listed.len(), &*summary.listed[0].name),
+        (3000, 100, "short")
+    );
 }

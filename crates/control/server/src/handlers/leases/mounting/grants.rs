@@ -14,14 +14,14 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::Node;
-use crate::soft_state::GRANT_IN_TRANSIT;
+use crate::soft_state::{GRANT_IN_TRANSIT, Granted};
 
 /// A server makes at most one call in this time, however many servers and forks there are.
 const CALL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// How many sessions each host was given.
 #[derive(Serialize, Deserialize)]
-pub struct Grants(Vec<(String, usize)>);
+pub struct Grants(Vec<Granted>);
 call!(Grants => (), "server/grants", Binary, Admin);
 
 pub async fn receive(node: Arc<Node>, Grants(grants): Grants) -> Result<()> {

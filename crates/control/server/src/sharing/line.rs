@@ -1,0 +1,146 @@
+//! The calls that wait at one server, and those that it has let in and that have no leases yet.
+//!
+//! A waiting call holds no connection and no task. Its caller is told when to ask again, and leases
+//! are granted only while it asks. So a caller that has died is never given one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use forklog_core::{Namespace, ShardId};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::places::{self, Count, Counts};
+use super::policy::{Rank, Ticket, TicketId, Verdict};
+
+/// Only so many of a team's calls are judged at a time, and sent to the other servers.
+const HEAD_MAX: usize = 256;
+const TEAM_CALLS_MAX: usize = 200_000;
+/// Past this a server takes calls only for the head of a team's line, so no team can shut out another.
+const CALLS_MAX: usize = 500_000;
+const POLL_MIN: Duration = Duration::from_millis(200);
+const POLL_MAX: Duration = Duration::from_secs(10);
+/// The further back a call is, the less often it asks, so a long line costs little more than a short one.
+const POLL_PER_CALL_AHEAD: Duration = Duration::from_millis(5);
+/// A caller that is this late has left. If it has not, its `since_ms` gets it its place back.
+const LATENESS_MAX: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Line {
+    waiters: BTreeMap<TicketId, Waiter>,
+    /// Those of the waiters that have not been let in.
+    teams: BTreeMap<Namespace, TeamLine>,
+    /// The places of those that have, and of the calls that are now getting their leases.
+    promised: Counts,
+}
+
+#[derive(Default)]
+struct TeamLine {
+    order: BTreeMap<Rank, TicketId>,
+    leases: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct Waiter {
+    pub ticket: Ticket,
+    pub shard: ShardId,
+    pub verdict: Verdict,
+    /// How many calls of its team come first. Far back in the line it is an estimate.
+    pub ahead: u64,
+    pub joined: Instant,
+    /// When its caller should ask again.
+    pub due: Instant,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Length {
+    pub calls: u64,
+    pub leases: u64,
+    pub since_ms: u64,
+}
+
+/// As much of a line as the other servers need.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub heads: Vec<Ticket>,
+    pub lengths: BTreeMap<Namespace, Length>,
+    pub promised: Counts,
+}
+
+pub fn poll_interval(ahead: u64) -> Duration {
+    POLL_MAX.min(POLL_MIN + POLL_PER_CALL_AHEAD * ahead.min(u32::MAX.into()) as u32)
+}
+
+impl Line {
+    pub fn calls(&self) -> usize {
+        self.waiters.len()
+    }
+
+    pub fn is_full_for(&self, namespace: Namespace) -> bool {
+        let own = self.teams.get(&namespace).map_or(0, |team| team.order.len());
+        own >= TEAM_CALLS_MAX || own >= HEAD_MAX && self.waiters.len() >= CALLS_MAX
+    }
+
+    pub fn promise(&mut self, ticket: &Ticket, by: fn(u64, u64) -> u64) {
+        let trials = u64::from(!ticket.is_for_running_trial());
+        let count = Count { placed: ticket.count, trials, silent: 0 };
+        places::change(&mut self.promised, ticket.namespace, count, by);
+    }
+
+    pub fn insert(&mut self, waiter: Waiter) {
+        let ticket = waiter.ticket;
+        self.remove(ticket.id);
+        if waiter.verdict == Verdict::Admit {
+            self.promise(&ticket, u64::saturating_add);
+        } else {
+            let team = self.teams.entry(ticket.namespace).or_default();
+            team.order.insert(ticket.rank(), ticket.id);
+            team.leases += ticket.count;
+        }
+        self.waiters.insert(ticket.id, waiter);
+    }
+
+    pub fn remove(&mut self, id: TicketId) -> Option<Waiter> {
+        let waiter @ Waiter { ticket, .. } = self.waiters.remove(&id)?;
+        if waiter.verdict == Verdict::Admit {
+            self.promise(&ticket, u64::saturating_sub);
+        } else if let Some(team) = self.teams.get_mut(&ticket.namespace) {
+            team.order.remove(&ticket.rank());
+            team.leases -= ticket.count;
+            if team.order.is_empty() {
+                self.teams.remove(&ticket.namespace);
+            }
+        }
+        Some(waiter)
+    }
+
+    pub fn summary(&self) -> Summary {
+        let mut summary = Summary { promised: self.promised.clone(), ..Summary::default() };
+        for (namespace, TeamLine { order, leases }) in &self.teams {
+            let head = order.values().take(HEAD_MAX).map(|id| self.waiters[id].ticket);
+            let since_ms = head.clone().map(|ticket| ticket.since_ms).min().unwrap_or(u64::MAX);
+            let length = Length { calls: order.len() as u64, leases: *leases, since_ms };
+            summary.lengths.insert(*namespace, length);
+            summary.heads.extend(head);
+        }
+        summary
+    }
+
+    /// Drops the calls whose callers have left, and those of shards that another server now leads.
+    /// `calls_of` gives the length of a team's line in the whole cluster.
+    pub fn sweep(&mut self, led: &[ShardId], calls_of: impl Fn(Namespace) -> u64) {
+        let now = Instant::now();
+        let is_gone = |it: &&Waiter| now > it.due + LATENESS_MAX || !led.contains(&it.shard);
+        for id in Vec::from_iter(self.waiters.values().filter(is_gone).map(|it| it.ticket.id)) {
+            self.remove(id);
+        }
+        for (namespace, TeamLine { order, .. }) in &self.teams {
+            let (everywhere, here) = (calls_of(*namespace), order.len() as u64);
+            for (id, index) in order.values().zip(0..).skip(HEAD_MAX) {
+                if let Some(waiter) = self.waiters.get_mut(id) {
+                    waiter.ahead = index * everywhere / here;
+                }
+            }
+        }
+    }
+}

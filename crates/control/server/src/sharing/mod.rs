@@ -1,0 +1,43 @@
+//! Shares the cluster among teams: limits on their leases, and a queue for when it is full.
+//!
+//! No server is in charge. Each leader counts the `places` of its own shard, and keeps the `line` of
+//! calls that wait for one there. Servers send both to each other in `reports`. So each can put
+//! together a `view` of the whole cluster, and run the same `policy` on it. It then lets in those of
+//! the chosen calls that are its own, through `admission`. All of that is soft state, and only the
+//! `quotas` are stored. A waiting caller remembers its own place, so a server's death loses none.
+
+mod admission;
+mod endings;
+mod line;
+mod overview;
+mod places;
+mod policy;
+mod quotas;
+mod reports;
+mod upkeep;
+mod view;
+
+use std::sync::Arc;
+
+pub use admission::Applicant;
+use parking_lot::Mutex;
+pub use places::Places;
+pub use upkeep::keep_places;
+
+use crate::{Node, Routes};
+
+#[derive(Default)]
+pub struct Sharing {
+    view: Mutex<view::View>,
+    endings: Mutex<endings::Endings>,
+}
+
+pub fn register(routes: &mut Routes) {
+    quotas::register(routes);
+    routes.on_leader(admission::leave).on_any(reports::receive);
+    routes.on_any(overview::show).on_any(endings::list);
+}
+
+pub async fn run(node: Arc<Node>) {
+    futures::future::join(reports::send(&node), quotas::keep_fresh(&node)).await;
+}

@@ -1,0 +1,89 @@
+//! Tells the other servers of this one's leases and waiting calls.
+//!
+//! A report is whole, and its parts are read at one moment. So a late one shows a state that its
+//! server really had, and a lost one is made good by the next.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::{Result, ShardId};
+use forklog_protocol::{Address, call};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::line::Summary;
+use super::places::ShardCounts;
+use crate::Node;
+
+const INTERVAL: Duration = Duration::from_millis(100);
+/// A report that says nothing new is sent this often, and none is waited for longer.
+const REPEAT_AFTER: Duration = Duration::from_secs(2);
+const TICKS_PER_SWEEP: u64 = 10;
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    server: String,
+    shards: Vec<(ShardId, ShardCounts)>,
+    line: Summary,
+}
+call!(Report => (), "server/places", Binary, Admin);
+
+/// The last report that was sent to one server.
+struct Sent {
+    report: Arc<Report>,
+    at: Instant,
+    call: AbortOnDropHandle<()>,
+}
+
+impl Node {
+    pub(super) fn peers(&self) -> Vec<Address> {
+        self.servers().into_iter().filter(|server| server != self.address()).collect()
+    }
+}
+
+pub async fn receive(node: Arc<Node>, Report { server, shards, line }: Report) -> Result<()> {
+    let (roster, mut view) = (node.cluster.roster(), node.sharing.view.lock());
+    for (shard, counts) in shards {
+        if roster.leader_name(shard).is_some_and(|leader| *leader == server) {
+            view.hear_counts(shard, counts);
+        }
+    }
+    view.hear_line(server, line);
+    Ok(())
+}
+
+pub async fn send(node: &Node) {
+    let mut sent = std::collections::BTreeMap::<Address, Sent>::new();
+    for tick in 1_u64.. {
+        sleep(INTERVAL).await;
+        let (report, peers) = (Arc::new(advance(node, tick)), node.peers());
+        sent.retain(|peer, _| peers.contains(peer));
+        // One call at a time goes to each server, so that reports arrive in order.
+        let is_due = |last: &Sent| {
+            last.call.is_finished() && (last.report != report || last.at.elapsed() > REPEAT_AFTER)
+        };
+        for peer in peers {
+            if sent.get(&peer).is_none_or(is_due) {
+                let (net, to, body) = (node.net.clone(), peer.clone(), report.clone());
+                let call = async move { drop(timeout(REPEAT_AFTER, net.call(&to, &*body)).await) };
+                let call = AbortOnDropHandle::new(tokio::spawn(call));
+                sent.insert(peer, Sent { report: report.clone(), at: Instant::now(), call });
+            }
+        }
+    }
+}
+
+/// Moves this server's line on, and describes the result.
+fn advance(node: &Node, tick: u64) -> Report {
+    let mut view = node.sharing.view.lock();
+    let shards = view.refresh(node);
+    if view.line.calls() > 0 {
+        let lengths = view.plan(node).lengths.clone();
+        if tick.is_multiple_of(TICKS_PER_SWEEP) {
+            let led = Vec::from_iter(shards.iter().map(|(shard, _)| *shard));
+            view.line.sweep(&led, |team| lengths.get(&team).map_or(0, |length| length.calls));
+        }
+    }
+    Report { server: node.name().to_owned(), shards, line: view.line.summary() }
+}

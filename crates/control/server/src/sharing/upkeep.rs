@@ -1,0 +1,102 @@
+//! Keeps a shard's places true to its ledger.
+//!
+//! A transaction that grants or ends a lease may fail. So a place is freed, and an ending is told of,
+//! only once the ledger shows it. A lease that no heartbeat lists any more is looked up too.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
+use forklog_core::{EndCause, ErrorKind, LeaseId, Result};
+use forklog_ledger::{endings, leases};
+use futures::future::{join, join_all};
+use tokio::task::yield_now;
+use tokio::time::sleep;
+
+use crate::ShardLeader;
+
+const ENDINGS_GATHER: Duration = Duration::from_millis(25);
+const AUDIT_INTERVAL: Duration = Duration::from_secs(5);
+const READS_AT_ONCE: usize = 128;
+
+pub async fn keep_places(leader: Arc<ShardLeader>) {
+    join(follow_endings(&leader), audit(&leader)).await;
+}
+
+async fn follow_endings(leader: &ShardLeader) {
+    let places = &leader.holders.places;
+    loop {
+        places.until_endings().await;
+        sleep(ENDINGS_GATHER).await;
+        for_each(places.endings(), |lease| async move {
+            if conclude(leader, lease).await != Ok(true) {
+                places.note_not_ended(lease);
+            }
+        })
+        .await;
+    }
+}
+
+/// Says whether the lease is over.
+async fn conclude(leader: &ShardLeader, lease: LeaseId) -> Result<bool> {
+    let (places, view) = (&leader.holders.places, leader.shard.view());
+    match endings::as_recorded(&view, lease).await? {
+        Some((cause, host)) => {
+            let may_move = matches!(cause, EndCause::HostLost | EndCause::Drained);
+            let is_deleted = places.note_ended(lease, may_move) && cause == EndCause::Failed;
+            leader.node.note_ending(
+                lease,
+                if is_deleted { EndCause::Deleted } else { cause },
+                host,
+            );
+        }
+        None if is_current(leader, lease).await? => return Ok(false),
+        None => _ = places.note_ended(lease, false),
+    }
+    Ok(true)
+}
+
+async fn audit(leader: &ShardLeader) {
+    let places = &leader.holders.places;
+    // By now every live host has claimed its leases, so only those of silent ones are missing.
+    sleep(2 * HEARTBEAT_INTERVAL).await;
+    for_each(leader.node.hosts.leases_of_silent_hosts(leader.shard.id()), |lease| async move {
+        if is_current(leader, lease).await != Ok(false) {
+            places.take(lease);
+        }
+    })
+    .await;
+    places.note_complete();
+    loop {
+        sleep(AUDIT_INTERVAL).await;
+        let mut fallen_silent = Vec::new();
+        for (lease, was_silent) in places.expire() {
+            match (was_silent, leader.holders.last_heard(lease).elapsed() > 2 * LEASE_TERM) {
+                (false, true) => fallen_silent.push(lease),
+                (true, false) => places.set_silent(lease, false),
+                _ => {}
+            }
+        }
+        for_each(fallen_silent, |lease| async move {
+            match is_current(leader, lease).await {
+                Ok(false) => places.note_ending(lease),
+                Ok(true) | Err(_) => places.set_silent(lease, true),
+            }
+        })
+        .await;
+    }
+}
+
+async fn is_current(leader: &ShardLeader, lease: LeaseId) -> Result<bool> {
+    match leases::current(&leader.shard.view(), lease).await {
+        Err(error) if matches!(error.kind, ErrorKind::Fenced | ErrorKind::NotFound) => Ok(false),
+        found => found.map(|_| true),
+    }
+}
+
+async fn for_each<F: Future<Output = ()>>(leases: Vec<LeaseId>, work: impl Fn(LeaseId) -> F) {
+    for some in leases.chunks(READS_AT_ONCE) {
+        join_all(some.iter().copied().map(&work)).await;
+        yield_now().await;
+    }
+}

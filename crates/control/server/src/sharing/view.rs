@@ -1,0 +1,212 @@
+//! What one server knows of the whole cluster's leases and waiting calls, and its plan for them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use forklog_core::{Namespace, ShardId};
+use forklog_ledger::quotas::{Quota, Quotas};
+use tokio::time::Instant;
+
+use super::line::{Length, Line, Summary};
+use super::places::{self, Count, Counts, ShardCounts};
+use super::policy::{Margin, Obstacle, Room, Scope, Team, Ticket, Verdict};
+use crate::Node;
+
+/// Calls that arrive within this time are judged by one plan, so a storm costs few.
+const PLAN_LASTS: Duration = Duration::from_millis(50);
+/// By then the other servers have heard of a new waiter, and this one of all that are older.
+const NEWS_TAKES: Duration = Duration::from_millis(300);
+/// For this long, the others may have let in as much as this server has, without its knowing.
+const RECENT: Duration = Duration::from_millis(500);
+/// The calls of a dead server keep their places for this long, while their callers find another.
+const PEER_LASTS: Duration = Duration::from_secs(6);
+const STALLED_AFTER: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct View {
+    /// It is `None` until a team has been seen.
+    pub quotas: Option<Quotas>,
+    pub line: Line,
+    shards: BTreeMap<ShardId, ShardCounts>,
+    peers: BTreeMap<String, (Instant, Summary)>,
+    plan: Option<Plan>,
+    recent: Recent,
+    /// For each team that waits, and under `None` for the cluster: its leases, and since when it has
+    /// had that many.
+    unchanged: BTreeMap<Option<Namespace>, (u64, Instant)>,
+}
+
+pub struct Plan {
+    made: Instant,
+    pub room: Room,
+    pub lengths: BTreeMap<Namespace, Length>,
+}
+
+/// The leases that this server has lately let in with no wait.
+#[derive(Default)]
+struct Recent {
+    calls: VecDeque<(Instant, Namespace, Count)>,
+    by_team: Counts,
+    total: u64,
+}
+
+impl View {
+    pub fn quota_of(&self, namespace: Namespace) -> Quota {
+        self.quotas.as_ref().map(|quotas| quotas.of(namespace)).unwrap_or_default()
+    }
+
+    pub fn set_quotas(&mut self, quotas: Quotas) {
+        (self.quotas, self.plan) = (Some(quotas), None);
+    }
+
+    pub fn has_queue(&self) -> bool {
+        self.line.calls() > 0 || self.peers.values().any(|(_, line)| !line.heads.is_empty())
+    }
+
+    pub fn hear_line(&mut self, server: String, line: Summary) {
+        self.peers.insert(server, (Instant::now(), line));
+    }
+
+    /// While a new leader is still finding its leases, its predecessor's counts stand.
+    pub fn hear_counts(&mut self, shard: ShardId, new: ShardCounts) {
+        let known = self.shards.entry(shard).or_default();
+        if new.is_complete || !known.is_complete {
+            *known = new;
+            return;
+        }
+        for (namespace, count) in new.counts {
+            places::change(&mut known.counts, namespace, count, u64::max);
+        }
+    }
+
+    /// Reads the counts of the shards that this server leads, and gives them.
+    pub fn refresh(&mut self, node: &Node) -> Vec<(ShardId, ShardCounts)> {
+        self.peers.retain(|_, (heard, _)| heard.elapsed() < PEER_LASTS);
+        let leaders = node.leaders();
+        let own =
+            Vec::from_iter(leaders.iter().map(|it| (it.shard.id(), it.holders.places.counts())));
+        for (shard, counts) in &own {
+            self.hear_counts(*shard, counts.clone());
+        }
+        if !self.has_queue() {
+            self.unchanged.clear();
+        }
+        own
+    }
+
+    pub fn counts(&self) -> Counts {
+        let mut all = Counts::new();
+        for (namespace, count) in self.shards.values().flat_map(|shard| &shard.counts) {
+            places::change(&mut all, *namespace, *count, u64::saturating_add);
+        }
+        all
+    }
+
+    /// A call that can wait also allows for a call like itself at each other server.
+    pub fn margin(&mut self, node: &Node, ticket: &Ticket, can_wait: bool) -> Margin {
+        let Recent { calls, by_team, total } = &mut self.recent;
+        while let Some(&(_, namespace, count)) = calls.front().filter(|it| it.0.elapsed() > RECENT)
+        {
+            calls.pop_front();
+            places::change(by_team, namespace, count, u64::saturating_sub);
+            *total -= count.placed;
+        }
+        let others = node.cluster.roster().members.len().saturating_sub(1) as u64;
+        let team = by_team.get(&ticket.namespace).map_or(0, |count| count.placed);
+        match can_wait {
+            true => Margin {
+                team: others * (team + ticket.count),
+                cluster: others * (*total + ticket.count),
+            },
+            false => Margin { team: others * team, cluster: 0 },
+        }
+    }
+
+    pub fn note_admitted(&mut self, ticket: &Ticket) {
+        let count = Count { placed: ticket.count, ..Count::default() };
+        self.recent.calls.push_back((Instant::now(), ticket.namespace, count));
+        places::change(&mut self.recent.by_team, ticket.namespace, count, u64::saturating_add);
+        self.recent.total += ticket.count;
+    }
+
+    /// Judges the waiting calls, unless that has just been done, and gives what they leave.
+    pub fn plan(&mut self, node: &Node) -> &mut Plan {
+        let fresh = self.plan.take().filter(|plan| plan.made.elapsed() < PLAN_LASTS);
+        let plan = fresh.unwrap_or_else(|| self.make_plan(node));
+        self.plan.insert(plan)
+    }
+
+    fn make_plan(&mut self, node: &Node) -> Plan {
+        self.refresh(node);
+        let (own, mut counts) = (self.line.summary(), self.counts());
+        let (mut tickets, mut lengths) = (BTreeMap::new(), BTreeMap::<_, Length>::new());
+        // A call whose shard has moved may be in two lines, and this server's is then the newer.
+        for line in self.peers.values().map(|(_, line)| line).chain([&own]) {
+            tickets.extend(line.heads.iter().map(|ticket| (ticket.id, *ticket)));
+            for (namespace, count) in &line.promised {
+                places::change(&mut counts, *namespace, *count, u64::saturating_add);
+            }
+            for (namespace, more) in &line.lengths {
+                let sum =
+                    lengths.entry(*namespace).or_insert(Length { calls: 0, leases: 0, ..*more });
+                (sum.calls, sum.leases) = (sum.calls + more.calls, sum.leases + more.leases);
+                sum.since_ms = sum.since_ms.min(more.since_ms);
+            }
+        }
+        self.unchanged.retain(|team, _| team.is_none_or(|it| lengths.contains_key(&it)));
+        let mut room = self.room(node, counts);
+        let verdicts = room.serve(tickets.into_values().collect());
+        self.apply(verdicts, node.cluster.roster().members.len() > 1);
+        Plan { made: Instant::now(), room, lengths }
+    }
+
+    fn room(&mut self, node: &Node, mut counts: Counts) -> Room {
+        for namespace in self.quotas.iter().flat_map(|quotas| quotas.by_namespace.keys()) {
+            counts.entry(*namespace).or_default();
+        }
+        let is_counted = |shard| self.shards.get(shard).is_some_and(|it| it.is_complete);
+        let are_all_counted = node.shards().iter().all(is_counted);
+        let (mut all, mut teams) = (Count::default(), BTreeMap::new());
+        for (namespace, count) in counts {
+            all.combine(count, u64::saturating_add);
+            let Quota { leases, weight } = self.quota_of(namespace);
+            // After every server has restarted, a team could otherwise take its whole limit again.
+            let limit = leases.map(|limit| if are_all_counted { limit.into() } else { 0 });
+            let is_stalled = self.is_stalled(Some(namespace), count.leases());
+            let scope = Scope::new(limit, count.leases(), count.trials + count.silent, is_stalled);
+            teams.insert(namespace, Team { scope, weight });
+        }
+        let is_stalled = self.is_stalled(None, all.placed);
+        Room::new(
+            Scope::new(Some(node.hosts.capacity()), all.placed, all.trials, is_stalled),
+            teams,
+        )
+    }
+
+    fn is_stalled(&mut self, team: Option<Namespace>, leases: u64) -> bool {
+        let last = self.unchanged.entry(team).or_insert((leases, Instant::now()));
+        if last.0 != leases {
+            *last = (leases, Instant::now());
+        }
+        last.1.elapsed() > STALLED_AFTER
+    }
+
+    fn apply(&mut self, verdicts: Vec<(Ticket, Verdict)>, has_peers: bool) {
+        let mut waiting = BTreeMap::<Namespace, u64>::new();
+        for (ticket, verdict) in verdicts {
+            let ahead = waiting.entry(ticket.namespace).or_default();
+            if let Some(mut waiter) = self.line.remove(ticket.id) {
+                let is_too_new = has_peers && waiter.joined.elapsed() < NEWS_TAKES;
+                if waiter.verdict != Verdict::Admit && !(verdict == Verdict::Admit && is_too_new) {
+                    waiter.verdict = verdict;
+                }
+                waiter.ticket.has_turn |= verdict == Verdict::Gather && !is_too_new;
+                // Its team's limit has been lowered, and its turn must not outlast that wait.
+                waiter.ticket.has_turn &= verdict != Verdict::Wait(Obstacle::Quota);
+                waiter.ahead = *ahead;
+                self.line.insert(waiter);
+            }
+            *ahead += u64::from(verdict != Verdict::Admit);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+"""Waiting in the queue of a full cluster."""
+
+import asyncio
+import contextlib
+import dataclasses
+import logging
+import os
+import time
+from collections.abc import Awaitable, Callable
+from contextvars import ContextVar
+from typing import Any
+
+from ._servers import ON_DELAY, Servers
+from .errors import ForklogError, Invalid, Unavailable
+
+# A wait that is shorter than this is not worth a line.
+QUIET_FOR = 1.0
+# The place lapses by itself within seconds, so it is not worth waiting long to give it up.
+LEAVE_TIMEOUT = 2.0
+
+# A call that is shielded from cancellation leaves the queue once this event is set.
+GIVEN_UP = ContextVar[asyncio.Event | None]("GIVEN_UP", default=None)
+
+_log = logging.getLogger("forklog")
+
+
+@dataclasses.dataclass(frozen=True)
+class Wait:
+    """How a `resume` or a `spawn` waits for room. `wait=True` stands for the defaults."""
+
+    timeout: float | None = None
+    """After this many seconds in the queue the call raises `Unavailable`, and has done nothing."""
+    headroom: int = 0
+    """How many more leases the trial will need at once, if the cluster keeps fewer free."""
+    for_running_trial: bool = False
+    """Whether a running trial of another family needs the lease, as it does its verifier's."""
+
+
+def trial_wait(is_verifier: bool = False) -> Wait:
+    """How the adapters wait. Any trial may need one more lease, for a verifier or a `restore`."""
+    headroom = os.environ.get("FORKLOG_HEADROOM") or "1"
+    if not headroom.isdecimal():
+        raise Invalid(f"FORKLOG_HEADROOM must be a number of leases, and is {headroom!r}")
+    return Wait(headroom=int(headroom), for_running_trial=is_verifier)
+
+
+async def in_turn(
+    servers: Servers,
+    ask: Callable[[dict[str, Any]], Awaitable[Any]],
+    body: dict[str, Any],
+    session: str,
+    wait: bool | Wait,
+) -> Any:
+    """Sends `body` for as long as it is queued. It holds no connection between two tries."""
+    if not wait:
+        return await ask(body)
+    wait = wait if isinstance(wait, Wait) else Wait()
+    terms = {"headroom": wait.headroom, "for_running_trial": wait.for_running_trial}
+    began, is_shown = time.monotonic(), False
+
+    async def leave() -> None:
+        with contextlib.suppress(ForklogError, TimeoutError):
+            async with asyncio.timeout(LEAVE_TIMEOUT):
+                place = {"session": session, "key": body["key"]}
+                await servers.call_unnoticed("leave-queue", place)
+
+    while True:
+        try:
+            return await ask({**body, "wait": terms})
+        except Unavailable as error:
+            if error._queued is None:
+                raise
+            answer, queued = error, error._queued
+        terms["since_ms"], waited = queued["since_ms"], time.monotonic() - began
+        if waited >= QUIET_FOR and not is_shown:
+            _log.warning("%s is waiting, behind %d calls: %s", session, queued["ahead"], answer)
+            is_shown = True
+        left = float("inf") if wait.timeout is None else wait.timeout - waited
+        try:
+            if left <= 0:
+                raise answer
+            await pause(min(queued["retry_ms"] / 1000, left))
+        except (Unavailable, asyncio.CancelledError):
+            await servers.finish(leave())
+            raise
+
+
+async def pause(seconds: float) -> None:
+    """Sleeps between two tries, which is the one point at which a call can be given up cleanly."""
+    # A trial that runs out of time after this must not be scored as if it had been slow.
+    if (on_delay := ON_DELAY.get()) is not None:
+        on_delay(seconds)
+    if (given_up := GIVEN_UP.get()) is None:
+        await asyncio.sleep(seconds)
+        return
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(given_up.wait(), seconds)
+    if given_up.is_set():
+        raise asyncio.CancelledError
