@@ -383,5 +383,5 @@ def test_inspect_passes_its_own_checks_and_scores_a_task(lab):
 def test_the_adapters_have_their_frameworks_types():
     flags = f"--python-executable {TOOLS}/python --python-version 3.12"
     adapters = "src/forklog/{harbor,inspect_ai,mini_swe_agent,_compose,_compose_values}.py"
-    adapters += " examples/tree_search.py"
+    adapters += " src/forklog/swe_rex.py examples/tree_search.py"
     sh(f"{sys.executable} -m mypy {flags} {adapters} >&2", REPOSITORY / "python")

@@ -1,0 +1,126 @@
+"""A SWE-ReX deployment: `ForklogDeployment(image=NAME)`, in place of `DockerDeployment`.
+
+It runs SWE-ReX's own server in a session of `image`, and reaches it through a forwarded port.
+"""
+
+import asyncio
+import logging
+import secrets
+from collections.abc import Coroutine, Mapping
+from typing import Any, TypeVar, Unpack
+
+import aiohttp
+from swerex.deployment.abstract import AbstractDeployment
+from swerex.deployment.hooks.abstract import CombinedDeploymentHook, DeploymentHook
+from swerex.exceptions import DeploymentNotStartedError
+from swerex.runtime.abstract import IsAliveResponse
+from swerex.runtime.remote import RemoteRuntime
+
+from ._disposable import Container, DisposableSession
+from ._ports import AsyncForward
+from .blocking import _Facade
+from .client import LimitOptions
+
+T = TypeVar("T")
+
+# As under Docker, an image that lacks the server installs it. The script's arguments are its own.
+SERVER = """command -v swerex-remote > /dev/null && exec swerex-remote "$@"
+python3 -m pip install pipx && exec python3 -m pipx run swe-rex "$@" """
+ANSWER_TIMEOUT, POLL_INTERVAL = 30.0, 0.25
+
+
+class ForklogDeployment(AbstractDeployment):
+    def __init__(
+        self,
+        image: str,
+        *,
+        env: Mapping[str, str] | None = None,
+        port: int = 8000,
+        startup_timeout: float = 180,
+        logger: logging.Logger | None = None,
+        **limits: Unpack[LimitOptions],
+    ) -> None:
+        """`port` is the server's own, in its container."""
+        self.logger = logger or logging.getLogger(__name__)
+        self._hooks = CombinedDeploymentHook()
+        self._runtime: _Runtime | None = None
+        self._token, self._port, self._startup_timeout = secrets.token_hex(), port, startup_timeout
+        command = ["/bin/sh", "-c", SERVER, "sh", f"--auth-token={self._token}", f"--port={port}"]
+        limits.setdefault("network", "out")
+        self._wanted = Container(image, limits, command=command, env=env or {})
+
+    def add_hook(self, hook: DeploymentHook) -> None:
+        self._hooks.add_hook(hook)
+
+    @property
+    def runtime(self) -> RemoteRuntime:
+        if self._runtime is None:
+            raise DeploymentNotStartedError
+        return self._runtime
+
+    async def is_alive(self, *, timeout: float | None = None) -> IsAliveResponse:
+        return await self.runtime.is_alive(timeout=timeout)
+
+    async def start(self) -> None:
+        if self._runtime is None:
+            self._hooks.on_custom_step("Starting runtime")
+            await _apart(self._start())
+
+    async def stop(self) -> None:
+        """Deletes the session."""
+        runtime, self._runtime = self._runtime, None
+        if runtime is not None:
+            await _apart(_end(runtime.session, runtime.forward))
+
+    async def _start(self) -> None:
+        session = await DisposableSession.start(self._wanted, {"framework": "swe-rex"})
+        forward = None
+        try:
+            forward = await session.workspace.forward(self._port)
+            runtime = _Runtime(session, forward, self._token, self.logger)
+            async with asyncio.timeout(self._startup_timeout):
+                while not await runtime.is_alive():
+                    session.disturbance.check()
+                    await asyncio.sleep(POLL_INTERVAL)
+        except BaseException:
+            await _end(session, forward)
+            raise
+        self._runtime = runtime
+
+
+class _Runtime(RemoteRuntime):
+    def __init__(
+        self, session: DisposableSession, forward: AsyncForward, token: str, logger: logging.Logger
+    ) -> None:
+        host, port = f"http://{forward.host}", forward.port
+        super().__init__(
+            host=host, port=port, auth_token=token, timeout=ANSWER_TIMEOUT, logger=logger
+        )
+        self.session, self.forward = session, forward
+
+    async def _request(self, *arguments: Any, **options: Any) -> Any:
+        """A failure of forklog's takes the place of any answer or error, so no model sees it."""
+        try:
+            return await super()._request(*arguments, **options)
+        except aiohttp.ClientError:
+            await _apart(self._look_at_lease())
+            raise
+        finally:
+            self.session.disturbance.check()
+
+    async def _look_at_lease(self) -> None:
+        with self.session.watching():
+            await self.session.workspace.services()
+
+
+async def _apart(work: Coroutine[Any, Any, T]) -> T:
+    """SWE-agent makes an event loop for each call, which the lease and the port must outlast."""
+    return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(work, _Facade(None)._loop))
+
+
+async def _end(session: DisposableSession, forward: AsyncForward | None) -> None:
+    try:
+        if forward is not None:
+            await forward.close()
+    finally:
+        await session.end()
