@@ -1,13 +1,15 @@
-"""A Harbor agent that tries several commands at each step, and carries on from the best.
+"""A Harbor agent that tries 16 changes to a database at each step, and carries on from the best.
 
     PYTHONPATH=python/examples harbor run --path TASK --agent tree_search:TreeSearch \\
         --env forklog.harbor:ForklogEnvironment
 
-The task's image has `propose N`, which makes the Nth change, and `judge`, which prints a number.
-A real agent would ask a model for both.
+The task's entrypoint starts PostgreSQL, whose table `events` has the columns `c0` to `c15`, and
+`query.sql` is to be made fast. Each fork adds one index. A real agent would ask a model for ideas.
 """
 
 import asyncio
+import json
+import math
 
 from harbor.agents.nop import NopAgent
 from harbor.environments.base import BaseEnvironment
@@ -20,11 +22,14 @@ DEPTH, WIDTH = 2, 16
 
 
 async def attempt(fork: ForklogEnvironment, number: int) -> tuple[float, Checkpoint]:
-    await fork.exec(f"propose {number}")
-    value = float((await fork.exec("judge")).stdout or "-inf")
+    await fork.exec(f"psql -c 'CREATE INDEX ON events (c{number})'")
+    explained = await fork.exec('psql -Atc "EXPLAIN (FORMAT JSON) $(cat query.sql)"')
+    cost = math.inf
+    if explained.return_code == 0 and explained.stdout:
+        cost = json.loads(explained.stdout)[0]["Plan"]["Total Cost"]
     checkpoint = await fork.checkpoint()
     await fork.stop(delete=True)
-    return value, checkpoint
+    return cost, checkpoint
 
 
 class TreeSearch(NopAgent):
@@ -33,8 +38,8 @@ class TreeSearch(NopAgent):
     ) -> None:
         assert isinstance(environment, ForklogEnvironment)
         for _ in range(DEPTH):
-            # No process is forked, so the entrypoint starts the task's services in each fork.
+            # No process is forked, so the entrypoint starts the database again in each fork.
             forks = await environment.fork(WIDTH, entrypoint=True)
             tried = await asyncio.gather(*map(attempt, forks, range(WIDTH)))
-            _, best = max(tried, key=lambda it: it[0])
+            _, best = min(tried, key=lambda it: it[0])
             await environment.restore(best, entrypoint=True)

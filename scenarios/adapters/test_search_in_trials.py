@@ -7,13 +7,24 @@ from harness import Cluster, promise, sh
 from harness.labs import INSPECT, harbor_trial, in_lab, reward_of, verifier, with_programs
 
 EXAMPLE = Path(__file__).parents[2] / "python/examples/tree_search.py"
-TASK = '[environment]\ndocker_image = "task"\nnetwork_mode = "no-network"\nenv = {BEST = "11"}\n'
+TASK = """[environment]
+docker_image = "task"
+network_mode = "no-network"
+workdir = "/app"
+env = {PGUSER = "ann", PGDATABASE = "postgres", PGHOST = "localhost"}
+"""
 SERVICE = "services:\n default:\n  image: task\n  command: sleep infinity\n  network_mode: none\n"
-# Each change goes through a service, which alone writes to the data.
-PROGRAMS = """echo 'echo $1 > /tmp/ask; read done < /tmp/answer' > bin/propose
-echo 'grep -cx $BEST /data' > bin/judge; chmod +x bin/propose bin/judge"""
-SERVER = """rm -f /tmp/ask /tmp/answer; mkfifo /tmp/ask /tmp/answer
-while read it; do echo $it >> /data; echo > /tmp/answer; done <> /tmp/ask & exec "$@" """
+POSTGRES = """cp -r --parents /usr/share/postgresql/*/{*.*,extension/plpgsql*,t*} .
+cp /usr/lib/postgresql/*/lib/{plpgsql,dict_snowball}.so lib
+mkdir app; echo 'SELECT * FROM events WHERE c11 = 1 UNION ALL
+    SELECT * FROM events WHERE c5 = 2' > app/query.sql"""
+COLUMNS = ", ".join(f"n AS c{number}" for number in range(16))
+SERVER = f"""set -e; export PGDATA=/tmp/data; rm -f $PGDATA/postmaster.pid
+[ -d $PGDATA ] || su ann -c 'initdb --no-sync'
+su ann -c 'pg_ctl -t 600 -o --unix-socket-directories= start'
+psql -c 'CREATE TABLE IF NOT EXISTS events AS SELECT {COLUMNS} FROM generate_series(1, 9999) n'
+psql -c 'ANALYZE events'; touch /dev/shm/ready; exec "$@" """
+HEALTH = {"Test": ["CMD", "test", "-e", "/dev/shm/ready"], "Retries": 20}
 HELPERS = """
 import asyncio, dataclasses, forklog
 answer = []
@@ -28,9 +39,11 @@ def run(work):
 
 
 def test_the_example_is_scored_on_its_winner(cluster: Cluster) -> None:
-    script = with_programs("bash", "tar") + PROGRAMS
-    cluster.image(script, "--name=task", Entrypoint=["sh", "-c", SERVER, "sh"])
-    check = verifier('propose end; [ "$(echo $(cat /data))" = "11 11 end" ]')
+    programs = with_programs("bash", "tar", "initdb", "pg_ctl", "postgres", "psql")
+    script = f"PATH=$(ls -d /usr/lib/postgresql/*/bin | tail -1):$PATH\n{programs}{POSTGRES}"
+    cluster.image(script, "--name=task", Entrypoint=["sh", "-c", SERVER, "sh"], Healthcheck=HEALTH)
+    indexes = "SELECT indexname FROM pg_indexes WHERE tablename = 'events' ORDER BY 1"
+    check = verifier(f'[ "$(echo $(psql -Atc "{indexes}"))" = "events_c11_idx events_c5_idx" ]')
     sh(f"mkdir task; cd task; {check}", Path())
     shutil.copy(EXAMPLE, ".")
     trial = harbor_trial(cluster, TASK, "", "tree_search:TreeSearch")
