@@ -19,4 +19,4 @@
 - Sharing the image's pages cut a child from 283 to 45 MB, but gave wrong bytes after `MADV_DONTNEED` and `mremap`.
 - Restoring depends on inode numbers, and so on [the data path](overlay-data-path.md), which is not settled.
 
-**What there is instead.** A trial's fork can [run its entrypoint again](search-in-trials.md), and a checkpoint says how many processes it leaves behind. A cold start of a service cost 3 to 12 times the CPU of a restore.
+**What there is instead.** A session [records its services](how-sessions-start.md), and each lease starts them. They need no CRIU, and survive a merge, a host's death and gVisor, but lose open transactions and whatever an agent started without declaring it. A trial's fork can [run its entrypoint again](search-in-trials.md), and a checkpoint says how many processes it leaves behind. A cold start of a service cost 3 to 12 times the CPU of a restore.

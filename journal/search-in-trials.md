@@ -15,6 +15,6 @@
 
 Running processes are not forked. A checkpoint counts them, at the price of one command, so that their loss is not silent.
 
-An independent test restored checkpoints of eight damaged systems. With a file in place of `/etc`, the runtime failed to start the fork's container, which counted as forklog's failure and so let an agent void its 0. That is now refused as the task's own error, like a directory in place of `/etc/hosts`. The test also showed that an edit to `/etc/hosts` is gone after a `restore`, since no session saves that file. The manual now says so.
+An independent test restored checkpoints of eight damaged systems. With a file in place of `/etc`, the runtime failed to start the fork's container, which counted as forklog's failure and so let an agent void its 0. That is now refused as the task's own error, like a directory in place of `/etc/hosts`. The test also showed that an edit to `/etc/hosts` is gone after a `restore`, since no session saves that file. A checkpoint now [carries it](how-sessions-start.md).
 
-**Not done.** The task's variables, directory and user live in the adapter and not in the session, so a fork made with `forklog fork` still lacks them. A fork does not wait for room on a full cluster.
+**Not done.** A fork does not wait for room on a full cluster.

@@ -1,5 +1,6 @@
 """Reads the Compose file of an Inspect task, and refuses whatever one container cannot give."""
 
+import dataclasses
 import os
 from collections.abc import Mapping
 from pathlib import Path
@@ -37,7 +38,8 @@ def of_file(file: Path, metadata: Mapping[str, object]) -> tuple[str, Container]
             of_sample[name] = str(value)
     if not isinstance(document := load(file), dict):
         raise ValueError(f"{file} is not a Compose file")
-    return _of_document(document, file.parent, {**os.environ, **of_sample})
+    name, container = _of_document(document, file.parent, {**os.environ, **of_sample})
+    return name, dataclasses.replace(container, written=source)
 
 
 def of_object(config: ComposeConfig) -> tuple[str, Container]:

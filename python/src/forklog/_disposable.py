@@ -12,6 +12,7 @@ import os
 import re
 import time
 from collections.abc import Coroutine, Iterator, Mapping, Sequence
+from pathlib import PurePosixPath
 from signal import SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGKILL, SIGSEGV, SIGSYS, SIGTRAP
 from typing import Any, Self, Unpack, cast
 
@@ -24,9 +25,11 @@ from ._disturbance import SILENCE_MAX, Disturbance, Pace
 from ._exec import ExecOptions, StartOptions
 from ._output import CompletedCommand
 from ._servers import ON_DELAY
+from ._startup import StartupOptions
+from ._task_startup import ENTRYPOINT, recordable
 from .client import AsyncClient, LimitOptions
 from .errors import Fenced, Interrupted, Invalid, NotFound, TimedOut
-from .models import BaseInfo, Healthcheck, ImageInfo, Point
+from .models import BaseInfo, Healthcheck, ImageInfo, Point, Service
 from .workspace import AsyncWorkspace, Fsync
 
 # Both frameworks may block their event loop for a while, and with it the renewals.
@@ -53,6 +56,7 @@ ENTRYPOINT_WAIT, COMMAND_WAIT = 10.0, 1.0
 FAULTS = (SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP)
 HEALTH_POLL_INTERVAL = 0.5
 MESSAGE_BYTES_MAX = 4096
+HOSTS_BYTES_MAX = 1 << 20
 # A command that takes longer than this to die is held by an outage.
 DEATH_WAIT = 30.0
 SIGNAL_INTERVAL = 1.0
@@ -83,6 +87,10 @@ class Container:
     """Each of these fields takes the place of the image's, as in Docker."""
     tty: bool = False
     stdin_open: bool = False
+    commands_workdir: str | None = None
+    """Where the task's commands run, if that is not where its entrypoint does."""
+    written: str = ""
+    """The text of the task's own file. What is not in it may be a secret, and is never recorded."""
 
     @property
     def options(self) -> ExecOptions:
@@ -102,8 +110,8 @@ class DisposableSession:
         self.disturbance = disturbance
         self._main: asyncio.Task[None] | None = None
         self._probing: asyncio.Task[None] | None = None
-        self._wanted, self._main_words = wanted, _main_words(wanted, image)
-        self.has_entrypoint = bool(self._main_words)
+        self._wanted, self._entrypoint = wanted, _entrypoint(wanted, image)
+        self.has_entrypoint = self._entrypoint is not None
         self.has_ended, self._is_over = False, asyncio.Event()
         self._is_running = False
         self._is_fork = False
@@ -148,7 +156,10 @@ class DisposableSession:
             if wanted.architecture and found.image.architecture not in (None, wanted.architecture):
                 message = f"is for {found.image.architecture}, and not for {wanted.architecture}"
                 raise CannotStart(f"the image {wanted.base} {message}")
-            create = client.create(found.base, labels=fitted, **with_host_addresses(wanted.limits))
+            startup = _recorded(wanted, found.image)
+            create = client.create(
+                found.base, labels=fitted, **startup, **with_host_addresses(wanted.limits)
+            )
             creating = asyncio.create_task(create)
             session = await asyncio.shield(creating)
             workspace = await client.resume(session, host="any", ttl=ttl, fsync=fsync)
@@ -160,12 +171,18 @@ class DisposableSession:
         started._is_running = True
         return started
 
-    async def spawn(self, at: Point, count: int, *, entrypoint: bool) -> "list[DisposableSession]":
+    async def spawn(
+        self, at: Point, count: int, *, entrypoint: bool, hosts: bytes | None
+    ) -> "list[DisposableSession]":
         """Forks of `at` that have this session's limits, labels and disturbance."""
         own, forks = self.workspace, list[DisposableSession]()
+        services = _recorded(self._wanted, self.image)["services"] if entrypoint else None
+        changes = StartupOptions(services=services or {ENTRYPOINT: None})
 
         async def mount() -> None:
-            for child in await self.client.spawn(at, count, fsync=own.fsync, ttl=own.ttl):
+            for child in await self.client.spawn(
+                at, count, fsync=own.fsync, ttl=own.ttl, **changes
+            ):
                 client = _shared_client.acquire()
                 fork = DisposableSession(client, child, self.image, self._wanted, self.disturbance)
                 forks.append(fork)
@@ -180,7 +197,7 @@ class DisposableSession:
             mounting, boots = asyncio.create_task(mount()), list[asyncio.Task[None]]()
             try:
                 await asyncio.shield(mounting)
-                boots += (asyncio.create_task(it._boot_fork(entrypoint)) for it in forks)
+                boots += (asyncio.create_task(it._boot_fork(entrypoint, hosts)) for it in forks)
                 await asyncio.gather(*boots)
                 self.disturbance.check()
             except BaseException:
@@ -196,6 +213,17 @@ class DisposableSession:
             # Process 1 and its supervisors, which have its name, are forklog's own.
             if done.returncode == 0:
                 return sum(it != names.get(b"1", b"(init)") for it in names.values())
+        return None
+
+    async def read_hosts(self) -> bytes | None:
+        """Agents add names to `/etc/hosts`, which belongs to the container and so is not saved."""
+        with contextlib.suppress(Invalid, TimedOut):
+            options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT)
+            done = await self.exec(
+                "cat", "/etc/hosts", **options | {"output_limit": HOSTS_BYTES_MAX}
+            )
+            if done.returncode == 0 and not done.truncated:
+                return done.stdout
         return None
 
     async def end(self, *, keep: bool = False) -> None:
@@ -396,36 +424,42 @@ class DisposableSession:
             await asyncio.gather(running, return_exceptions=True)
 
     async def _boot(self, wanted: Container) -> None:
+        options = wanted.options | {"cwd": _workdir(wanted, self.image), "no_services": True}
         if wanted.workdir:
-            await self.require("mkdir", "-p", "--", wanted.workdir, user=0, cwd="/")
-        await self.require("/bin/sh", "-c", ":", **wanted.options)
+            as_root = ExecOptions(user=0, cwd="/", no_services=True)
+            await self.require("mkdir", "-p", "--", wanted.workdir, **as_root)
+        await self.require("/bin/sh", "-c", ":", **options)
         # From here on the task's own processes run.
         self._probing = asyncio.create_task(self._probe_for_outages())
         await self._start_services(wanted)
         self.disturbance.check()
 
-    async def _boot_fork(self, entrypoint: bool) -> None:
+    async def _boot_fork(self, entrypoint: bool, hosts: bytes | None) -> None:
         """The agent has had these files, so a service that now fails is no reason not to score."""
         self._is_fork = self._is_running = True
         self._probing = asyncio.create_task(self._probe_for_outages())
+        if hosts is not None:
+            options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT, no_services=True)
+            with contextlib.suppress(Invalid, TimedOut):
+                await self.exec("/bin/sh", "-c", "cat > /etc/hosts", **options | {"stdin": hosts})
         if entrypoint:
             with contextlib.suppress(CannotStart, Invalid):
                 await self._start_services(self._wanted)
 
     async def _start_services(self, wanted: Container) -> None:
-        if self._main_words:
-            await self._start_main(self._main_words, wanted)
+        if self._entrypoint is not None:
+            await self._start_main(self._entrypoint)
         inherited = self.image.healthcheck or Healthcheck(test=[])
         check = inherited.model_copy(update=wanted.healthcheck)
         await self._wait_until_healthy(check, wanted.options)
 
-    async def _start_main(self, words: list[str], wanted: Container) -> None:
+    async def _start_main(self, service: Service) -> None:
         begun, ready = asyncio.Event(), asyncio.Event()
-        self._main = asyncio.create_task(self._run_main(words, wanted, begun, ready))
+        self._main = asyncio.create_task(self._run_main(service, begun, ready))
         self._main.add_done_callback(lambda _: begun.set())
         self._main.add_done_callback(lambda _: ready.set())
         await begun.wait()
-        is_idle = tuple(words[-len(IDLE) :]) == IDLE
+        is_idle = tuple(service.command[-len(IDLE) :]) == IDLE
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(ready.wait(), ENTRYPOINT_WAIT if is_idle else COMMAND_WAIT)
         if not (ready.is_set() or self._is_fork):
@@ -446,29 +480,28 @@ class DisposableSession:
             done = await self.exec("/bin/sh", "-c", LIST_LEADERS, **options)
             self._is_main_idle |= _leaders(done.stdout).get(self._main_pid) in IDLE_PROGRAMS
 
-    async def _run_main(
-        self, words: list[str], wanted: Container, begun: asyncio.Event, ready: asyncio.Event
-    ) -> None:
+    async def _run_main(self, service: Service, begun: asyncio.Event, ready: asyncio.Event) -> None:
         """Under Docker its end is the container's, so the task then has no score."""
-        options = StartOptions(env=wanted.env, user=wanted.user, cwd=wanted.workdir, tty=wanted.tty)
-        options["output_limit"], tail = MESSAGE_BYTES_MAX, b""
+        wanted, revision = self._wanted, None
+        # These add what the session does not record.
+        whole = StartupOptions(env=wanted.env, user=wanted.user, services={ENTRYPOINT: service})
         try:
-            async with await self.workspace.start(*words, **options) as process:
-                if not (wanted.tty or wanted.stdin_open):
-                    await process.write(b"", close=True)
+            while True:
+                found = await self.workspace.services(after=revision, **whole)
                 begun.set()
-                async for printed in process:
-                    seen = (tail + printed.stdout + printed.stderr).replace(b"\r", b"")
-                    tail = seen[-len(READY) :]
-                    # A script that traces its commands prints the word too, but no line break.
-                    if f"{READY}\n".encode() in seen:
-                        ready.set()
-                done = await process.wait()
+                done = next(it for it in found.services if it.name == ENTRYPOINT)
+                # A script that traces its commands prints the word too, but no line break.
+                if f"{READY}\n" in done.output.replace("\r", ""):
+                    ready.set()
+                if done.exit is not None:
+                    break
+                revision = found.revision
             # Docker's process 1 would have ignored the agent's signal. An idle one is not missed.
             has_failed = done.out_of_memory or done.signal in FAULTS
             is_agents_doing = self._is_main_idle and not has_failed
             if not (done.signal and (ready.is_set() or is_agents_doing)):
-                raise CannotStart(f"its first command, {words}, {_describe(done)}")
+                how = f"exited with {done.exit}: {done.output[-MESSAGE_BYTES_MAX:].strip()}"
+                raise CannotStart(f"its first command, {service.command}, {how}")
         except Exception as failure:
             if not (self._is_fork and isinstance(failure, CannotStart | Invalid)):
                 self._record(failure)
@@ -504,7 +537,7 @@ class DisposableSession:
             await asyncio.sleep(HEALTH_POLL_INTERVAL)
 
 
-def _main_words(wanted: Container, image: ImageInfo) -> list[str]:
+def _entrypoint(wanted: Container, image: ImageInfo) -> Service | None:
     """The container's first command, unless it would only keep the container up."""
     # As in Docker, an entrypoint of the task's own also drops the image's command.
     entrypoint, command = wanted.entrypoint, wanted.command
@@ -517,7 +550,20 @@ def _main_words(wanted: Container, image: ImageInfo) -> list[str]:
         *((image.entrypoint if entrypoint is None else entrypoint) or ()),
         *(command or ()),
     ]
-    return [] if tuple(words) == IDLE else words
+    if tuple(words) in (IDLE, ()):
+        return None
+    workdir = _workdir(wanted, image)
+    return Service(command=words, workdir=workdir, tty=wanted.tty, stdin_open=wanted.stdin_open)
+
+
+def _workdir(wanted: Container, image: ImageInfo) -> str:
+    return str(PurePosixPath("/", image.working_dir, wanted.workdir or ""))
+
+
+def _recorded(wanted: Container, image: ImageInfo) -> StartupOptions:
+    written = "\n".join([wanted.written, *(image.entrypoint or ()), *(image.cmd or ()), *IDLE])
+    workdir = wanted.commands_workdir or wanted.workdir
+    return recordable(written, wanted.env, workdir, wanted.user, _entrypoint(wanted, image))
 
 
 def _default_fsync() -> Fsync:

@@ -215,7 +215,15 @@ class ForklogEnvironment(BaseEnvironment):
 
     async def _start(self, disturbance: Disturbance) -> None:
         labels = {"framework": "harbor", "task": self.environment_name, "trial": self.session_id}
-        wanted = Container(self._base, self._limits(), env=self._startup_env())
+        own = self.task_env_config
+        written = "\n".join([own.workdir or "", *own.env, *own.env.values()])
+        wanted = Container(
+            self._base,
+            self._limits(),
+            env=self._startup_env(),
+            commands_workdir=own.workdir,
+            written=written,
+        )
         ttl, fsync = self.options.ttl, self.options.fsync
         session = await DisposableSession.start(wanted, labels, ttl, disturbance, fsync)
         self._started = Branch(session)

@@ -43,7 +43,7 @@ class ForklogEnvironment(DockerEnvironment):
         if refused := [it for it in config.run_args if it != "--rm"]:
             raise CannotStart(f"forklog cannot follow {refused}: set `cpus`, `memory` or `network`")
         limits = LimitOptions(cpus=config.cpus, memory=config.memory, network=config.network)
-        wanted = Container(config.image, limits, workdir=config.cwd)
+        wanted = Container(config.image, limits, workdir=config.cwd, written=config.cwd)
         starting = DisposableSession.start(wanted, {"framework": "mini-swe-agent"})
         self._session = self._runner._run(starting)
         _UNDELETED[self._session] = self._runner

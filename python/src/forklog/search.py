@@ -16,6 +16,8 @@ class Checkpoint:
     at: Point
     processes: int | None
     """How many were running, none of which is saved. `None` if the task has broken its shell."""
+    hosts: bytes | None = dataclasses.field(default=None, repr=False)
+    """Its `/etc/hosts`, which no session saves."""
 
 
 class Branch:
@@ -31,9 +33,9 @@ class Branch:
 
     async def checkpoint(self) -> Checkpoint:
         session = self.session
-        processes = await session.count_processes()
+        processes, hosts = await session.count_processes(), await session.read_hosts()
         with session.watching():
-            checkpoint = Checkpoint(await session.workspace.sync(), processes)
+            checkpoint = Checkpoint(await session.workspace.sync(), processes, hosts)
         self._checkpoints.add(checkpoint)
         return checkpoint
 
@@ -73,7 +75,9 @@ class Branch:
                 "the task has an entrypoint, which may overwrite the agent's work if it runs again",
                 "give `entrypoint=True` to run it again, or `False` to go without its services",
             )
-        sessions = await self.session.spawn(checkpoint.at, count, entrypoint=bool(entrypoint))
+        sessions = await self.session.spawn(
+            checkpoint.at, count, entrypoint=bool(entrypoint), hosts=checkpoint.hosts
+        )
         if self._first._has_ended:
             await asyncio.gather(*(it.end() for it in sessions))
             raise Invalid("the trial has ended")
