@@ -1,9 +1,9 @@
 //! Ends the terms that no leader stays in office long enough to see out.
 //!
-//! A new leader grants every lease a full term, since renewals are not stored. If the leader before
-//! it also left with leases unrenewed, it marks each one with the time of a clock that leaders hand on.
+//! A new leader grants every lease a full term, since renewals are not stored. If few are unrenewed, or
+//! the leader before it also left some so, it marks each with the time of a clock that leaders hand on.
 //! A renewal removes its lease's mark before it is answered. So a mark that is a term old proves that
-//! leaders have waited for a whole term, and a lone failover writes nothing for each lease.
+//! leaders have waited for a whole term, and a busy shard's lone failover writes nothing for each lease.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,22 +19,26 @@ use tokio::time::sleep;
 use crate::ShardLeader;
 use crate::handlers::NO_FAMILY_LOCK;
 
-const TICK: Duration = Duration::from_millis(500);
+const TICK_MIN: Duration = Duration::from_millis(100);
+const TICK_MAX: Duration = Duration::from_millis(500);
+/// So many marks add little to the slot that stores the clock.
+const FEW_LEASES: usize = 64;
 /// A client may need several seconds to find each new leader, so no shorter term is handed on.
 const TERM_MIN: Duration = Duration::from_secs(20);
 /// The clock is stored ever more seldom, so a leader's successor misses at most this part of its time.
-const PARTS: u32 = 8;
+const PARTS: u32 = 32;
 
 pub async fn keep_watch(leader: Arc<ShardLeader>) {
     let (holders, mut inherited) = (&leader.holders, None);
     let (mut watched, mut looked) = (Duration::ZERO, holders.term_clock());
     let (mut stored, mut marks) = (None, BTreeMap::new());
     loop {
-        sleep(TICK).await;
+        let tick = (watched / PARTS).clamp(TICK_MIN, TICK_MAX);
+        sleep(tick).await;
         leader.node.stalled_renewals.settled().await;
         // Time for which this process was frozen does not count.
         let now = holders.term_clock();
-        watched += (now - std::mem::replace(&mut looked, now)).min(TICK * 5 / 4);
+        watched += (now - std::mem::replace(&mut looked, now)).min(2 * tick);
         if inherited.is_none() {
             inherited = leader.shard.row::<Watch>(()).await.ok().map(Option::unwrap_or_default);
         }
@@ -51,7 +55,8 @@ pub async fn keep_watch(leader: Arc<ShardLeader>) {
             *stored = watch;
         }
         let known = std::mem::take(&mut marks);
-        for (lease, term) in unrenewed.into_iter().filter(|_| inherited.is_unfinished) {
+        let should_mark = inherited.is_unfinished || unrenewed.len() <= FEW_LEASES;
+        for (lease, term) in unrenewed.into_iter().filter(|_| should_mark) {
             let since_ms = match known.get(&lease) {
                 Some(since_ms) => Ok(*since_ms),
                 None => mark(&leader, lease, clock_ms).await,
