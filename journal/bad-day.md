@@ -12,7 +12,7 @@ The 120,000 sessions started in 24 to 27 s. In calm a save took 65 ms at the med
 
 | fault | each run | goal |
 |---|---|---|
-| one server is killed | 1.95 s added | 3 |
+| one server is killed | 1.95 and 1.80 s added | 3 |
 | all restart | normal after 5 and 5 s; 7 s with a million packs | 10 |
 | a third of the hosts die | all run after **26.6** and **18.1** s; the others' p99 is **43** and **58** times calm | 15; 3 |
 | a zone goes silent | **24.9** s; **31** times calm | 15; 3 |
@@ -30,6 +30,8 @@ No live server was dropped. Four runs reached their end, and read back the last 
 ## What bounds the misses
 
 **Takeovers are bound by the servers' CPU.** They were 93% busy, and the profile is flat: `memmove` has 5% of their samples, MD5 4%, `memcmp` 3%. About 5 spare cores for 18 to 27 s make 2 to 3 ms for a takeover and its first save. So 15 s needs 8 spare cores. The bystanders suffered because admission let in as many resumes as saves.
+
+So a resume now also waits behind the saves that are queued. In one run with the seed of the 18.1 s, the others' p99 fell from 58 times calm to 11, and their worst wait from 14.2 s to 3.7. The takeovers took 23.1 s. Both goals are still missed, and `zone` was not run again.
 
 **The outage** leaves 120,000 saves waiting. At about 1 ms each, 12 cores need 10 s.
 

@@ -85,7 +85,9 @@ The figures for 0.5 here are from another machine, of 16 cores.
 | 30,000 saves of 40 KB wait out an outage on two servers | 4,936 MiB; each sent 34 times a minute | 920 MiB; 5 times | 138–151 |
 | 13,300 takeovers, with three servers on 2 cores | 18 s; a live server dropped | 21.5 s; none dropped | 124–149 |
 
-## What is still missed
+## What was still missed then
+
+[A bad day](bad-day.md) and [the shorter takeover](shorter-takeover.md) take these up.
 
 - **The goal of 10 s.** At 120,000 sessions, under 2,000 saves were answered in the first 10 s, which left 46,000 waiting. The
   servers then reached 8,400 saves a second at best, against 6,000 that are offered in calm. A profile of step 2 during

@@ -122,3 +122,16 @@ after the table filled, so it does not show the heap levelling off.
 A soak of 28 minutes with a development build, on a machine at a load of over 100, met 1,142 faults and 59,822 calls. The lasting host's levels were 75, 104, 113 and 119 MiB, so it still rose, by less in each quarter. That passes the rule, and shows neither a leak nor an end. No fix was tried, and there is no expected failure, since no run short enough for CI tells the two apart.
 
 The run failed on directories for mounts, because it counted [tombstones](bugs/zombie-remakes-its-path.md). It now leaves links out. It also flagged the cache of a host that had been wiped, and 4 of 42 calls on lapsed leases: each a `get` that was `fenced` with no position.
+
+## An hour with fewer arenas
+
+Two hosts ran side by side on 32 cores, with a development build, caches of 16 MiB and no faults or containers. Each had 22,648 leases that read and wrote five files. Mean anonymous MiB:
+
+| jemalloc's arenas | by quarter of an hour | at the end |
+|---|---|---|
+| four for each core, its default | 96, 105, 115, 116 | 116 |
+| four in all | 71, 80, 87, 87 | 86 |
+
+Both rise by 7 to 10 MiB a quarter, as the soaks did, and both stop in the third, which is when the table of ended leases reaches its 16,384. So the arenas explain 28 MiB of the level, and not the growth. That is only a quarter of an hour of flatness, and says nothing of faults.
+
+`_RJEM_MALLOC_CONF=narenas:4` did not slow the servers in one full `bench recovery`. It is not the default, because its cost for a host's bulk writes was not measured.

@@ -1,4 +1,4 @@
-# A server that keeps restarting starts every term anew (open)
+# A server that keeps restarting started every term anew
 
 **Found by** a lead from a review, and then shown on the real program.
 
@@ -16,6 +16,10 @@ Nothing is lost, and `--takeover` gets the session.
 
 **Cause.** Renewals and heartbeats are kept in memory, so a new leader must grant a full term. A server that joins takes its share of the shards at once, however short its last run was. A server that has just lost its only peer also takes no host for dead for 5 s.
 
-**Fix.** None was tried. Storing each renewal would mend the `--ttl`, at a commit for each. A new leader could count a host's silence from what its server heard before, but a server that was itself cut off would then end live leases.
+**Fix.** Leaders hand on a clock, which runs while they could take renewals. A leader whose predecessor also left with leases unrenewed marks each of those with that clock's time, and a renewal removes its mark before it is answered. A mark that is a term old, and at least 20 s, ends the term. A lone failover writes only the clock, at ever longer intervals.
 
-**Test.** `scenarios/nodes/test_crash_loops.py` has the expected failure, for the `--ttl`.
+**What was rejected.** Storing each renewal costs a commit for each, always. Marking at every failover costs two for each of 120,000 leases, just when the servers have least to spare.
+
+**What is left (open).** A dead host's session can still stay `held`. A new leader could count a host's silence from what earlier ones heard, but one that was itself cut off would then end live leases, which loses writes.
+
+**Test.** `a_term_ends_although_its_server_keeps_restarting_and_a_renewed_one_does_not` in `crates/testbed/sim/tests/lost_hosts.rs` gives a term of 30 s under 40 s of service. With restarts of a second every 3 s, it ended after 42 to 45 s in all. `scenarios/nodes/test_crash_loops.py` shows that it ends on the real program.

@@ -16,4 +16,10 @@ Whatever is unclear keeps the lease, as before: an object that cannot be read, n
 
 **Test.** `a_dead_hosts_leases_lapse_while_an_outsider_speaks_for_a_live_one` in `crates/testbed/sim/tests/lost_hosts.rs`.
 
-**Cost.** Servers need to write one more key. In the first 40 s or so of a split, a dead host's leases still wait. The fourth independent test of the core measured 12 to 47 s. `test_a_killed_hosts_leases_lapse_soon_in_a_split` in `scenarios/nodes/test_partial_splits.py` is expected to fail for that. No shorter wait was tried, since each hole in this one has lost writes.
+**Cost.** Servers need to write one more key. A host that is merely silent still keeps its leases for some 40 s.
+
+**A host whose port refuses** waits less: 7.1 to 9.8 s over 8 seeds of `a_killed_hosts_leases_lapse_soon_in_a_split`. The long wait had also covered for not knowing how old a word was. Now a leader notes the roster's revision as it reads, so a word with a later revision was written after that moment. Words give each host's silence. The lease lapses once every word dates from a full lease term into the host's silence, and none has heard it for a term.
+
+Hosts could instead write their own signs of life to the store. That needs new rights for their keys, and fails a host that has lost the store as well.
+
+The price is that a live host loses its leases if a firewall rejects the members' calls to it, the servers are split, and it also takes over 7 s to reach an outsider. `a_host_that_members_find_refusing_keeps_its_leases_through_an_outsider` has the first two.
