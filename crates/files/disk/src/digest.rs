@@ -12,7 +12,6 @@ use forklog_tree::Inode;
 use futures::TryStreamExt;
 
 use crate::draft::Draft;
-use crate::fingerprint::{add, add_name, add_xattrs};
 use crate::import::{Part, draft_of};
 use crate::root::Root;
 use crate::scan::{Found, scan};
@@ -77,4 +76,21 @@ pub async fn digest_directory(dir: &Path) -> Result<Digest> {
         batch.iter().for_each(|part| digest.add_part(part));
     }
     Ok(digest.finish())
+}
+
+fn add_name(hasher: &mut Hasher, found: &Found) {
+    add(hasher, &found.parent.to_le_bytes());
+    add(hasher, found.name().map_or(&[], |name| name));
+}
+
+fn add_xattrs(hasher: &mut Hasher, mut xattrs: Xattrs) {
+    xattrs.sort();
+    for (name, value) in xattrs {
+        add(hasher, &name);
+        add(hasher, &value);
+    }
+}
+
+fn add(hasher: &mut Hasher, field: &[u8]) {
+    hasher.update(&field.len().to_le_bytes()).update(field);
 }

@@ -4,7 +4,6 @@ mod archive;
 mod digest;
 mod draft;
 mod export;
-mod fingerprint;
 mod finish;
 mod git_hook;
 mod git_index;
@@ -30,7 +29,6 @@ use tokio::sync::Semaphore;
 pub use archive::{ArchiveOptions, ArchivePlan, digest_archive, import_archive};
 pub use digest::digest_directory;
 pub use export::{ExportOptions, Exported, export};
-pub use fingerprint::Scanned;
 pub use git_index::GitOwner;
 pub use image::{
     Claims, DOCUMENT_BYTES_MAX, INDEX_TYPES, MANIFEST_TYPES, RemoteImage, Repository, layers_of,

@@ -2,7 +2,6 @@
 
 mod archives;
 mod directories;
-mod fingerprints;
 mod git_index;
 mod git_links;
 mod images;
