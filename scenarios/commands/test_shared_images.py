@@ -2,10 +2,22 @@
 
 import hashlib
 import os
+import subprocess
+from collections.abc import Callable
 from pathlib import Path
 from threading import Event
 
-from harness import Cluster, Reply, Request, Scene, eventually, promise
+from harness import (
+    TRIGGER,
+    Cluster,
+    Reply,
+    Request,
+    Scene,
+    eventually,
+    known_issue,
+    promise,
+)
+from harness.processes import Marked
 
 
 def image_with_data(scene: Scene, cluster: Cluster) -> tuple[str, bytes, str]:
@@ -14,6 +26,21 @@ def image_with_data(scene: Scene, cluster: Cluster) -> tuple[str, bytes, str]:
     Path("data").write_bytes(data)
     image = cluster.image(f"cp {scene.directory}/data data")
     return image, data[12 << 20 :][:32], hashlib.md5(data).hexdigest()
+
+
+def holding(scene: Scene, mark: bytes) -> tuple[Callable[[Request], Reply], Event, Event]:
+    """A rule that holds back the reads of packs that have `mark`, and its two events."""
+    is_held, may_go = Event(), Event()
+    scene.cleanup.callback(may_go.set)
+
+    def hold(request: Request) -> Reply:
+        reply = request.forward()
+        if request.method == "GET" and "packs/" in request.path and mark in reply.body:
+            is_held.set()
+            may_go.wait()
+        return reply
+
+    return hold, is_held, may_go
 
 
 def test_an_image_is_kept_from_collection_until_its_users_are_deleted(scene: Scene) -> None:
@@ -45,17 +72,7 @@ def test_an_image_is_kept_from_collection_until_its_users_are_deleted(scene: Sce
 def test_a_wait_in_an_image_is_excused_and_outlasts_an_upgrade(scene: Scene) -> None:
     cluster, proxy = scene.up_behind_proxy("--runtime=runc")
     image, mark, digest = image_with_data(scene, cluster)
-    is_held, may_go = Event(), Event()
-    scene.cleanup.callback(may_go.set)
-
-    def hold(request: Request) -> Reply:
-        reply = request.forward()
-        if request.method == "GET" and mark in reply.body:
-            is_held.set()
-            may_go.wait()
-        return reply
-
-    proxy.rule = hold
+    proxy.rule, is_held, may_go = holding(scene, mark)
     reader, sibling, flag = cluster.resume(), cluster.resume(), f"--image={image}"
     cluster.exec(sibling, "echo own > /etc/passwd; rm /data", flag).ok()
     script = "cat /data > /copy"
@@ -69,3 +86,50 @@ def test_a_wait_in_an_image_is_excused_and_outlasts_an_upgrade(scene: Scene) -> 
     done = cluster.exec(reader, "md5sum /copy; grep -c ann /etc/passwd")
     promise(done.out == f"{digest}  /copy\n1\n", done)
     promise(cluster.exec(cluster.resume(), "md5sum /data", flag).out.startswith(digest))
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A command that sleeps can outlast its time limit and be scored, while another lease on"
+    " its host waits for the store in the same `--image`.",
+)
+def test_a_siblings_wait_in_an_image_extends_no_time_limit(scene: Scene) -> None:
+    cluster, proxy = scene.up_behind_proxy("--runtime=runc")
+    image, mark, _ = image_with_data(scene, cluster)
+    reader, sleeper, flag = cluster.resume(), cluster.resume(), f"--image={image}"
+    cluster.exec(sleeper, "true", flag).ok()
+    proxy.rule, is_held, _ = holding(scene, mark)
+    if TRIGGER:
+        cluster.start("exec", reader.lease, flag, "--", "md5sum", "/data")
+        eventually(is_held.is_set)
+    done = cluster.exec(sleeper, "sleep 12", "--time-limit=8")
+    promise(done.code == 124, done)
+
+
+@known_issue(
+    harm="crash or hang",
+    text="Of two processes that wait for the store in one lookup of an `--image`, the second"
+    " cannot be killed until the first is answered, and so outlives the pause of its lease.",
+)
+def test_a_siblings_lookup_in_an_image_keeps_no_process_alive(scene: Scene) -> None:
+    cluster, proxy = scene.up_behind_proxy("--runtime=runc")
+    # Long targets spread the inodes over more blocks than a container's start fetches.
+    Path("links").mkdir()
+    for number in range(8000):
+        Path(f"links/{number}").symlink_to(os.urandom(2000).hex())
+    flag = f"--image={cluster.image(f'mv {scene.directory}/links .')}"
+    mounts, probes = [cluster.resume(), cluster.resume()], []
+    for mount in mounts:
+        probe = Marked("echo; read line; test -L /links/4000; read line")
+        caller = cluster.start("exec", mount.lease, flag, *probe.words, stdin=subprocess.PIPE)
+        assert caller.stdout and caller.stdout.readline()
+        probes.append((caller, Path(f"/proc/{probe.pids()[0]}")))
+    proxy.rule, _, _ = holding(scene, b"")
+    for (caller, process), place in zip(
+        probes * TRIGGER, ["request_wait", "d_alloc_par"], strict=False
+    ):
+        assert caller.stdin
+        os.write(caller.stdin.fileno(), b"\n")
+        eventually(lambda: place in (process / "stack").read_text())  # noqa: B023
+    cluster.call("pause", mounts[1].lease)
+    promise(not probe.pids())
