@@ -1,0 +1,7 @@
+ARG IMAGE
+FROM $IMAGE AS source
+FROM scratch
+COPY --from=source /bin /bin
+COPY run.sh /
+RUN echo made > /made
+CMD /run.sh "$HOME"
