@@ -110,7 +110,7 @@ async def test_a_compose_file_is_followed(tmp_path):
         ("image: 'task:1', platform: linux/s390x", "s390x"),
         ("image: 'task:1', privileged: true, volumes: [a]", "privileged, volumes"),
         ("image: 'task:1', tty: true, healthcheck: {test: exit 3, interval: 1s}", "not healthy"),
-        ("build: .", "builds no Dockerfile"),
+        ("build: .", "cannot build"),
         ("image: a}, other: {image: b", "one container"),
     ],
 )

@@ -43,13 +43,13 @@ def test_a_refused_task_leaves_the_rest_of_its_job(cluster: Cluster) -> None:
     tasks["phased"] = f'{TASK}[verifier]\nnetwork_mode = "public"\n'
     tasks["named"] = f'{TASK}[agent]\nnetwork_mode = "allowlist"\nallowed_hosts = ["a.invalid"]\n'
     for name, settings in tasks.items():
-        parts = "mkdir environment; echo FROM task > environment/Dockerfile; echo > instruction.md"
+        parts = "mkdir environment; echo FROM none > environment/Dockerfile; echo > instruction.md"
         sh(f"mkdir -p task/{name}; cd task/{name}; {parts}; {verifier('true')}", Path())
         Path("task", name, "task.toml").write_text(settings)
     trials = {it["task_name"]: it for it in harbor_job(cluster, "nop")}
     promise(trials.keys() == tasks.keys(), trials.keys())
     promise(trials["fits"]["reward_valid"] and reward_of(trials["fits"]) == 1)
-    causes = {"gpu": "GPU", "unbuilt": "builds no Dockerfile"}
+    causes = {"gpu": "GPU", "unbuilt": "may not pull"}
     causes |= {"phased": "cannot change network policy", "named": "hostnames"}
     for name, cause in causes.items():
         promise(not trials[name]["reward_valid"])

@@ -1,31 +1,27 @@
-"""Reads the Compose file of an Inspect task, and refuses whatever one container cannot give."""
+"""Reads a task's Compose file, and refuses whatever one container cannot give."""
 
 import dataclasses
 import os
-from collections.abc import Mapping
+import re
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
 
-from inspect_ai.util import ComposeConfig, ComposeHealthcheck, ComposeService
-from inspect_ai.util._sandbox.docker.service import parse_duration
+from pydantic import BaseModel
 
-from ._compose_values import Variables, filled, load, read_variables, text, words
+from ._compose_models import Build, Deploy, File, Healthcheck, Pairs, Service
+from ._compose_values import Variables, filled, load, read_variables, seconds, text, words
 from ._disposable import IDLE, Container
+from ._recipes import Recipe
 from .client import LimitOptions
 
-FOLLOWED = {
-    *("image", "platform", "entrypoint", "command", "environment", "env_file", "user"),
-    *("working_dir", "healthcheck", "network_mode", "cpus", "mem_limit", "deploy"),
-    *("stdin_open", "tty"),
-}
-# These change nothing that a command can see. A service with a `build` must also name its `image`.
-HARMLESS = {
-    *("build", "expose", "init", "mem_reservation", "pull_policy", "restart"),
-    *("stop_grace_period", "x_default"),
-}
+# These change nothing that a command can see.
+HARMLESS = {"expose", "init", "mem_reservation", "pull_policy", "restart", "stop_grace_period"}
+HARMLESS_OF_FILE = {"name", "version", "volumes"}
+HARMLESS_OF_BUILD = {"cache_from", "cache_to", "labels", "tags"}
 HARMLESS_OF_NETWORK = {"attachable", "labels", "name"}
 NETWORKS = {None: "out", "bridge": "out", "none": "none"}
-IDLE_COMMANDS = (["tail", "-f", "/dev/null"], ["sleep", "infinity"])
+IDLE_COMMANDS = (["tail", "-f", "/dev/null"], ["sleep", "infinity"], ["sh", "-c", "sleep infinity"])
 ARCHITECTURES = {"x86_64": "amd64", "x86-64": "amd64", "aarch64": "arm64"}
 
 
@@ -38,63 +34,64 @@ def of_file(file: Path, metadata: Mapping[str, object]) -> tuple[str, Container]
             of_sample[name] = str(value)
     if not isinstance(document := load(file), dict):
         raise ValueError(f"{file} is not a Compose file")
-    name, container = _of_document(document, file.parent, {**os.environ, **of_sample})
+    name, container = of_document(document, file.parent, {**os.environ, **of_sample})
     return name, dataclasses.replace(container, written=source)
 
 
-def of_object(config: ComposeConfig) -> tuple[str, Container]:
+def of_object(config: BaseModel) -> tuple[str, Container]:
     """Inspect writes an object to a file for Compose, so its variables are filled in too."""
     document = config.model_dump(mode="json", by_alias=True, exclude_none=True)
-    return _of_document(document, Path.cwd(), os.environ)
+    return of_document(document, Path.cwd(), os.environ)
 
 
-def _of_document(document: Any, directory: Path, variables: Variables) -> tuple[str, Container]:
+def of_document(
+    document: Any, directory: Path, variables: Variables, mounts: Collection[str] = ()
+) -> tuple[str, Container]:
+    """The caller copies the `mounts`, so a volume that puts one on itself is no loss."""
     if (directory / ".env").is_file():
         variables = {**read_variables(directory / ".env", variables), **variables}
-    document = filled(document, variables)
-    # Docker takes these, and Inspect's types do not.
-    for unused in ("name", "version"):
-        document.pop(unused, None)
-    for service in document.get("services", {}).values():
-        for key in {"user", "mem_limit"} & service.keys():
-            service[key] = text(service[key])
-        if isinstance(env := service.get("environment"), dict):
-            service["environment"] = {name: text(value) for name, value in env.items()}
-    return _container(ComposeConfig.model_validate(document), directory, variables)
-
-
-def _container(
-    config: ComposeConfig, directory: Path, variables: Variables
-) -> tuple[str, Container]:
+    config = File.model_validate(filled(document, variables))
+    if others := config.others(HARMLESS_OF_FILE):
+        raise ValueError(f"forklog runs one container, and cannot follow {', '.join(others)}")
     if len(config.services) != 1:
-        raise ValueError(f"forklog runs one container, and not {', '.join(config.services)}")
+        raise ValueError(
+            f"forklog runs one container, and not {', '.join(config.services) or 'none'}"
+        )
     ((name, service),) = config.services.items()
-    asked = {it for it in ComposeService.model_fields if getattr(service, it) not in (None, False)}
-    refused = sorted(asked - FOLLOWED - HARMLESS)
-    resources = service.deploy.resources if service.deploy else None
-    if resources and resources.reservations and resources.reservations.devices:
-        refused.append("devices")
+    volumes, copied = (service.model_extra or {}).get("volumes"), [f"{it}:{it}" for it in mounts]
+    are_copied = isinstance(volumes, list) and all(it in copied for it in volumes)
+    deploy = service.deploy or Deploy()
+    deployed, reserved = deploy.resources.limits, deploy.resources.reservations
+    refused = service.others(HARMLESS | {"volumes"} if are_copied else HARMLESS)
+    for part in (
+        deploy,
+        deploy.resources,
+        deployed,
+        reserved,
+        service.healthcheck or Healthcheck(),
+    ):
+        refused += part.others({"restart_policy", "start_interval"})
     if service.network_mode not in NETWORKS:
         refused.append(f"network_mode {service.network_mode}")
     if refused:
         raise ValueError(f"forklog cannot give the service {name!r} its {', '.join(refused)}")
-    if not service.image:
-        raise ValueError("forklog builds no Dockerfile: build it, and name it as the `image`")
+    if not (service.image or service.build):
+        raise ValueError(f"the service {name!r} has no `image` and no `build`")
 
     limits = LimitOptions(network=_network(config, service))
-    deployed = resources.limits if resources else None
-    if cpus := float((deployed and deployed.cpus) or service.cpus or 0):
+    if cpus := deployed.cpus or service.cpus:
         limits["cpus"] = cpus
-    limits["memory"] = (deployed and deployed.memory) or service.mem_limit or None
+    limits["memory"] = deployed.memory or service.mem_limit or None
     architecture = (service.platform or "").lower().split("/")[:2][-1]
     return name, Container(
-        base=service.image,
+        base=service.image or "",
+        recipe=_recipe(service.build, directory, variables) if service.build else None,
         limits=limits,
         architecture=ARCHITECTURES.get(architecture, architecture) or None,
         entrypoint=words(service.entrypoint),
         command=_command(service),
         env=_environment(service, directory, variables),
-        user=service.user,
+        user=text(service.user),
         workdir=service.working_dir,
         healthcheck=_healthcheck(service.healthcheck) if service.healthcheck else {},
         tty=bool(service.tty),
@@ -102,7 +99,21 @@ def _container(
     )
 
 
-def _network(config: ComposeConfig, service: ComposeService) -> str:
+def _recipe(build: Build | str, directory: Path, variables: Variables) -> Recipe:
+    build = Build(context=build) if isinstance(build, str) else build
+    refused = build.others(HARMLESS_OF_BUILD)
+    if build.network not in (None, "default", "none"):
+        refused.append(f"network {build.network}")
+    if re.match(r"\w+://|git@", build.context):
+        refused.append("remote context")
+    if refused:
+        raise ValueError(f"forklog cannot give the build its {', '.join(refused)}")
+    args = {name: it for name, it in _values(build.args, variables).items() if it is not None}
+    context, is_offline = directory / build.context, build.network == "none"
+    return Recipe(context, build.dockerfile, args, build.target, is_offline)
+
+
+def _network(config: File, service: Service) -> str:
     """A service that names no network and no mode joins the file's `default`, and no other."""
     if service.network_mode is not None:
         return NETWORKS[service.network_mode]
@@ -118,7 +129,7 @@ def _network(config: ComposeConfig, service: ComposeService) -> str:
     return "none" if internal == "true" else "out"
 
 
-def _command(service: ComposeService) -> list[str] | None:
+def _command(service: Service) -> list[str] | None:
     command = words(service.command)
     # An entrypoint of the task's own may take these words as anything. As one word they are a
     # script for the image's, such as `bash -c`.
@@ -126,12 +137,17 @@ def _command(service: ComposeService) -> list[str] | None:
     return list(IDLE) if is_idle else command
 
 
-def _environment(service: ComposeService, directory: Path, variables: Variables) -> dict[str, str]:
-    given = service.environment or {}
-    if isinstance(given, list):
-        parts = (entry.partition("=") for entry in given)
-        given = {name: value if has_value else None for name, has_value, value in parts}
-    given = {name: variables.get(name) if it is None else it for name, it in given.items()}
+def _values(pairs: Pairs | None, variables: Variables) -> dict[str, str | None]:
+    """A name with no value of its own has that of the variable."""
+    if isinstance(pairs, list):
+        parts = (entry.partition("=") for entry in pairs)
+        pairs = {name: value if has_value else None for name, has_value, value in parts}
+    given = (pairs or {}).items()
+    return {name: variables.get(name) if it is None else text(it) for name, it in given}
+
+
+def _environment(service: Service, directory: Path, variables: Variables) -> dict[str, str]:
+    given = _values(service.environment, variables)
     own, env = {name: it for name, it in given.items() if it is not None}, dict[str, str]()
     for file in [service.env_file] if isinstance(service.env_file, str) else service.env_file or []:
         if not (directory / file).is_file():
@@ -141,10 +157,12 @@ def _environment(service: ComposeService, directory: Path, variables: Variables)
     return {name: it for name, it in env.items() if name not in given} | own
 
 
-def _healthcheck(given: ComposeHealthcheck) -> dict[str, Any]:
+def _healthcheck(given: Healthcheck) -> dict[str, Any]:
     """As in Docker, an empty or zero field counts as left out."""
+    if given.disable:
+        return {"test": ["NONE"]}
     times = given.model_dump(include={"interval", "timeout", "start_period"}, exclude_none=True)
-    fields: dict[str, Any] = {name: parse_duration(it).seconds for name, it in times.items()}
+    fields: dict[str, Any] = {name: seconds(it) for name, it in times.items()}
     fields["retries"] = given.retries
     fields["test"] = ["CMD-SHELL", given.test] if isinstance(given.test, str) else given.test
     return {name: value for name, value in fields.items() if value}

@@ -22,6 +22,8 @@ BLANKS = re.compile(r"(?:\s|#[^\n]*)*")
 ESCAPES = dict(zip('abfnrtv"\\$', [*'\a\b\f\n\r\t\v"\\', "$$"], strict=True))
 CONTROLS = {"n": "\n", "t": "\t"}
 WORD_PART = re.compile(r"""'([^']*)'|"((?:\\.|[^"\\])*)"|((?:\\.|[^\s'"\\;&|<>()`])+)""", re.DOTALL)
+UNITS = {"ns": 1e-9, "us": 1e-6, "ms": 1e-3, "s": 1, "m": 60, "h": 3600}
+DURATION_PART = re.compile(rf"(\d+(?:\.\d+)?)({'|'.join(UNITS)})")
 # Compose writes other numbers with an exponent.
 PLAIN_FLOAT_MIN, PLAIN_FLOAT_MAX = 1e-4, 1e6
 
@@ -52,7 +54,16 @@ _Loader.add_constructor("tag:yaml.org,2002:int", _integer)
 
 
 def load(file: Path) -> Any:
-    return yaml.load(file.read_bytes(), _Loader)
+    try:
+        return yaml.load(file.read_bytes(), _Loader)
+    except yaml.YAMLError as cause:
+        raise ValueError(f"{file} is not YAML: {cause}") from None
+
+
+def seconds(duration: str) -> float:
+    if DURATION_PART.sub("", duration).strip():
+        raise ValueError(f"{duration!r} is not a time such as 1m30s")
+    return sum(float(count) * UNITS[unit] for count, unit in DURATION_PART.findall(duration))
 
 
 def text(value: object) -> str | None:

@@ -19,7 +19,7 @@ from typing import Any, Self, Unpack, cast
 import anyio
 import anyio.to_thread
 
-from . import _shared_client
+from . import _recipes, _shared_client
 from ._config import key_or_fresh
 from ._disturbance import SILENCE_MAX, Disturbance, Pace
 from ._exec import ExecOptions, StartOptions
@@ -87,6 +87,8 @@ class Container:
     """Each of these fields takes the place of the image's, as in Docker."""
     tty: bool = False
     stdin_open: bool = False
+    recipe: _recipes.Recipe | None = None
+    """It is built unless the cluster has `base`, which may then be empty."""
     commands_workdir: str | None = None
     """Where the task's commands run, if that is not where its entrypoint does."""
     written: str = ""
@@ -150,7 +152,7 @@ class DisposableSession:
 
         client = _shared_client.acquire()
         try:
-            found = await _find_or_pull(client, wanted)
+            found = await _find_or_make(client, wanted)
             if found.image is None:
                 raise CannotStart(f"the base {wanted.base} is not a container image")
             if wanted.architecture and found.image.architecture not in (None, wanted.architecture):
@@ -593,13 +595,23 @@ async def clean_up(client: AsyncClient, work: Coroutine[Any, Any, None]) -> None
             await _shared_client.release()
 
 
-async def _find_or_pull(client: AsyncClient, wanted: Container) -> BaseInfo:
+async def _find_or_make(client: AsyncClient, wanted: Container) -> BaseInfo:
     """As under Docker, a name that the cluster has is not looked up in its registry again."""
-    try:
-        return await client.show_base(wanted.base)
-    except NotFound:
+    if wanted.base:
+        with contextlib.suppress(NotFound):
+            return await client.show_base(wanted.base)
+    if wanted.recipe is None:
         pulled = await client.pull(wanted.base, platform=wanted.architecture)
         return await client.show_base(pulled.base)
+    # Docker gives every build a network. A task that needs none itself may be meant for a cluster
+    # that has none, so its build gets the cluster's default.
+    limits = LimitOptions()
+    if wanted.recipe.is_offline:
+        limits["network"] = "none"
+    elif wanted.limits.get("network") != "none" or os.environ.get("FORKLOG_HOST_ADDRESSES"):
+        limits = with_host_addresses(LimitOptions(network="out"))
+    built = await _recipes.build(client, wanted.recipe, wanted.architecture, limits)
+    return await client.show_base(built)
 
 
 def _leaders(listing: bytes) -> dict[int, str]:

@@ -1,11 +1,12 @@
 """A Harbor environment: `harbor run --env forklog.harbor:ForklogEnvironment`.
 
-Each trial is a session of the base that is named as its task's `docker_image`.
+Each trial is a session of its task's `docker_image`, or of a base built from its Dockerfile.
 """
 
 import asyncio
 import contextlib
 import copy
+import dataclasses
 import tarfile
 import traceback
 import weakref
@@ -19,7 +20,7 @@ from harbor.environments.capabilities import (
     EnvironmentCapabilities,
     EnvironmentResourceCapabilities,
 )
-from harbor.environments.definition import COMPOSE_FILE_NAME, DOCKERFILE_NAME
+from harbor.environments.definition import DOCKERFILE_NAME
 from harbor.environments.options import EnvironmentOptions
 from harbor.environments.tar_transfer import tar_pack_succeeded
 from harbor.models.task.config import NetworkPolicy
@@ -27,9 +28,10 @@ from harbor.models.trial.config import ResourceMode
 from harbor.trial.trial import Trial
 from pydantic import Field
 
-from . import _copies, _harbor_verifiers
+from . import _copies, _harbor_tasks, _harbor_verifiers
 from ._disposable import TTL, CannotStart, Container, DisposableSession
 from ._disturbance import Disturbance
+from ._recipes import BuildFailed
 from .client import LimitOptions
 from .errors import Invalid, TimedOut
 from .search import Branch, Checkpoint
@@ -168,35 +170,42 @@ class ForklogEnvironment(BaseEnvironment):
         with self._reporting():
             await self._branch.restore(checkpoint, entrypoint)
 
-    @property
-    def _base(self) -> str:
+    def _container(self, *, force_build: bool) -> Container:
         # Harbor gives every environment of a trial the same options. It turns this upload off only
         # for a verifier whose tests come in an image of its own.
         is_agents = self._enable_environment_dir_upload
         named = self.options.base if is_agents else self.options.verifier_base
-        return named or self.task_env_config.docker_image or ""
+        is_rebuilt = force_build and (self.environment_dir / DOCKERFILE_NAME).exists()
+        base = named or ("" if is_rebuilt else self.task_env_config.docker_image or "")
+        own = self.task_env_config
+        written = "\n".join([own.workdir or "", *own.env, *own.env.values()])
+        plain = Container(
+            base,
+            self._limits(),
+            env=self._startup_env(),
+            commands_workdir=own.workdir,
+            written=written,
+        )
+        try:
+            wanted = _harbor_tasks.container(self.environment_dir, plain, self._mount_targets())
+        except ValueError as refusal:
+            raise SandboxBuildFailedError(str(refusal)) from refusal
+        if wanted.recipe is not None and self.options.offline:
+            recipe = dataclasses.replace(wanted.recipe, is_offline=True)
+            return dataclasses.replace(wanted, recipe=recipe)
+        return wanted
 
     def _validate_definition(self) -> None:
         # This is the first of the checks with which Harbor's constructor ends.
         self._is_constructed = True
-        if (self.environment_dir / COMPOSE_FILE_NAME).exists():
-            message = f"forklog runs one container, and cannot follow {COMPOSE_FILE_NAME}"
-            raise SandboxBuildFailedError(message)
         if self._host_mounts:
             message = "forklog runs on other machines, and can mount nothing of this one"
             raise SandboxBuildFailedError(message)
-        if not self._base:
-            option = "base" if self._enable_environment_dir_upload else "verifier_base"
-            raise SandboxBuildFailedError(
-                f"forklog builds no Dockerfile: build the image of {self.environment_dir}, and"
-                f" name it as the docker_image or with `--ek {option}=NAME`"
-            )
 
     async def start(self, force_build: bool) -> None:
         if self._refusal is not None:
             raise SandboxBuildFailedError(str(self._refusal)) from self._refusal
-        if force_build and (self.environment_dir / DOCKERFILE_NAME).exists():
-            raise SandboxBuildFailedError("forklog builds no image: import the new one with --from")
+        self._wanted = self._container(force_build=force_build)
         disturbance = Disturbance()
         is_verifiers = self._disturbance is None and self.context_id in _DISTURBANCES
         if self.context_id is not None:
@@ -215,17 +224,8 @@ class ForklogEnvironment(BaseEnvironment):
 
     async def _start(self, disturbance: Disturbance) -> None:
         labels = {"framework": "harbor", "task": self.environment_name, "trial": self.session_id}
-        own = self.task_env_config
-        written = "\n".join([own.workdir or "", *own.env, *own.env.values()])
-        wanted = Container(
-            self._base,
-            self._limits(),
-            env=self._startup_env(),
-            commands_workdir=own.workdir,
-            written=written,
-        )
         ttl, fsync = self.options.ttl, self.options.fsync
-        session = await DisposableSession.start(wanted, labels, ttl, disturbance, fsync)
+        session = await DisposableSession.start(self._wanted, labels, ttl, disturbance, fsync)
         self._started = Branch(session)
         self._is_running, self._checked_users = True, set[str | int | None]()
         await self._check_storage()
@@ -262,7 +262,7 @@ class ForklogEnvironment(BaseEnvironment):
             with self._reporting():
                 if was_running and self._started is not None:
                     await self._started.end(keep=not delete)
-        except RuntimeRequestError as failure:
+        except (RuntimeRequestError, SandboxBuildFailedError) as failure:
             if self._trial is not None:
                 self._trial._record_exception(failure)
             raise
@@ -307,6 +307,8 @@ class ForklogEnvironment(BaseEnvironment):
 
     def _raise_if_disturbed(self) -> None:
         if self._disturbance is not None and (cause := self._disturbance.failure) is not None:
+            if isinstance(cause, BuildFailed):
+                raise SandboxBuildFailedError(str(cause)) from cause
             raise RuntimeRequestError(f"{type(cause).__name__}: {cause}") from cause
 
     async def exec(
@@ -317,15 +319,16 @@ class ForklogEnvironment(BaseEnvironment):
         timeout_sec: int | None = None,
         user: str | int | None = None,
     ) -> ExecResult:
+        user = self._resolve_user(user)
         try:
             with self._reporting():
                 await self._check_user()
                 await self._restore_mounts()
                 done = await self._running.exec(
                     *("bash", "-c", command),
-                    cwd=cwd or self.task_env_config.workdir,
-                    env=self._merge_env(env),
-                    user=self._resolve_user(user),
+                    cwd=cwd or self.task_env_config.workdir or self._wanted.workdir,
+                    env={**self._wanted.env, **(self._merge_env(env) or {})},
+                    user=self._wanted.user if user is None else user,
                     patience=timeout_sec or None,
                     output_limit=OUTPUT_BYTES_MAX,
                 )

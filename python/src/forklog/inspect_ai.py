@@ -32,7 +32,7 @@ from inspect_ai.util import (
     is_dockerfile,
     sandboxenv,
 )
-from inspect_ai.util._sandbox.docker.config import COMPOSE_GENERIC_YAML
+from inspect_ai.util._sandbox.docker.config import COMPOSE_DOCKERFILE_YAML, COMPOSE_GENERIC_YAML
 
 from . import _compose
 from ._disposable import Container, DisposableSession
@@ -52,7 +52,7 @@ FILE_TIME_LIMIT = 600
 CANNOT_RUN = 126
 # All that a command prints if its own program may not be run. A shell has other words for a script.
 NOT_ALLOWED = re.compile(r"error: cannot run .*: Permission denied \(os error 13\)\n")
-# Inspect looks for these beside a task. A Dockerfile is listed so that it is not ignored.
+# Inspect looks for these beside a task.
 CONFIG_FILES = [
     "compose.yaml",
     "compose.yml",
@@ -272,7 +272,10 @@ def _container(
     if not isinstance(config, str):
         raise ValueError('name a base or a Compose file: sandbox=("forklog", "NAME")')
     if is_dockerfile(config):
-        raise ValueError("forklog builds no Dockerfile: build it, and name its image instead")
+        # As for Docker, Inspect's own Compose file goes with it.
+        document, file = yaml.safe_load(COMPOSE_DOCKERFILE_YAML), Path(config)
+        document["services"]["default"]["build"]["dockerfile"] = file.name.replace("$", "$$")
+        return _compose.of_document(document, file.parent, os.environ)
     if is_compose_yaml(config) or config.endswith((".yaml", ".yml")):
         return _compose.of_file(Path(config), metadata)
     return "default", Container(_as_written(config))
