@@ -38,6 +38,11 @@ const HISTORY: &str = r#"
     forklog trim $parent --before 1
     forklog resume $parent; forklog run $parent --takeover -- true
     ! forklog create absent --key refused
+    started=$(forklog fork $parent --env A=b --workdir /w --user ann --service db=serve --key start)
+    forklog label $started role=started
+    forklog quota team --leases 3 --weight 2
+    mkdir recipe; printf 'FROM scratch\nCOPY Dockerfile /\nEXPOSE 80\n' > recipe/Dockerfile
+    forklog build recipe --name built
     forklog gc
     cd "$(forklog resume $child)"; echo later >> answer; forklog sync; cd
     forklog cluster kill host-0
@@ -144,6 +149,19 @@ fn check_store(dir: &Path) {
     let head = shell.json(&format!("show {parent}"))["position"].clone();
     assert_eq!(shell.ok("create base --label role=parent --key create"), parent);
     assert_eq!(shell.json(&format!("merge {child} --into {parent} --key merge"))["position"], head);
+
+    // These stores were written before their history had a startup, a quota and a build.
+    if !["0.1.0", "0.1.0-merges", "format-4"].iter().any(|name| dir.ends_with(name)) {
+        let (started, flags) = (rig.labelled("started"), "--env A=b --workdir /w --user ann");
+        assert_eq!(
+            shell.ok(&format!("fork {parent} {flags} --service db=serve --key start")),
+            started
+        );
+        let startup = &shell.json(&format!("show {started}"))["startup"];
+        assert_eq!(startup["services"]["db"]["command"][2], "serve");
+        assert_eq!(shell.json("quota team")["leases"], 3);
+        assert!(shell.ok("cat built Dockerfile").starts_with("FROM scratch"));
+    }
 
     shell.ok(&format!("run {child} --takeover -- sh -c 'echo now >> answer'"));
     shell.sh(&format!("forklog merge {child} --into {parent}; forklog gc; forklog check"));
