@@ -11,6 +11,8 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 ## The log and its servers
 
 - [coming-back-under-load](coming-back-under-load.md): why 3,000 hosts kept their servers down, and what each cure gained
+- [bad-day](bad-day.md): seven faults under 120,000 simulated sessions, and the goals that they miss
+- [shorter-takeover](shorter-takeover.md): halving a new leader's trips to the store
 - [one-release-at-a-time](one-release-at-a-time.md): refusing earlier nodes, and the drained restart
 - [log-on-the-store](log-on-the-store.md): group commits as create-only objects, and what a slot holds
 - [fencing-servers](fencing-servers.md): stopping an old leader although slots are deleted, and the model that checks it
@@ -28,6 +30,8 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Sessions
 
+- [sharing-a-cluster](sharing-a-cluster.md): quotas and a queue that no one process counts
+- [how-sessions-start](how-sessions-start.md): recorded variables and services, with no secret
 - [why-leases-end](why-leases-end.md): recording each ending's cause
 - [forking-processes](forking-processes.md): a CRIU prototype, and why it was not built
 - [fencing-hosts](fencing-hosts.md): epochs, heartbeats, and a host that dies during a resume
@@ -82,6 +86,7 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Mounts and saving
 
+- [shared-lower](shared-lower.md): one lazy mount of an image for all of a host's leases
 - [overlay-data-path](overlay-data-path.md): two prototypes that match overlayfs, and what a kill does to one
 - [kind-of-mount](kind-of-mount.md): one write-through FUSE mount for each lease
 - [fuse-assumptions](fuse-assumptions.md): what the mount assumes of the kernel, and where that was wrong
@@ -113,6 +118,11 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Commands
 
+- [silence-and-errors](silence-and-errors.md): telling an outage from a full link and from lone errors
+- [control-runs](control-runs.md): scoring an agent that breaks its verifier
+- [where-time-goes](where-time-goes.md): what each outcome says of its time
+- [forwarding-ports](forwarding-ports.md): TCP from a trainer to a container
+- [building-dockerfiles](building-dockerfiles.md): builds as sessions and commands, and their cache
 - [price-of-waiting](price-of-waiting.md): charging a fixed price for waits, in place of guessing at outages
 - [init](init.md): one small program starts every command
 - [outcomes](outcomes.md): whose doing an outcome was, and a clock that stops in an outage
@@ -124,6 +134,7 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Merging
 
+- [merging-many](merging-many.md): several sources in one commit
 - [merge-rules](merge-rules.md): rules about paths, on a tree of inodes
 - [merge-ancestors](merge-ancestors.md): finding common ancestors, deleted ones too
 - [merge-round-trips](merge-round-trips.md): a merge in four round trips to the store
@@ -137,6 +148,7 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Interfaces
 
+- [error-codes](error-codes.md): no branching on an error's text, and why messages have no named fields
 - [search-in-trials](search-in-trials.md): checkpoints and forks inside Harbor and Inspect
 - [calls-and-tokens](calls-and-tokens.md): one type for each call; tokens and TLS
 - [timeouts](timeouts.md): what `--timeout` bounds
