@@ -561,11 +561,8 @@ fn a_term_ends_although_its_server_keeps_restarting_and_a_renewed_one_does_not()
             let spawn: Spawn = Spawn::WIRE.decode(spawn.as_bytes()).unwrap();
             let children = rig.client.call(&spawn).await.unwrap().children;
             let (kept, left, granted) = (children[0].lease, children[1].lease, Instant::now());
-            // No term runs while the server starts, and that takes a second here.
-            let served = std::cell::Cell::new(Duration::ZERO);
             let restarts = async {
                 for _ in 0..35 {
-                    served.set(served.get() + 3 * SECOND);
                     sleep(3 * SECOND).await;
                     rig.fleet.restart(&rig.leader.0);
                     rig.fleet.ready().await;
@@ -579,10 +576,10 @@ fn a_term_ends_although_its_server_keeps_restarting_and_a_renewed_one_does_not()
             };
             let expiry = async {
                 while rig.fleet.mount_of(left).is_some() {
-                    assert!(served.get() < 40 * SECOND, "seed {seed}");
+                    assert!(granted.elapsed() < 45 * SECOND, "seed {seed}");
                     sleep(SECOND / 10).await;
                 }
-                println!("seed {seed}: paused within {:?} of service", served.get());
+                println!("seed {seed}: paused after {:.1?}", granted.elapsed());
                 assert!(granted.elapsed() > 30 * SECOND);
             };
             tokio::join!(restarts, renewals, expiry);
