@@ -86,6 +86,23 @@ def test_a_partial_split_ends_no_lease_of_a_host_that_is_heard(scene: Scene) -> 
 
 
 @pytest.mark.heavy
+def test_a_killed_hosts_leases_lapse_soon_in_a_split(scene: Scene) -> None:
+    cluster = in_own_network(scene)
+    mount, server = cluster.resume(), cluster.through(cluster.address("server-0"))
+    eventually(lambda: len(roster(cluster)[0]) == 3)
+    with cluster.frozen("server-2"):
+        eventually(lambda: roster(cluster)[0] == KEPT)
+        cut(cluster, [("server-2", it) for it in KEPT if TRIGGER])
+    time.sleep(5)
+    cluster.call("cluster", "kill", "host-0")
+    killed = time.monotonic()
+    eventually(lambda: cluster.run("--json", *server, "sync", mount.lease).kind == "fenced")
+    took = time.monotonic() - killed
+    cut(cluster, [])
+    promise(took < 12, took)
+
+
+@pytest.mark.heavy
 def test_a_dropped_server_comes_back_without_its_old_connections(scene: Scene) -> None:
     cluster = in_own_network(scene)
     # With no host, servers send each other nothing but pings.

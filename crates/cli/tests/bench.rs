@@ -33,6 +33,11 @@ fn simulated_hosts_serve_a_storm() {
 }
 
 #[test]
+fn simulated_hosts_keep_every_save_through_a_restart_of_all_servers() {
+    assert_eq!(bench("recovery --faults restart")["sessions_read_back"], 600);
+}
+
+#[test]
 fn simulated_hosts_keep_every_save_through_one_fault_after_another() {
     let report = bench("recovery --share 500 --faults restart,flood,outage,hosts");
     assert_eq!(report["sessions_read_back"], 240);
