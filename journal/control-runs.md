@@ -26,6 +26,7 @@ A sweep of 18 more kinds of damage then met a hang. The adapter runs `sh` and `m
 ## What is left
 
 - A verifier that fails by chance on both runs, and works in the control, gives a right solution 0 where Harbor alone gives none. Errors of a model's API are left to Harbor for that reason.
+- A trial whose agent left a loop of `kill -STOP -1` had not ended after 110 s. Its log stops at the collection of artifacts, before any control run. The cause is not known.
 - An agent that breaks a later step's setup or health check ends its trial by Harbor's own rules, as under Docker.
 - An agent that ends the task's first command, if that is a service, [has no score](bugs/killed-first-service-scores-zero.md). Under Docker that ends the container, although only a signal that the service handles can do it there.
 - Inspect lets a sandbox neither call a scorer nor give a score. A scorer that does not catch the error of a missing or oversized file fails its sample, with every provider.

@@ -28,7 +28,7 @@ A small write was [tried once before, and taken out](bugs/stalled-uploads-time-o
 | excuse no silence while the lease has much to save | the same, without end |
 | count only the waits of the command's own threads | `dd & while :; do :; done` still voids its timeout |
 
-The adapters time a call of their own through the host's link, so a queue of 250 ms there counted as a slow store. A slow probe is now checked with `show`, which stops at the server and the store.
+The adapters timed a call of their own through the host's link, so a queue of 250 ms there counted as a slow store, and one of 1.5 s as a silence. Checking only slow probes again without the host left the second case. So they now time `show`, which stops at the server and the store, and ask the host only for its own count. That doubles a trial's probes, to four calls a second.
 
 ## Errors
 
@@ -48,4 +48,4 @@ Counting the failures of the host's fixed read was considered first. It needs no
 
 - A store that stalls only large uploads, and lets each through before it is given up, is taken for a narrow link. [Nothing tells them apart](bugs/buffered-packs-show-no-progress.md), so one of the two must be misjudged, and this is the one that an agent cannot bring about.
 - Errors that take under a quarter of a lease's time are latency. Some threshold is needed, since every store fails a request now and then.
-- A queue on the host's link that delays the adapters' probe by 1.5 s still passes for a silence there, and voids a trial that then runs out of time. That is by reading.
+- A cut between the servers and a host that ends before any call fails, which takes 4 s, is latency to the adapters.

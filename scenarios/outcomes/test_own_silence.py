@@ -4,6 +4,8 @@ import threading
 import time
 from pathlib import Path
 
+import pytest
+
 from adapters.test_harbor_scores import TASK, WAITING, add_task, agent
 from harness import TRIGGER, Cluster, Request, Scene, eventually, promise
 from harness.labs import harbor_trial
@@ -45,13 +47,16 @@ def test_an_agents_own_save_takes_no_score_away(scene: Scene) -> None:
     promise(trial["reward_valid"], trial["exception_info"])
 
 
-def test_a_queue_on_the_hosts_link_holds_no_trial_up(scene: Scene, cluster: Cluster) -> None:
+@pytest.mark.parametrize("delay", [0.4, 2.4], ids=["slow", "silent"])
+def test_a_queue_on_the_hosts_link_holds_no_trial_up(
+    scene: Scene, cluster: Cluster, delay: float
+) -> None:
     link = scene.link(cluster.address("host-0"))
     cluster.call("cluster", "down")
     cluster.call("cluster", "up", "--runtime=runc", f"--host-arg=--advertise={link.url}")
     add_task(cluster, "false")
     full = Path("full").resolve()
-    link.watch = lambda _: setattr(link, "delay", 0.4 * TRIGGER * full.exists())
+    link.watch = lambda _: setattr(link, "delay", delay * TRIGGER * full.exists())
     body = """
         await asyncio.sleep(2)
         before = environment._disturbance.held_up
@@ -60,5 +65,5 @@ def test_a_queue_on_the_hosts_link_holds_no_trial_up(scene: Scene, cluster: Clus
         open("held-up", "w").write(str(environment._disturbance.held_up - before))
         os.remove("full")"""
     harbor_trial(cluster, TASK, "", agent(body))
-    # A stall of this machine is a real outage. Were the queue one too, nearly all 12 s would count.
-    promise(float(Path("held-up").read_text()) < 9)
+    # A stall of this machine is a real outage. Were the queue one too, most of it would count.
+    promise(float(Path("held-up").read_text()) < 7)

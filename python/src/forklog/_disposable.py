@@ -7,7 +7,6 @@ limits, variables and user, its entrypoint running, and its health check passed.
 import asyncio
 import contextlib
 import dataclasses
-import functools
 import os
 import re
 import time
@@ -17,13 +16,13 @@ from signal import SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGKILL, SIGSEGV, SIGSYS, SI
 from typing import Any, Self, Unpack, cast
 
 import anyio
-import anyio.to_thread
 
 from . import _recipes, _shared_client
 from ._config import key_or_fresh
-from ._disturbance import SILENCE_MAX, Disturbance, Pace
+from ._disturbance import Disturbance
 from ._exec import ExecOptions, StartOptions
 from ._output import CompletedCommand
+from ._probes import probe
 from ._servers import ON_DELAY
 from ._startup import StartupOptions
 from ._task_startup import ENTRYPOINT, recordable
@@ -57,7 +56,6 @@ HOSTS_BYTES_MAX = 1 << 20
 # A command that takes longer than this to die is held by an outage.
 DEATH_WAIT = 30.0
 SIGNAL_INTERVAL = 1.0
-PROBE_INTERVAL, TICK = 0.5, 0.25
 
 
 class CannotStart(RuntimeError):
@@ -306,61 +304,8 @@ class DisposableSession:
             self.disturbance.processes_waited(seconds)
 
     async def _probe_for_outages(self) -> None:
-        """Counts those that no call fails for, and those that hold up only a background process.
-
-        The answer takes a server, the store and the host, and nothing that the task can slow down.
-        It also says for how long outages have kept any process of the lease waiting.
-        """
-        body = {"lease": self.workspace.lease, "key": "", "stdout_offset": 0, "stderr_offset": 0}
-        pace, last, waited = Pace(), 0.0, 0.0
-        servers, turn = self.client._servers, anyio.CapacityLimiter(1)
-
-        async def ask() -> tuple[Any, float]:
-            began = time.monotonic()
-            reply = await servers.call_unnoticed("exec/read", body)
-            took = time.monotonic() - began
-            if pace.is_slow(took) and took < SILENCE_MAX:
-                # A busy event loop slows every call on it, so another is timed outside it.
-                # The task can fill its host's link, so this one stops at the server and the store.
-                about = {"session": self.workspace.session}
-                timing = functools.partial(servers.time_apart, "show", about, SILENCE_MAX)
-                again = await anyio.to_thread.run_sync(timing, abandon_on_cancel=True, limiter=turn)
-                took = min(took, again)
-            return reply, took
-
-        while self.disturbance.failure is None:
-            probe = asyncio.create_task(ask())
-            # An outage may have begun as soon as the last answer came.
-            silence, asked, was_blocked = PROBE_INTERVAL, time.monotonic(), False
-            try:
-                while True:
-                    began = time.monotonic()
-                    answered, _ = await asyncio.wait([probe], timeout=TICK)
-                    # A framework that blocks this loop has held the probe up by itself.
-                    is_blocked = time.monotonic() - began > 2 * TICK
-                    was_blocked |= is_blocked
-                    if answered:
-                        break
-                    if is_blocked:
-                        continue
-                    silence += TICK
-                    if silence >= SILENCE_MAX:
-                        self._note_delay(silence if silence == SILENCE_MAX else TICK)
-            finally:
-                probe.cancel()
-            if isinstance(probe.exception(), Fenced):
-                return
-            reply, took = ({}, None) if probe.exception() else probe.result()
-            if took is not None and not was_blocked and silence < SILENCE_MAX:
-                self._note_delay(pace.lost_by(asked, asked + took))
-            # A host or a server of an earlier release tells of none.
-            if "outages" in reply:
-                # An upgrade starts the host's count again.
-                growth, last = max(reply["outages"] - last, 0), reply["outages"]
-                waited += growth
-                self._note_delay(growth)
-                self.disturbance.processes_waited(waited)
-            await asyncio.sleep(PROBE_INTERVAL)
+        own = self.workspace
+        await probe(self.client._servers, own.session, own.lease, self.disturbance)
 
     async def _exec(
         self, words: Sequence[str], options: ExecOptions, patience: float | None
