@@ -20,5 +20,3 @@ The first command of such a session waits for up to 1 s to see a service fail. O
 **What the adapters record.** Tracing each value through Compose's interpolation and Harbor's templates would need a case for each of their features, and a missed case would store a secret. Instead a value is recorded only if the task's own file, or its image, has it word for word. A literal that is spelt with an escape is thereby left out, which costs a plain `forklog fork` that value. The adapters still send everything with each of their own calls, so their forks never depend on the rule. For that reason the change deleted almost none of their code.
 
 **`/etc/hosts`.** It is a mount of the container's, as under Docker, so no session saves it. Making it a file of the workspace would put a change in every session's `diff`. So a trial's checkpoint reads it, and each fork writes it back before the entrypoint runs, with a command that starts no service. That command became `exec --no-services`, which also lets one look at a kept trial without running its entrypoint. `/etc/resolv.conf` is not carried, since it belongs to the host.
-
-**An entrypoint that ends under an agent.** That used to leave the trial with no score, unless a listing of processes showed that it had only been `sleep`. So an agent could void its 0 by killing its task's service. Scoring every late end would give 0 to a task whose slow set-up fails, and the exit status cannot tell the two apart, since a server may handle SIGTERM and exit with any. So the adapter starts the entrypoint again with no agent, and takes the score away only if it ends there too. The listing is gone. A task that fails by itself only sometimes, or after more than 2 minutes, is now scored.

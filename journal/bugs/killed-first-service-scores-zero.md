@@ -13,5 +13,3 @@
 **Test.** `test_a_service_that_docker_would_have_spared_costs_no_reward` in `scenarios/adapters/test_harbor_scores.py`.
 
 **Cost.** An agent that kills that service has no score. One more command at some starts.
-
-**Since then.** That cost let an agent void its own 0, so the fix and its test were [replaced](../how-sessions-start.md). Such a trial is scored again.

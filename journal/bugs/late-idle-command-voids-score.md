@@ -13,5 +13,3 @@
 **Test.** `test_a_first_command_that_becomes_idle_late_may_be_killed` in `scenarios/adapters/test_harbor_scores.py`.
 
 **Cost.** A task whose first command is a service runs one more command before each of its own, at most once a second.
-
-**Since then.** The listing is [gone](../how-sessions-start.md), since no signal of an agent takes a score away.

@@ -104,11 +104,10 @@ def test_an_expired_token_is_not_scored(scene: Scene, cluster: Cluster) -> None:
 
 @pytest.mark.parametrize("start", ["", '"$@" &'], ids=["unready", "ready"])
 def test_a_task_whose_entrypoint_fails_is_not_scored(cluster: Cluster, start: str) -> None:
-    # An entrypoint that is not ready holds the agent back for 10 s.
-    wait = f"sleep {5 if start else 15}; " * TRIGGER
+    wait = "until [ -e /tmp/begun ]; do sleep 0.1; done; " * TRIGGER
     script = f"{start * TRIGGER} {wait}touch /tmp/failed; exit 1"
     add_task(cluster, "test -e /tmp/ready", Entrypoint=["sh", "-c", script, "sh"])
-    solution = "until [ -e /tmp/failed ]; do sleep 0.1; done; sleep 8"
+    solution = "touch /tmp/begun; until [ -e /tmp/failed ]; do sleep 0.1; done; sleep 8"
     trial = harbor_trial(cluster, TASK, solution)
     promise(not trial["reward_valid"], reward_of(trial))
 
@@ -167,12 +166,10 @@ def test_a_first_command_that_becomes_idle_late_may_be_killed(cluster: Cluster) 
     assert (trial["reward_valid"], reward_of(trial)) == (True, 1), trial["exception_info"]
 
 
-def test_an_agent_that_kills_its_tasks_service_gets_0(cluster: Cluster) -> None:
+def test_a_service_that_docker_would_have_spared_costs_no_reward(cluster: Cluster) -> None:
     service = "echo $$ > /tmp/pid; while :; do sleep 1; done"
     add_task(cluster, "kill -0 $(cat /tmp/pid)", Entrypoint=["sh", "-c", service, "sh"])
-    solution = "until kill $(cat /tmp/pid); do sleep 0.1; done; sleep 3"
-    trial = harbor_trial(cluster, TASK, solution)
-    assert (trial["reward_valid"], reward_of(trial)) == (True, 0), trial["exception_info"]
+    promise_reward(harbor_trial(cluster, TASK, f"{'kill $(cat /tmp/pid);' * TRIGGER} sleep 3"), 1)
 
 
 @pytest.mark.parametrize("is_disturbed", [False, True])

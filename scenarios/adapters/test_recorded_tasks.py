@@ -53,19 +53,3 @@ def test_a_samples_fork_has_its_secrets_and_its_host_names(cluster: Cluster) -> 
     seen = ["hi:hush:/app:0", "hi:hush:/app:1", "hi:hush:/app"]
     answer = in_lab(cluster, INSPECT, program)
     promise(answer == [recorded, [*recorded, "entrypoint"], seen], answer)
-
-
-def test_a_service_that_exits_is_scored_only_if_the_agent_made_it(cluster: Cluster) -> None:
-    cluster.image("", "--name=task")
-    handling = "trap 'exit 3' TERM; touch /up; while :; do sleep 0.1; done"
-    failing = "trap '' TERM; touch /up; sleep 3; exit 3"
-    for name, script in {"handling": handling, "failing": failing}.items():
-        service = {"image": "task", "network_mode": "none", "command": ["ash", "-c", script]}
-        Path(f"{name}.yaml").write_text(json.dumps({"services": {"default": service}}))
-    program = """
-        async def work(state):
-            await sandbox().exec(["sh", "-c", "until [ -e /up ]; do sleep 0.1; done; killall ash"])
-            await sandbox().as_type(forklog.inspect_ai.ForklogSandbox)._session._main
-        answer = [evaluate(it, work).status for it in ("handling.yaml", "failing.yaml")]"""
-    promise(in_lab(cluster, INSPECT, program) == ["success", "error"])
-    promise(not cluster.call("list")["sessions"])

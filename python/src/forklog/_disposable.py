@@ -10,7 +10,7 @@ import dataclasses
 import os
 import re
 import time
-from collections.abc import Awaitable, Callable, Coroutine, Iterator, Mapping, Sequence
+from collections.abc import Coroutine, Iterator, Mapping, Sequence
 from pathlib import PurePosixPath
 from signal import SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGKILL, SIGSEGV, SIGSYS, SIGTRAP
 from typing import Any, Self, Unpack, cast
@@ -38,6 +38,12 @@ READY = "forklog-entrypoint-has-finished"
 # It keeps a container up as `sleep infinity` does, and also shows that the entrypoint got this far.
 # The script has no spaces, since some entrypoints split their arguments again.
 IDLE = ("sh", "-c", f"echo {READY};exec sleep infinity".replace(" ", "${IFS}"))
+# Any of these only keeps a container up, if it is what the first command has become.
+IDLE_PROGRAMS = {"(sleep)", "(tail)", "(cat)"}
+# Each command leads a session, so this names the first among others.
+LIST_LEADERS = """for it in /proc/[0-9]*/stat; do
+    read -r pid name state parent group session rest < "$it" && [ "$pid" = "$session" ] &&
+    echo "$pid $name"; done; :"""
 LIST_OTHERS = """for it in /proc/[0-9]*/stat; do
     [ "$it" != /proc/$$/stat ] && read -r line < "$it" && printf '%s\\n' "$line"; done; :"""
 # With its input open, a shell waits for ever.
@@ -47,9 +53,6 @@ SHELLS = ("sh", "bash", "/bin/sh", "/bin/bash")
 ENTRYPOINT_WAIT, COMMAND_WAIT = 10.0, 1.0
 # The signals with which a program crashes, even as process 1.
 FAULTS = (SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP)
-# An entrypoint that has ended under an agent is watched without one for half as long again, within
-# these bounds.
-CONTROL_MARGIN, CONTROL_TIME_MAX = 10.0, 120.0
 HEALTH_POLL_INTERVAL = 0.5
 MESSAGE_BYTES_MAX = 4096
 HOSTS_BYTES_MAX = 1 << 20
@@ -95,8 +98,6 @@ class Container:
 
 
 class DisposableSession:
-    _start_another: "Callable[[], Awaitable[DisposableSession]]"
-
     def __init__(
         self,
         client: AsyncClient,
@@ -114,9 +115,9 @@ class DisposableSession:
         self.has_ended, self._is_over = False, asyncio.Event()
         self._is_running = False
         self._is_fork = False
-        self._is_control = False
-        self._main_began = 0.0
-        self._control: asyncio.Task[None] | None = None
+        self._is_main_idle = False
+        self._main_pid: int | None = None
+        self._next_look = 0.0
 
     @classmethod
     async def start(
@@ -167,7 +168,6 @@ class DisposableSession:
         except BaseException:
             await clean_up(client, undo())
             raise
-        started._start_another = lambda: cls.start(wanted, labels, ttl, None, fsync)
         started._is_running = True
         return started
 
@@ -270,6 +270,7 @@ class DisposableSession:
     ) -> CompletedCommand:
         """`patience` is a time limit that kills only the first process. It goes with no input."""
         with self.watching(Invalid, TimedOut):
+            await self._look_at_main_again()
             options["key"] = key = key_or_fresh(None)
             running = asyncio.create_task(self._exec(words, options, patience))
             try:
@@ -405,13 +406,29 @@ class DisposableSession:
         self._main.add_done_callback(lambda _: begun.set())
         self._main.add_done_callback(lambda _: ready.set())
         await begun.wait()
-        self._main_began = time.monotonic()
         is_idle = tuple(service.command[-len(IDLE) :]) == IDLE
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(ready.wait(), ENTRYPOINT_WAIT if is_idle else COMMAND_WAIT)
+        if not (ready.is_set() or self._is_fork):
+            leaders = _leaders(await self.require("/bin/sh", "-c", LIST_LEADERS, user=0, cwd="/"))
+            self._is_main_idle = not IDLE_PROGRAMS.isdisjoint(leaders.values())
+            # Only process 1 and its supervisors, which have its name, are older.
+            others = (pid for pid, name in leaders.items() if name != leaders.get(1, "(init)"))
+            self._main_pid = min(others, default=None)
+
+    async def _look_at_main_again(self) -> None:
+        """Its setup may end at any time, and any command of the task may then kill it."""
+        if self._is_main_idle or self._main_pid is None or time.monotonic() < self._next_look:
+            return
+        self._next_look = time.monotonic() + COMMAND_WAIT
+        # The task may have broken its own shell by now.
+        with contextlib.suppress(Invalid, TimedOut):
+            options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT)
+            done = await self.exec("/bin/sh", "-c", LIST_LEADERS, **options)
+            self._is_main_idle |= _leaders(done.stdout).get(self._main_pid) in IDLE_PROGRAMS
 
     async def _run_main(self, service: Service, begun: asyncio.Event, ready: asyncio.Event) -> None:
-        """The task has no score if it ends by itself, but has one if an agent has ended it."""
+        """Under Docker its end is the container's, so the task then has no score."""
         wanted, revision = self._wanted, None
         # These add what the session does not record.
         whole = StartupOptions(env=wanted.env, user=wanted.user, services={ENTRYPOINT: service})
@@ -426,43 +443,18 @@ class DisposableSession:
                 if done.exit is not None:
                     break
                 revision = found.revision
-            how = f"exited with {done.exit}: {done.output[-MESSAGE_BYTES_MAX:].strip()}"
-            ending = CannotStart(f"its first command, {service.command}, {how}")
-            # If the machine has sent the signal, the next command is told so.
-            is_killed = done.signal and not (done.out_of_memory or done.signal in FAULTS)
-            if is_killed and (self._is_running or ready.is_set()):
-                return
-            if self._is_fork or self._is_control or not self._is_running:
-                raise ending
-            lasted = time.monotonic() - self._main_began
-            self._control = asyncio.create_task(self._run_control(lasted))
+            # Docker's process 1 would have ignored the agent's signal. An idle one is not missed.
+            has_failed = done.out_of_memory or done.signal in FAULTS
+            is_agents_doing = self._is_main_idle and not has_failed
+            if not (done.signal and (ready.is_set() or is_agents_doing)):
+                how = f"exited with {done.exit}: {done.output[-MESSAGE_BYTES_MAX:].strip()}"
+                raise CannotStart(f"its first command, {service.command}, {how}")
         except Exception as failure:
             if not (self._is_fork and isinstance(failure, CannotStart | Invalid)):
                 self._record(failure)
 
-    async def _run_control(self, lasted: float) -> None:
-        """Finds out whether the entrypoint also ends where no agent has acted."""
-        try:
-            control = await self._start_another()
-            control._is_control = True
-            try:
-                term = min(1.5 * lasted + CONTROL_MARGIN, CONTROL_TIME_MAX)
-                if control._main is not None:
-                    left = control._main_began + term - time.monotonic()
-                    await asyncio.wait([control._main], timeout=left)
-                control.disturbance.check()
-            finally:
-                await control.end()
-        except Exception as failure:
-            self._record(failure)
-
-    async def settle(self) -> None:
-        """Waits until it is known whose doing the end of the entrypoint was, if that has ended."""
-        if self._control is not None:
-            await asyncio.wait([self._control])
-
     async def _stop_tasks(self) -> None:
-        for task in filter(None, (self._probing, self._main, self._control)):
+        for task in filter(None, (self._probing, self._main)):
             task.cancel()
             await asyncio.gather(task, return_exceptions=True)
 
@@ -565,6 +557,10 @@ async def _find_or_make(client: AsyncClient, wanted: Container) -> BaseInfo:
         limits = with_host_addresses(LimitOptions(network="out"))
     built = await _recipes.build(client, wanted.recipe, wanted.architecture, limits)
     return await client.show_base(built)
+
+
+def _leaders(listing: bytes) -> dict[int, str]:
+    return {int(pid): name for pid, name in re.findall(r"(?m)^(\d+) (.*)$", os.fsdecode(listing))}
 
 
 def _describe(done: CompletedCommand) -> str:

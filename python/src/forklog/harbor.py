@@ -261,10 +261,7 @@ class ForklogEnvironment(BaseEnvironment):
         try:
             with self._reporting():
                 if was_running and self._started is not None:
-                    try:
-                        await self._started.session.settle()
-                    finally:
-                        await self._started.end(keep=not delete)
+                    await self._started.end(keep=not delete)
         except (RuntimeRequestError, SandboxBuildFailedError) as failure:
             if self._trial is not None:
                 self._trial._record_exception(failure)

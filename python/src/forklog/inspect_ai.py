@@ -134,7 +134,6 @@ class ForklogSandbox(SandboxEnvironment):
             session = branch.session
             try:
                 if not interrupted and sample_active() is not None:
-                    await session.settle()
                     _withdraw_scores_if_disturbed(session.disturbance)
                     session.disturbance.check()
             finally:
