@@ -32,6 +32,7 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 - [sharing-a-cluster](sharing-a-cluster.md): quotas and a queue that no one process counts
 - [how-sessions-start](how-sessions-start.md): recorded variables and services, with no secret
+- [carrying-on](carrying-on.md): checkpoints with commands and moves between hosts, which are only a patch
 - [why-leases-end](why-leases-end.md): recording each ending's cause
 - [forking-processes](forking-processes.md): a CRIU prototype, and why it was not built
 - [fencing-hosts](fencing-hosts.md): epochs, heartbeats, and a host that dies during a resume

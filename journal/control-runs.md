@@ -25,10 +25,10 @@ A sweep of 18 more kinds of damage then met a hang. The adapter runs `sh` and `m
 
 ## What is left
 
-- A verifier that fails by chance on both runs, and works in the control, gives a right solution 0 where Harbor alone gives none. Errors of a model's API are left to Harbor for that reason.
+- A right solution [can get 0](bugs/control-run-scores-right-solution-zero.md) where Harbor alone gives no score. One chance failure is enough if the verifier cannot run twice. Errors of a model's API are left to Harbor for that reason.
 - A trial whose agent left a loop of `kill -STOP -1` had not ended after 110 s. Its log stops at the collection of artifacts, before any control run. The cause is not known.
 - An agent that breaks a later step's setup or health check ends its trial by Harbor's own rules, as under Docker.
-- An agent that ends the task's first command, if that is a service, [has no score](bugs/killed-first-service-scores-zero.md). Under Docker that ends the container, although only a signal that the service handles can do it there.
+- An agent that ends the task's first command, if that is a service, [has no score](bugs/killed-first-service-scores-zero.md). Under Docker that ends the container, although only a signal that the service handles can do it there. A control run of the entrypoint was tried for this, and taken out: it also scored a separate verifier whose entrypoint had died, where no agent had been.
 - Inspect lets a sandbox neither call a scorer nor give a score. A scorer that does not catch the error of a missing or oversized file fails its sample, with every provider.
 
 ## Tests

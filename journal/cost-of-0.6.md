@@ -130,3 +130,12 @@ is to time the import and the hosts' joining by themselves.
 Both finished runs read every sampled save back. They took 125 and 123 s, so the limit may just have been too short for
 twice the load: the first run shows neither a recovery nor a collapse. The count of drops is of verdicts in the servers'
 logs since the kill, so it may include one about a server that had not started yet. That was not checked.
+
+## A spawn, once quotas and the queue lay on its path
+
+`forklog bench spawn --seed N` ran in turn on `ba7afa9` and `d3d93da9`, with the seeds 7201 to 7203. The ranges overlap. The other benchmarks on this page were not repeated after builds, services, teams and the later fixes were added.
+
+| ms, p50/p99 | 0.5 | 0.6 |
+|---|---|---|
+| a small change | 45/127, 50/113, 45/100 | 51/107, 45/159, 46/113 |
+| 1 MB | 104/153, 103/171, 96/174 | 97/162, 116/154, 99/141 |
