@@ -36,10 +36,10 @@ IN_A_REPOSITORY = (
     "[ $(sh /testbed/add.sh 0) = {n} ]",
 )
 IN_A_TERMINAL = (
-    """ENV COUNT={n}
+    """ENV COUNT={n} PATH=/usr/local/bin:$PATH
     WORKDIR /app
     COPY data/*.csv ./
-    RUN sort -r *.csv > input""",
+    RUN sort -rn *.csv > input""",
     "mkdir data; seq {n} > data/rows.csv",
     "echo $(greet) $(head -n 1 input) > answer",
     '[ "$(cat /app/answer)" = "hello $COUNT" ]',
