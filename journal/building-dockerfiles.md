@@ -55,3 +55,11 @@ Under `--profile s3`, `COPY` of 10,001 random files of 310 MB in all took 4.9 s 
 | moby/buildkit | 61 | 34: `RUN --mount` 14, `COPY --link` 2, `ADD` of a repository 2, and 16 others, mostly its parser's test files |
 
 `MAINTAINER`, `STOPSIGNAL` and `RUN --mount=type=cache` are the next to add.
+
+## Task sets
+
+Each template's files went through the adapter's own reader and `build --dry-run`, with placeholder lines taken out. None was built, since their images were out of reach.
+
+Of Harbor's 88 templates, 70 are accepted, where the goal was 72. Seven have several services, three have other volumes or privileges, two need a GPU and one needs host names. Five cannot be judged as templates: two have no Dockerfile, one has no `FROM`, and two have a Compose file that does not load as it stands.
+
+Of Inspect's evals, 18 have only files that are accepted, and four more use the default sandbox. Four are accepted in part. Six have no files that can be read before they run, and were not judged. So the goal of 27 is not shown.
