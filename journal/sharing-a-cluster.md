@@ -36,6 +36,20 @@ Holding the request open would start a call some 100 ms sooner. It lost for thre
 - **"The team with the lowest share blocks the rest, so its large spawn will fit."** As the other team's leases end, its share becomes the lowest, and it takes the room that had gathered. A call now keeps its turn once room has begun to gather.
 - **"Kept room prevents deadlock."** Only for forks that fit in it. Going past `--capacity` would end every deadlock, but that is what keeps a host from running out of memory. Callers can name a larger headroom, and otherwise the youngest forks fail after 30 s.
 
+## What the simulation showed
+
+Each ran on three seeds, with three servers and four hosts. Nothing was timed on a real cluster, and `bench scale` has not been compared.
+
+| test | result |
+|---|---|
+| weights 3 and 1, with room for 24 trials of 10 to 20 s | 17.8 and 5.9 to 6.0 mounts on average |
+| 60 spawns of 8 at once, under a limit of 8 | 16 leases, where the bound is 24 |
+| the same under a limit of 200 | 200 leases |
+| 12 trials that each fork 6, in 16 places | 2 fail and 10 finish |
+| three hosts and a server die together, under a limit of 12 | 12 leases afterwards |
+
+The last failed at first. A new leader ended a lost lease before it had ever counted it, so no place was kept, a waiting trial took it, and the move was refused. A leader now counts any lease that it ends while its predecessor's counts stand.
+
 ## Memory
 
 Twelve sessions with limits of 100 GiB had been placed on each host of 126 GiB. A heartbeat now has the machine's total and available memory, and the sum of the limits that were asked for. A host with under a sixteenth available comes after all healthy ones. A session that asks for over an eighth of a host goes to the one, of the 64 emptiest, that would be least burdened. Default limits do not count, since nobody chose them. Reserving memory was not tried: most sessions use a small part of their limit, so it would idle most of the cluster.
