@@ -31,7 +31,8 @@ pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A key that no other call has had.
 pub fn fresh_key() -> String {
-    format!("{:032x}", rand::random::<u128>())
+    let env = forklog_core::Env::real();
+    format!("{:016x}{:016x}", env.random(), env.random())
 }
 
 /// The name by which hosts and clients recognise that they share a machine.

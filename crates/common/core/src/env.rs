@@ -2,6 +2,7 @@
 //!
 //! Elapsed time comes from `tokio::time`, which a simulation controls through its runtime.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -44,6 +45,11 @@ impl Timestamp {
 
 pub type Clock = Arc<dyn Fn() -> Timestamp + Send + Sync>;
 
+thread_local! {
+    /// Stands in for the machine's generator on the thread of a simulation.
+    static REPLAYED: RefCell<Option<StdRng>> = const { RefCell::new(None) };
+}
+
 #[derive(Clone)]
 pub struct Env {
     clock: Clock,
@@ -56,7 +62,17 @@ impl Env {
             let elapsed = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
             Timestamp { seconds: elapsed.as_secs() as i64, nanos: elapsed.subsec_nanos() }
         });
-        Self { clock, rng: Arc::new(Mutex::new(StdRng::from_rng(&mut rand::rng()))) }
+        let rng = REPLAYED.with_borrow_mut(|replayed| match replayed {
+            Some(source) => StdRng::from_rng(source),
+            None => StdRng::from_rng(&mut rand::rng()),
+        });
+        Self { clock, rng: Arc::new(Mutex::new(rng)) }
+    }
+
+    /// Lets `seed` decide the chance of each later [`Env::real`] on this thread. A simulation
+    /// needs that for code to which nobody passes an `Env`, such as the maker of a client's keys.
+    pub fn seed_thread(seed: u64) {
+        REPLAYED.set(Some(StdRng::seed_from_u64(seed)));
     }
 
     pub fn seeded(seed: u64, clock: Clock) -> Self {

@@ -551,19 +551,19 @@ fn a_host_that_members_find_refusing_keeps_its_leases_through_an_outsider() {
     }
 }
 
-/// This is an open bug. One seed does not always take the same time, so the seeds are repeated
-/// until it shows. Any other failure has another message, and so fails the test.
+/// This is an open bug. Only some seeds show it, so further seeds are tried
+/// until one does. Any other failure has another message, and so fails the test.
 #[test]
 #[should_panic(expected = "a term outlasted its bound")]
 fn a_term_ends_although_its_server_keeps_restarting_and_a_renewed_one_does_not() {
-    for _ in 0..20 {
-        assert!(longest_term_under_restarts() < 45 * SECOND, "a term outlasted its bound");
+    for round in 0..20 {
+        assert!(longest_term_under_restarts(6 * round) < 45 * SECOND, "a term outlasted its bound");
     }
 }
 
-fn longest_term_under_restarts() -> Duration {
+fn longest_term_under_restarts(first_seed: u64) -> Duration {
     let longest = std::cell::Cell::new(Duration::ZERO);
-    for (seed, servers) in (0..6).zip([1, 2].into_iter().cycle()) {
+    for (seed, servers) in (first_seed..first_seed + 6).zip([1, 2].into_iter().cycle()) {
         World::run(seed, async |world| {
             let rig = Rig::start(&world, servers).await;
             let from = rig.mount.session;

@@ -49,6 +49,8 @@ impl World {
             .build()
             .expect("a runtime without I/O needs nothing of the system");
         panics::watch();
+        // With the world's own seed it would repeat the world's numbers.
+        Env::seed_thread(!seed);
         runtime.block_on(async {
             let world = Arc::new(Self {
                 chance: Env::seeded(seed, Arc::new(Default::default)),
