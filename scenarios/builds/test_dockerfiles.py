@@ -71,6 +71,7 @@ REFUSED = {
     "SHELL bash -c": '["PROGRAM"',
     "RUN <<EOF": "no line ends the here-document",
     "HEALTHCHECK --interval=soon CMD true": "takes a time",
+    f"HEALTHCHECK --interval={2**64 - 1}s1000ms CMD true": "takes a time",
     "FROM busybox AS 1": "IMAGE [AS NAME]",
 }
 IGNORING = r"""mkdir -p a/b/c venv/bin sub; touch a/b/c/{keep.md,drop} a/b/{x1,xy} 'a/[z]' key

@@ -231,7 +231,7 @@ pub struct CacheArgs {
     #[arg(long)]
     free: bool,
     /// Only the steps that were taken longer ago than this, such as 30d
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = forklog_core::parse_duration)]
     older_than: Option<Duration>,
 }
 

@@ -47,7 +47,7 @@ pub struct TokenArgs {
     #[arg(long, value_name = "NAME", conflicts_with_all = ["family", "rotate_key", "retire_keys"])]
     namespace: Option<NamespaceName>,
     /// How long it lasts, such as 90m or 7d [default: until its key is retired]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = forklog_core::parse_duration)]
     expires: Option<Duration>,
     /// How many calls a second it may make to each server. Admin and host tokens have no limit
     /// [default: 50000]

@@ -77,7 +77,7 @@ impl From<LimitFlags> for Limits {
 #[derive(Clone, Copy, Default, clap::Args)]
 pub struct Ttl {
     /// Pause the mount once nobody has renewed it for this long, such as 90s or 20m
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = forklog_core::parse_duration)]
     ttl: Option<Duration>,
 }
 

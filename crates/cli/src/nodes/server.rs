@@ -64,7 +64,7 @@ pub struct ServerArgs {
 }
 
 fn at_least_a_second(text: &str) -> Result<Duration, String> {
-    let duration = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    let duration = forklog_core::parse_duration(text).map_err(|error| error.to_string())?;
     let allowed = Duration::from_secs(1)..=FOREVER;
     allowed.contains(&duration).then_some(duration).ok_or("it must be from 1s to 100y".into())
 }

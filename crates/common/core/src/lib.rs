@@ -1,6 +1,7 @@
 //! The vocabulary that every part of forklog shares: ids, errors, saved state, and the few
 //! interfaces behind which a simulation can replace the outside world.
 
+mod duration;
 mod env;
 mod error;
 pub mod flow;
@@ -20,6 +21,7 @@ mod store_packs;
 pub mod text;
 mod work;
 
+pub use duration::parse_duration;
 pub use env::{Clock, Env, Timestamp, compute};
 pub use error::{EndCause, Error, ErrorCode, ErrorKind, Queued, Result};
 pub use ids::{BaseId, Epoch, FamilyId, LeaseId, PackId, Position, SessionId, ShardId, UploadId};

@@ -194,7 +194,7 @@ impl Arguments<'_> {
         };
         let value = |name| self.checker.word(self.flags.get(name).unwrap_or(&"0"));
         let nanos = |name| {
-            let time = humantime::parse_duration(&value(name)?).ok();
+            let time = forklog_core::parse_duration(&value(name)?).ok();
             let nanos = time.and_then(|time| i64::try_from(time.as_nanos()).ok());
             nanos.ok_or_else(|| Error::invalid(format!("{name} takes a time, such as 30s")))
         };
