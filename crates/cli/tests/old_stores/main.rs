@@ -4,6 +4,7 @@
 //! a stored format changes, and leave the others as they are.
 
 mod answers;
+mod built;
 #[path = "../common/mod.rs"]
 mod common;
 mod migration;

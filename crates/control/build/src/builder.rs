@@ -7,7 +7,7 @@ use forklog_client::{Client, fresh_key};
 use forklog_core::{BaseId, Error, ErrorKind, Result};
 use forklog_protocol::api::{Build, BuildEvent, BuildEventKind, Built, BuiltStep, PlanBuild, Pull};
 use forklog_server::{BaseFiles, BuildBases, StepName};
-use forklog_tree::{ImageSettings, native_architecture, runs_on};
+use forklog_tree::{ImageSettings, Tree, native_architecture, runs_on};
 use parking_lot::Mutex;
 
 use crate::cache::StepTurns;
@@ -18,7 +18,7 @@ use crate::steps::{Action, Context, Scope, Sessions};
 use crate::{Digest, at_line, digest_of};
 
 /// Raise it with any change to what a step leaves, so that no earlier result is used.
-const CACHE_VERSION: u32 = 1;
+const CACHE_VERSION: u32 = 2;
 /// A step that keeps losing its host may be what kills them.
 const TRIES: u32 = 4;
 
@@ -183,8 +183,19 @@ impl<'a> Builder<'a> {
             {
                 Err(Error::invalid(format!("the image is for {own}, and not for {asked}")))
             }
+            _ if matches!(inputs.from, Origin::Image(_)) => self.renumbered(found, place).await,
             _ => Ok(found),
         }
+    }
+
+    /// An image that 0.6.0 built, or that was committed from one, may repeat inode numbers.
+    async fn renumbered(&self, image: Found, place: &Place) -> Result<Found> {
+        let job = self.bases.work().reserve_shared(Tree::FIRST_REACH_BYTES).await?;
+        if image.0.tree.repeated_numbers(&job).await?.is_empty() {
+            return Ok(image);
+        }
+        drop(job);
+        self.take(Some(&image.0), &Action::Renumber, None, place).await
     }
 
     async fn find(

@@ -40,8 +40,19 @@ impl<'a> Editor<'a> {
         Ok(Self { numbering: Numbering::of(&tree).await?, tree, job, bases, draft, now })
     }
 
-    pub async fn publish(self, name: &StepName) -> Result<BaseFiles> {
+    pub async fn publish(mut self, name: &StepName) -> Result<BaseFiles> {
+        self.set(Key::NextNumber, self.numbering.encode()).await?;
         self.bases.store_step(self.draft, &self.tree, name).await
+    }
+
+    /// Leaves each inode number with one inode, and changes nothing else.
+    pub async fn renumber(&mut self) -> Result<()> {
+        for ino in self.tree.repeated_numbers(&self.job).await? {
+            let number = Some(self.numbering.take());
+            let inode = Inode { number, ..self.tree.named_inode(ino).await? };
+            self.set(Key::Inode(ino), inode.encode()).await?;
+        }
+        Ok(())
     }
 
     /// Gives the directory that `path` leads to, and makes whatever is missing on the way.

@@ -29,9 +29,14 @@ use crate::builder::Builder;
 /// An instruction with its variables filled in. All of it goes into the step's key.
 #[derive(Serialize)]
 pub enum Action {
-    Set { settings: Box<ImageSettings>, makes_working_dir: bool },
+    Set {
+        settings: Box<ImageSettings>,
+        makes_working_dir: bool,
+    },
     Run(Run),
     Copy(Box<Copying>),
+    /// Mends the image of a `FROM`, in which files share inode numbers.
+    Renumber,
 }
 
 impl Action {
@@ -75,6 +80,11 @@ impl Action {
                     let path = settings.config.working_dir.as_bytes();
                     editor.make_directories(path, &Overrides { owner, chmod: None }).await?;
                 }
+                editor.publish(name).await
+            }
+            (Self::Renumber, Some(_)) => {
+                let mut editor = Editor::open(builder.bases, parent, Vec::new()).await?;
+                editor.renumber().await?;
                 editor.publish(name).await
             }
             (Self::Run(run), Some(parent)) => run.perform(builder, parent, name).await,

@@ -7,16 +7,26 @@
 //! than 32, but a number need only be unique in its own tree. So each tree counts its numbers, forks
 //! carry on from the same count, and a merge renumbers the inodes that it brings.
 
+use std::collections::HashSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use bytes::Bytes;
-use forklog_core::Result;
+use forklog_core::{Reservation, Result};
 
 use super::values::{decode, encode, malformed};
 use super::{Ino, Inode, Key, Tree};
+use crate::KeyRange;
 
-/// Where a tree starts to count. Smaller numbers belong to inodes that show their ids.
+/// Smaller numbers belong to inodes that show their ids.
 const FIRST_COUNTED: u64 = 1 << 30;
+/// Where a tree counts on from, whatever it has stored. The builds of 0.6.0 took numbers without
+/// storing the count, so any smaller one may be in use.
+const FIRST_TRUSTED: u64 = FIRST_COUNTED + (1 << 28);
+/// No id that comes with a number is smaller.
+const FIRST_CHOSEN_ID: u64 = 1 << 62;
+const KEYS_PER_PAGE: usize = 1024;
+/// What a search remembers of an inode, with room for its tables to grow.
+const SEEN_BYTES: u64 = 32;
 /// Where the numbers of version 1's large ids start. No count gets this far.
 const FIRST_FOLDED: u64 = 1 << 52;
 
@@ -48,7 +58,8 @@ pub struct Numbering {
 impl Numbering {
     pub async fn of(tree: &Tree) -> Result<Self> {
         let stored = tree.raw().get(&Key::NextNumber.encode()).await?;
-        stored.as_deref().map_or(Ok(Self { next: FIRST_COUNTED }), Self::decode)
+        let stored = stored.as_deref().map(Self::decode).transpose()?;
+        Ok(Self { next: stored.map_or(0, |it| it.next).max(FIRST_TRUSTED) })
     }
 
     /// The same count, which will not give out `number` or a smaller one.
@@ -75,7 +86,7 @@ impl Numbering {
         let mut hasher = DefaultHasher::new();
         writer.hash(&mut hasher);
         // The start leaves room for every number at both ends of the range.
-        let start = (1 << 62) + (hasher.finish() >> 1);
+        let start = FIRST_CHOSEN_ID + (hasher.finish() >> 1);
         loop {
             let number = self.take();
             let ino = Ino(start + number);
@@ -92,6 +103,33 @@ impl Numbering {
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let next = decode("count of inodes", bytes)?;
         is_counted(next).then_some(Self { next }).ok_or_else(|| malformed("count of inodes"))
+    }
+}
+
+impl Tree {
+    /// The inodes whose number one with a smaller id has too, as the builds of 0.6.0 left them.
+    pub async fn repeated_numbers(&self, job: &Reservation) -> Result<Vec<Ino>> {
+        let (mut seen, mut repeated, mut rest) = (HashSet::new(), Vec::new(), KeyRange::all());
+        // A build chose the ids of all that it made, so one lookup clears an imported tree.
+        let chosen = KeyRange { start: Key::Inode(Ino(FIRST_CHOSEN_ID)).encode(), end: None };
+        if self.raw().scan(&chosen, 1).await?.is_empty() {
+            return Ok(repeated);
+        }
+        loop {
+            let (page, mut count) = (self.raw().scan(&rest, KEYS_PER_PAGE).await?, 0);
+            for (key, value) in &page {
+                if let Key::Inode(ino) = Key::decode(key)?
+                    && let Some(number) = Inode::decode(value)?.number
+                {
+                    repeated.extend((!seen.insert(number)).then_some(ino));
+                    count += 1;
+                }
+            }
+            let Some((last, _)) = page.get(KEYS_PER_PAGE - 1) else { return Ok(repeated) };
+            rest = rest.after(last);
+            job.charge(count * SEEN_BYTES).await?;
+            tokio::task::coop::consume_budget().await;
+        }
     }
 }
 

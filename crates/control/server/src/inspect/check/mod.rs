@@ -4,6 +4,7 @@
 //! finds what the collector should not have deleted.
 
 mod needs;
+mod numbers;
 mod shards;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -65,7 +66,7 @@ pub fn register(routes: &mut Routes) {
     routes.on_any(move |_, CheckProgress| watched.clone().progress());
     routes.on_work(move |node, call| check(node, turns.clone(), call)).on_leader(needs::list);
     routes.on_leader_of(|_, call: &AuditLog| Ok(call.shard), shards::audit_log);
-    routes.on_leader(shards::has_pin);
+    routes.on_leader(shards::has_pin).on_leader(numbers::count_repeated);
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), shards::find_unlisted);
 }
 
@@ -83,10 +84,10 @@ impl Turns {
 async fn check(node: Arc<Node>, turns: Arc<Turns>, call: Check) -> Result<Checked> {
     let turn = if call.session.is_some() { &turns.one_family } else { &turns.everything };
     let _turn = turn.acquire().await.expect("it is never closed");
-    let checker = Checker::new(&node);
+    let (checker, mut own_base) = (Checker::new(&node), None);
     let (mut problems, ()) = match call.session {
         Some(session) => {
-            node.call(session.shard(), &Show { session }).await?;
+            own_base = Some(node.call(session.shard(), &Show { session }).await?.base);
             let logs = shards::problems(&node, vec![session.shard()], false);
             try_join(logs, checker.families(vec![session.family])).await?
         }
@@ -99,6 +100,7 @@ async fn check(node: Arc<Node>, turns: Arc<Turns>, call: Check) -> Result<Checke
     checker.follow_pins().await?;
     let checked = std::mem::take(&mut *checker.found.lock());
     problems.extend(checked.problems);
+    problems.extend(numbers::problems(&node, own_base).await?);
     problems.truncate(PROBLEMS_MAX);
     Ok(Checked { problems, ..checked })
 }

@@ -1,0 +1,47 @@
+"""No two files share an inode number, however their tree was made."""
+
+from harness import Cluster
+
+from .tools import build, context
+
+DOCKERFILE = """
+    FROM busybox AS tools
+    COPY data /made/data
+    RUN echo tool > /made/tool
+    FROM busybox
+    WORKDIR /app
+    COPY data data
+    COPY more more
+    RUN echo run > run
+    ADD data.tar added/
+    COPY --from=tools /made made
+    COPY <<EOF text
+    text
+    EOF"""
+# Programs look for a file's other names only if it has several.
+FILES = """for it in data more; do mkdir $it; echo $it > $it/a; ln $it/a $it/b; done
+    tar cf data.tar data"""
+
+
+def test_every_file_has_a_number_of_its_own(cluster: Cluster) -> None:
+    def check(session: str, change: str) -> None:
+        mount = cluster.resume(session)
+        listing = cluster.exec(mount, f"{change}; find /app | xargs stat -c '%i %n'").ok().out
+        numbers = [line.split()[0] for line in listing.splitlines() if not line.endswith("/b")]
+        assert len(set(numbers)) == len(numbers) > 14, listing
+        copies = """mkdir /x; cp -a /app /x/cp; tar c -C / app | tar x -C /x
+            diff -r /app /x/cp && diff -r /app /x/app && rm -r /x"""
+        cluster.exec(mount, copies).ok()
+        cluster.call("pause", mount.lease)
+
+    cluster.image("", "--name=busybox")
+    build(cluster, context(DOCKERFILE, FILES)).ok()
+    parent = cluster.create("built")
+    child = cluster.cli("fork", parent)
+    check(parent, "mkdir parents")
+    check(child, "mkdir childs")
+    cluster.call("merge", child, "--into", parent)
+    cluster.call("commit", parent, "--name=committed")
+    build(cluster, context("FROM committed\nWORKDIR later\nCOPY Dockerfile ."), name="later").ok()
+    check(cluster.create("later"), "touch last")
+    cluster.call("check")
