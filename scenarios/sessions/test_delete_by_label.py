@@ -47,3 +47,25 @@ def test_a_refused_deletion_deleted_nothing(scene: Scene, cluster: Cluster, by: 
         cluster.resume(children[-1])
     promise(delete() == "held")
     promise(labelled() == (children[-1:] if TRIGGER else children))
+
+
+@pytest.mark.parametrize("by", ["command line", "python"])
+def test_a_session_that_loses_the_label_is_spared(scene: Scene, cluster: Cluster, by: str) -> None:
+    *others, best = cluster.call("fork", cluster.create(), "-n", 4, "--label=run=1")["children"]
+    mount, link = cluster.resume(best), scene.link(cluster.url)
+
+    def relabel_before_its_deletion(data: bytes) -> None:
+        if best.encode() in data and b'"attempt"' in data:
+            cluster.call("label", best, "run=kept")
+
+    link.watch = relabel_before_its_deletion
+    if not TRIGGER:
+        cluster.call("label", best, "run=kept")
+    if by == "python":
+        with cluster.client(link.url, token=cluster.admin_token) as client:
+            deleted = client.delete_labelled({"run": "1"}, force=True)
+    else:
+        words = ["delete", "--label=run=1", "--force"]
+        deleted = cluster.call(*cluster.through(link.url), *words)["deleted"]
+    promise(deleted == others, deleted)
+    promise(cluster.run("--json", "sync", mount.lease).kind == "ok")

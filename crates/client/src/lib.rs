@@ -208,6 +208,6 @@ impl Client {
     }
 
     pub async fn delete(&self, session: SessionId) -> Result<()> {
-        self.call(&Delete { session, force: false }).await.map(drop)
+        self.call(&Delete::by_id(session, false)).await.map(drop)
     }
 }

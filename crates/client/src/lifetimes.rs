@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use forklog_core::{Error, ErrorKind, LeaseId, Result, SessionId};
+use forklog_core::{Error, ErrorCode, ErrorKind, LeaseId, Result, SessionId};
 use forklog_protocol::api::{Delete, Labels, ListSessions, Renew, Renewed, SessionInfo};
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
@@ -68,9 +68,15 @@ impl Client {
                 .with_hint("--force ends the leases first"));
             }
             let delete = |&SessionInfo { session, .. }| async move {
-                self.call(&Delete { session, force }).await.map(|_| session)
+                match self.call(&Delete { session, force, labels: labels.clone() }).await {
+                    Err(error) if error.is(ErrorCode::OtherLabels) => Ok(None),
+                    answer => answer.map(|_| Some(session)),
+                }
             };
-            delete_each(&found, delete, deleted).await?;
+            let mut answers = Vec::new();
+            let outcome = delete_each(&found, delete, &mut answers).await;
+            deleted.extend(answers.into_iter().flatten());
+            outcome?;
         }
     }
 

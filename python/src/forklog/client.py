@@ -486,12 +486,21 @@ class AsyncClient:
                     raise Held(message, "`force=True` ends the leases first")
             for start in range(0, len(found), DELETES_AT_ONCE):
                 batch = [info.session for info in found[start : start + DELETES_AT_ONCE]]
-                calls = [self.delete(session, force=force) for session in batch]
+                calls = [self._delete_if_labelled(session, labels, force) for session in batch]
                 outcomes = await asyncio.gather(*calls, return_exceptions=True)
-                deleted += [it for it, error in zip(batch, outcomes, strict=True) if error is None]
+                deleted += [it for it, done in zip(batch, outcomes, strict=True) if done is True]
                 # A deletion whose outcome is unknown outweighs any refusal.
-                if errors := [error for error in outcomes if error is not None]:
+                if errors := [it for it in outcomes if isinstance(it, BaseException)]:
                     raise max(errors, key=lambda error: isinstance(error, Unavailable))
+
+    async def _delete_if_labelled(self, session: str, labels: Labels, force: bool) -> bool:
+        try:
+            await self._call("delete", {"session": session, "force": force, "labels": dict(labels)})
+        except ForklogError as error:
+            if error.code != "other_labels":
+                raise
+            return False
+        return True
 
     async def delete_base(self, base: str) -> None:
         """Deletes a base that no session uses."""

@@ -113,7 +113,7 @@ async fn bases_in_use_without(client: &Client, names: &[String]) -> Result<HashS
 
 async fn delete(client: &Client, name: &str, force: bool) -> Result<String> {
     let done = match name.parse() {
-        Ok(session) => client.call(&Delete { session, force }).await?,
+        Ok(session) => client.call(&Delete::by_id(session, force)).await?,
         Err(_) => client.call(&DeleteBase { base: name.to_owned() }).await?,
     };
     Ok(done.deleted.concat())

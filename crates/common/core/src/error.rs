@@ -58,6 +58,8 @@ pub enum ErrorCode {
     NoRoom,
     /// The namespace has as many leases as it may.
     OverQuota,
+    /// The session exists, but lacks a label that the `delete` named.
+    OtherLabels,
 }
 
 /// A call's place in the queue of a full cluster. Nothing has changed yet.

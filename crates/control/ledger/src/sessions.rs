@@ -65,6 +65,10 @@ impl Session {
         }
     }
 
+    pub fn has_labels(&self, labels: &Labels) -> bool {
+        labels.iter().all(|(name, value)| self.labels.get(name) == Some(value))
+    }
+
     pub fn at_head(&self) -> Point {
         Point { session: self.id, position: self.head }
     }
@@ -239,11 +243,8 @@ pub async fn list(
     let last = after.map(|after| Labelled::key((label, after)));
     let range = Key::of_label(label).range_within(namespace, last);
     let entries = from.rows::<Labelled>(range, limit).await?;
-    let has_all = |session: &Session| {
-        labels.iter().all(|(name, value)| session.labels.get(name) == Some(value))
-    };
     let rows = try_join_all(entries.iter().map(|Labelled(id)| from.row(*id))).await?;
-    let found = rows.into_iter().flatten().filter(has_all).collect();
+    let found = rows.into_iter().flatten().filter(|it: &Session| it.has_labels(labels)).collect();
     Ok((found, entries.last().filter(|_| entries.len() == limit).map(|last| last.0)))
 }
 

@@ -210,7 +210,7 @@ fn a_server_that_can_only_read_the_store() {
         let (started, shards) = (Instant::now(), rig.terms().into_keys());
         let delete = async |shard| {
             let session = SessionId { family: FamilyId { shard, number: 9 }, number: 9 };
-            let refusal = rig.client.call(&Delete { session, force: false }, 20 * SECOND).await;
+            let refusal = rig.client.call(&Delete::by_id(session, false), 20 * SECOND).await;
             assert_eq!(refusal.unwrap_err().kind, ErrorKind::NotFound);
         };
         join_all(shards.map(delete)).await;

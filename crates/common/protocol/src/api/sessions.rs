@@ -223,8 +223,18 @@ pub struct Delete {
     /// Ends a live lease instead of answering `held`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub force: bool,
+    /// Unless the session has all of these, nothing changes, and the answer is `not_found` with the
+    /// code `other_labels`.
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    pub labels: Labels,
 }
 call!(Delete => Deleted, "delete", Json, Write, |c| [c.session.family]);
+
+impl Delete {
+    pub fn by_id(session: SessionId, force: bool) -> Self {
+        Self { session, force, labels: Labels::new() }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Deleted {

@@ -179,8 +179,7 @@ struct Session<'a> {
 
 impl Drop for Session<'_> {
     fn drop(&mut self) {
-        let (client, delete) =
-            (self.builder.client.clone(), Delete { session: self.id, force: true });
+        let (client, delete) = (self.builder.client.clone(), Delete::by_id(self.id, true));
         let deletions = &mut *self.builder.sessions.deletions.lock();
         deletions.get_or_insert_default().spawn(async move { _ = client.call(&delete).await });
     }

@@ -78,7 +78,7 @@ async fn no_late_copy_applies_once_its_client_was_refused() {
         let resume = rig.resume(session, None);
         assert_eq!(wires[0].refused(&resume).await, Some(Held));
         assert_eq!(wires[1].refused(&rig.merge(source, session)).await, Some(Held));
-        assert_eq!(wires[2].refused(&Delete { session, force: false }).await, Some(Held));
+        assert_eq!(wires[2].refused(&Delete::by_id(session, false)).await, Some(Held));
 
         rig.ok(Pause { lease }).await;
         rig.restart_server().await;
@@ -228,7 +228,7 @@ async fn a_first_copy_that_is_sent_again_is_refused_for_a_day() {
     let lease = rig.ok(rig.resume(session, None)).await.lease;
     // One session is held, and the other is yet to be made.
     let sessions = [session, SessionId { number: session.number + 1, ..session }];
-    let copies = sessions.map(|session| copy(&Delete { session, force: false }, 7, 0, 0));
+    let copies = sessions.map(|session| copy(&Delete::by_id(session, false), 7, 0, 0));
     let refusals =
         async || (rig.refused(copies[0].clone()).await, rig.refused(copies[1].clone()).await);
     assert_eq!(refusals().await, (Held, NotFound));

@@ -93,7 +93,7 @@ async fn a_repeated_spawn_gives_the_mounts_that_last_and_is_fenced_once_none_doe
     let call = rig.spawn(rig.session().await, 5, &["a", "a", "a", "a", "b"]);
     let mut children = rig.ok(call.clone()).await.children;
     rig.ok(Pause { lease: children[0].lease }).await;
-    rig.ok(Delete { session: children[1].session, force: true }).await;
+    rig.ok(Delete::by_id(children[1].session, true)).await;
     rig.ok(Resume { takeover: true, ..rig.resume(children[2].session, None) }).await;
     // Only the repeat finds that this one is lost.
     rig.host("a", |host| host.grants.clear());
@@ -129,10 +129,7 @@ async fn delete_and_trim_are_safe_to_repeat() {
     rig.ok(Gc {}).await;
     rig.delete(&[session]).await;
     assert_eq!(rig.refused(rig.fork(session, 1)).await, NotFound);
-    assert_eq!(
-        rig.refused(Delete { session: "s-0-ff-1".parse().unwrap(), force: false }).await,
-        NotFound
-    );
+    assert_eq!(rig.refused(Delete::by_id("s-0-ff-1".parse().unwrap(), false)).await, NotFound);
 }
 
 #[tokio::test(start_paused = true)]

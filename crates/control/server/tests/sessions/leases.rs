@@ -50,7 +50,7 @@ async fn expiry_revokes_nothing_and_only_lets_another_acquire() {
     let session = rig.session().await;
     let mut napper = rig.mount(session).await;
     sleep(3 * LEASE_TERM).await;
-    assert_eq!(rig.refused(Delete { session, force: false }).await, Held);
+    assert_eq!(rig.refused(Delete::by_id(session, false)).await, Held);
 
     rig.set_health("a", Health::Frozen);
     sleep(PAST_A_TERM).await;
@@ -121,7 +121,7 @@ async fn a_host_whose_heartbeats_are_lost_keeps_the_leases_that_it_still_claims(
         sleep(PAST_A_TERM).await;
         assert_eq!(rig.refused(rig.resume(kept, Some("b"))).await, Held);
         sleep(PAST_A_TERM).await;
-        assert_eq!(rig.refused(Delete { session: kept, force: false }).await, Held);
+        assert_eq!(rig.refused(Delete::by_id(kept, false)).await, Held);
     }
     rig.ok(rig.resume(dropped, Some("b"))).await;
 }
@@ -146,7 +146,7 @@ async fn a_leader_that_was_frozen_does_not_blame_the_hosts() {
     // Its heartbeats are still on their way when the leader wakes.
     rig.set_health("a", Health::Frozen);
     tokio::time::advance(3 * LEASE_TERM).await;
-    assert_eq!(rig.refused(Delete { session, force: false }).await, Held);
+    assert_eq!(rig.refused(Delete::by_id(session, false)).await, Held);
     sleep(PAST_A_TERM).await;
     rig.delete(&[session]).await;
 }
@@ -365,7 +365,7 @@ async fn a_deposed_server_answers_no_question() {
     ask(&rig, session, Save { lease: mount.lease }).await;
     ask(&rig, session, Renew { lease: mount.lease }).await;
     ask(&rig, session, KillCommand { lease: mount.lease, key: rig.key() }).await;
-    ask(&rig, session, Delete { session, force: false }).await;
+    ask(&rig, session, Delete::by_id(session, false)).await;
     ask(&rig, session, rig.resume(session, None)).await;
     ask(&rig, session, ListSessions::default()).await;
     ask(&rig, session, ListBases::default()).await;

@@ -269,7 +269,7 @@ impl Rig {
 
     pub async fn delete(&self, sessions: &[SessionId]) {
         for &session in sessions {
-            self.ok(Delete { session, force: false }).await;
+            self.ok(Delete::by_id(session, false)).await;
         }
     }
 

@@ -199,7 +199,7 @@ impl Lab {
     pub async fn delete(&self, session: SessionId) -> bool {
         self.history.lock().session(session).deletes += 1;
         let force = self.world().odds(0.2);
-        let refusal = self.ask(&Delete { session, force }).await.err().map(|error| error.kind);
+        let refusal = self.ask(&Delete::by_id(session, force)).await.err().map(|error| error.kind);
         assert!(refusal.is_none_or(|it| it == ErrorKind::Held && !force), "{session}: {refusal:?}");
         let is_deleted = refusal.is_none();
         if is_deleted {

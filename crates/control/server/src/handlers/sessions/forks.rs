@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use forklog_core::{Position, Result, SessionId, Snapshot};
+use forklog_core::{Error, ErrorCode, Position, Result, SessionId, Snapshot};
 use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_ledger::sessions::{self, Session};
 use forklog_ledger::{Reader, answers, finish, history};
@@ -69,13 +69,19 @@ async fn trim(leader: Arc<ShardLeader>, call: Trim) -> Result<Trimmed> {
 
 async fn delete(
     leader: Arc<ShardLeader>,
-    Delete { session: id, force }: Delete,
+    Delete { session: id, force, labels }: Delete,
 ) -> Result<Deleted> {
+    limits::check_labels(&labels)?;
     let mut txn = leader.begin_on(id).await?;
     let outcome = async {
         let Some(mut session) = txn.row::<Session>(id).await? else {
             return sessions::check_deleted(&txn, id).await.map(|()| None);
         };
+        // The caller chose the session from a listing, and its labels may have changed since.
+        if !session.has_labels(&labels) {
+            let refusal = Error::not_found(format!("session {id} does not have those labels"));
+            return Err(refusal.with_code(ErrorCode::OtherLabels));
+        }
         let fenced = session.holder.clone().filter(|_| force).map(|it| (session.lease(), it.host));
         if force {
             leader.end_lease(&mut txn, &mut session).await?;
