@@ -6,24 +6,16 @@
 
 use std::fs;
 use std::io;
-use std::net::Ipv4Addr;
 use std::os::fd::AsRawFd;
 use std::path::Path;
 
-use ipnet::Ipv4Net;
 use libc::{
     BPF_ABS, BPF_ALU, BPF_AND, BPF_H, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, sock_filter,
 };
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
-use super::reach::{METADATA, Reach};
+use super::reach::{METADATA, NEVER, Reach};
 
-/// The helper would deliver the first two to the machine itself, and the last holds multicast.
-const NEVER: [Ipv4Net; 3] = [
-    Ipv4Net::new_assert(Ipv4Addr::UNSPECIFIED, 8),
-    Ipv4Net::new_assert(Ipv4Addr::new(127, 0, 0, 0), 8),
-    Ipv4Net::new_assert(Ipv4Addr::new(224, 0, 0, 0), 4),
-];
 /// These are offsets in an Ethernet frame.
 const PROTOCOL_AT: u32 = 12;
 const DESTINATION_AT: u32 = 30;
@@ -78,6 +70,7 @@ fn program(Reach { allowed }: &Reach) -> Vec<sock_filter> {
 
 #[cfg(test)]
 mod tests {
+    use std::net::Ipv4Addr;
     use std::os::unix::net::UnixDatagram;
 
     use super::*;

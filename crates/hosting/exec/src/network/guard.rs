@@ -8,23 +8,32 @@ use std::sync::mpsc;
 
 use forklog_init::egress::{self, Exception};
 use forklog_protocol::api::Network;
+use ipnet::Ipv4Net;
 
+use super::reach::{METADATA, NEVER};
 use super::{RESOLVER_SETTINGS, name_server_in};
 
-/// The machine's addresses that `network` names, and the port of its resolver.
+/// Opens the port of the machine's resolver, closes what no list may open, and then opens the machine's
+/// addresses that `network` names.
 pub fn exceptions(network: &Network) -> String {
-    let listed = if let Network::Only(list) = network { &list[..] } else { &[] };
-    let named = listed.iter().filter(|it| it.prefix_len() > 0).map(|it| Exception {
-        first: it.network().to_bits(),
-        last: it.broadcast().to_bits(),
-        port: 0,
-    });
-    let settings = fs::read_to_string(RESOLVER_SETTINGS).unwrap_or_default();
-    let resolvers = settings.lines().filter_map(name_server_in).filter_map(|server| match server {
-        IpAddr::V4(it) => Some(Exception { first: it.to_bits(), last: it.to_bits(), port: 53 }),
+    exceptions_with(&fs::read_to_string(RESOLVER_SETTINGS).unwrap_or_default(), network)
+}
+
+fn exceptions_with(resolver_settings: &str, network: &Network) -> String {
+    let exception = |is_allowed, port| {
+        move |it: Ipv4Net| {
+            let (first, last) = (it.network().to_bits(), it.broadcast().to_bits());
+            Exception { is_allowed, first, last, port }.to_string()
+        }
+    };
+    let resolvers = resolver_settings.lines().filter_map(|line| match name_server_in(line)? {
+        IpAddr::V4(it) => Some(it.into()),
         IpAddr::V6(_) => None,
     });
-    named.chain(resolvers).map(|it| it.to_string()).collect()
+    let closed = NEVER.into_iter().chain(METADATA).map(exception(false, 0));
+    let listed = if let Network::Only(list) = network { &list[..] } else { &[] };
+    let named = listed.iter().copied().filter(|it| it.prefix_len() > 0).map(exception(true, 0));
+    resolvers.map(exception(true, 53)).chain(closed).chain(named).collect()
 }
 
 /// From now on, this thread and whatever it starts can connect only while a guard answers.
@@ -47,4 +56,25 @@ pub fn start(network: &Network) -> io::Result<impl FnOnce() -> io::Result<()> + 
         }
     })?;
     Ok(move || give.send(hold_calls()?).map_err(io::Error::other))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It only reads the rules, so no packet goes to any of these addresses.
+    #[test]
+    fn no_list_opens_the_loopback_or_metadata_beyond_the_resolvers_port() {
+        let halves = ["0.0.0.0/1", "128.0.0.0/1"].map(|it| it.parse().unwrap());
+        let settings = "nameserver 127.0.0.53\nnameserver 169.254.20.10\n";
+        let exceptions = exceptions_with(settings, &Network::Only(halves.into()));
+        let allows = |address, port| egress::exception_for(address, port, exceptions.as_bytes());
+        for resolver in [[127, 0, 0, 53], [169, 254, 20, 10]] {
+            assert_eq!([allows(resolver, 53), allows(resolver, 80)], [Some(true), Some(false)]);
+        }
+        for closed in NEVER.into_iter().chain(METADATA) {
+            assert_eq!(allows(closed.addr().octets(), 53), Some(false), "{closed}");
+        }
+        assert_eq!(allows([198, 51, 100, 1], 80), Some(true));
+    }
 }

@@ -14,6 +14,13 @@ pub const METADATA: [Ipv4Net; 4] = [
     Ipv4Net::new_assert(Ipv4Addr::new(192, 0, 0, 192), 32),
 ];
 
+/// The helper would deliver the first two to the machine itself, and the last holds multicast.
+pub const NEVER: [Ipv4Net; 3] = [
+    Ipv4Net::new_assert(Ipv4Addr::UNSPECIFIED, 8),
+    Ipv4Net::new_assert(Ipv4Addr::new(127, 0, 0, 0), 8),
+    Ipv4Net::new_assert(Ipv4Addr::new(224, 0, 0, 0), 4),
+];
+
 pub fn is_metadata(network: Ipv4Net) -> bool {
     METADATA.iter().any(|it| it.contains(&network))
 }

@@ -4,18 +4,22 @@
 //! itself. A list of addresses to refuse would go stale. So a filter holds each call in which the helper
 //! names a destination, while a *guard* asks the kernel where that address leads just now.
 //!
-//! The helper refuses the loopback by itself, and needs it for the machine's resolver.
+//! The guard relies neither on the helper's refusals nor on a command's routes, since a socket that is
+//! bound to the interface passes both.
 
 use super::confinement::{ALLOW, IF_EQUAL, LOAD, NUMBER_AT, argument, jump, step};
 use super::confinement::{FLAG_SPEC_ALLOW, RETURN};
 use super::sys::{self, Fd, HeldCall, Polled, Result};
 
 const AF_INET: u8 = 2;
-const ECONNREFUSED: sys::Errno = 111;
-const EXCEPTION_BYTES: usize = 20;
+/// libslirp frees a packet twice if `connect` fails at once with `ECONNREFUSED`, so refusals use this.
+const EHOSTUNREACH: sys::Errno = 113;
+const EXCEPTION_BYTES: usize = 21;
 
-/// Destinations on the machine that may be reached. A port of 0 stands for every port.
+/// Destinations whose route does not matter. The first exception that covers one decides, and a port of
+/// 0 stands for every port.
 pub struct Exception {
+    pub is_allowed: bool,
     pub first: u32,
     pub last: u32,
     pub port: u16,
@@ -24,7 +28,8 @@ pub struct Exception {
 /// A guard takes these texts one after another, since that fits in a program's argument.
 impl core::fmt::Display for Exception {
     fn fmt(&self, out: &mut core::fmt::Formatter<'_>) -> core::fmt::Result {
-        write!(out, "{:08x}{:08x}{:04x}", self.first, self.last, self.port)
+        let Self { is_allowed, first, last, port } = *self;
+        write!(out, "{first:08x}{last:08x}{port:04x}{}", u8::from(is_allowed))
     }
 }
 
@@ -59,7 +64,7 @@ pub fn guard(calls: Fd, exceptions: &[u8], ends: [Fd; 2], milliseconds: Option<u
         }
         // The caller may have been killed meanwhile.
         if let Ok(call) = sys::take_held_call(calls) {
-            let errno = if is_allowed(&call, exceptions) == Ok(true) { 0 } else { ECONNREFUSED };
+            let errno = if is_allowed(&call, exceptions) == Ok(true) { 0 } else { EHOSTUNREACH };
             sys::release_held_call(calls, &call, errno);
         }
         if milliseconds.is_some() {
@@ -74,17 +79,22 @@ fn is_allowed(call: &HeldCall, exceptions: &[u8]) -> Result<bool> {
     let place = call.arguments[if call.is_sendto() { 4 } else { 1 }];
     sys::read_memory(call.thread, place, &mut name)?;
     let [family, _, high, low, address @ ..] = name;
-    let (number, port) = (u32::from_be_bytes(address), u32::from_be_bytes([0, 0, high, low]));
-    let covers = |text: &[u8; EXCEPTION_BYTES]| {
-        let digit = |it: &u8| char::from(*it).to_digit(16).unwrap_or(0);
-        let value = |part: &[u8]| part.iter().fold(0, |sum, it| sum << 4 | digit(it));
-        (value(&text[..8])..=value(&text[8..16])).contains(&number)
-            && [0, port].contains(&value(&text[16..]))
-    };
-    if family != AF_INET || address[0] == 127 || exceptions.as_chunks().0.iter().any(covers) {
-        return Ok(true);
+    if family != AF_INET {
+        return Ok(false);
     }
-    leads_away(address)
+    let port = u16::from_be_bytes([high, low]);
+    exception_for(address, port, exceptions).map_or_else(|| leads_away(address), Ok)
+}
+
+/// Whether the first of the `exceptions` that covers a destination allows it.
+pub fn exception_for(address: [u8; 4], port: u16, exceptions: &[u8]) -> Option<bool> {
+    let digit = |it: &u8| char::from(*it).to_digit(16).unwrap_or(0);
+    let value = |part: &[u8]| part.iter().fold(0, |sum, it| sum << 4 | digit(it));
+    let covers = |text: &&[u8; EXCEPTION_BYTES]| {
+        (value(&text[..8])..=value(&text[8..16])).contains(&u32::from_be_bytes(address))
+            && [0, port.into()].contains(&value(&text[16..20]))
+    };
+    exceptions.as_chunks().0.iter().find(covers).map(|text| value(&text[20..]) == 1)
 }
 
 /// Asks what `ip route get` does. A broadcast or a multicast would reach the machine too.
