@@ -1,7 +1,7 @@
 //! `put`, which replaces each name as `tar` does, once for each key.
 //!
-//! A file that replaces another, or that takes several calls, is written beside its name and renamed
-//! when it is whole.
+//! A save or a program can look at any moment. So each file and link is made as a private draft beside
+//! its name, and is renamed once it has all of its bytes, its owner and its mode.
 
 use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
@@ -9,7 +9,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind as Io};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::{FileExt, MetadataExt, fchown};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use blake3::Hash;
@@ -64,8 +64,16 @@ type ShortHash = [u8; 16];
 #[derive(Clone, Copy)]
 struct Begun {
     ino: u64,
-    /// The number in its temporary name, if it does not yet have its own.
-    draft: Option<u64>,
+    /// It is `None` once the file has its own name.
+    draft: Option<Draft>,
+}
+
+#[derive(Clone, Copy)]
+struct Draft {
+    /// The number in its temporary name.
+    number: u64,
+    /// The mode that it gets when it is whole.
+    mode: u32,
 }
 
 impl Puts {
@@ -208,31 +216,37 @@ impl<'a> Writer<'a> {
             return Err(io::Error::other("the path is a directory's; add the name of the file"));
         }
         let path = self.root.resolve(path, LastLink::Keep)?;
-        let set_mode = |written: &File| match entry.mode {
-            Some(mode) => fchmod(written, Mode::from(mode & PERMISSION_BITS)),
-            None => Ok(()),
-        };
-        let (file, mut draft) = match entry.kind {
+        let mode = entry.mode.map(|mode| mode & PERMISSION_BITS);
+        let set_mode = |written: &File| mode.map_or(Ok(()), |mode| fchmod(written, mode.into()));
+        let (file, draft) = match entry.kind {
             PutKind::Symlink => return self.symlink(&path, data).map(|()| None),
             PutKind::Directory => {
                 return Ok(set_mode(&self.directory(&path)?.into()).map(|()| None)?);
             }
-            PutKind::File if entry.offset == 0 => self.new_file(&path, goes_on)?,
+            PutKind::File if entry.offset == 0 => {
+                self.new_file(&path).map(|(file, draft)| (file, Some(draft)))?
+            }
             PutKind::File => (self.begun_file(&path, begun)?, begun.and_then(|it| it.draft)),
         };
-        let is_new = entry.offset == 0 || draft.is_some();
-        let mut fill = || {
+        let draft = draft.map(|it| Draft { mode: mode.unwrap_or(it.mode), ..it });
+        let fill = || {
             file.write_all_at(data, entry.offset)?;
-            set_mode(&file)?;
-            if let Some(number) = draft.filter(|_| !goes_on) {
-                self.name(&path)?.take_from(&draft_name(number))?;
-                draft = None;
+            match draft {
+                None => set_mode(&file)?,
+                Some(_) if goes_on => {}
+                Some(Draft { number, mode }) => {
+                    fchmod(&file, mode.into())?;
+                    self.name(&path)?.take_from(&draft_name(number))?;
+                }
             }
-            Ok(Some(Begun { ino: file.metadata()?.ino(), draft }))
+            Ok(Some(Begun { ino: file.metadata()?.ino(), draft: draft.filter(|_| goes_on) }))
         };
         let filled = fill();
-        if filled.is_err() && is_new {
-            let _ = self.name(&path_of(&path, draft)).and_then(|it| it.remove());
+        if filled.is_err()
+            && let Some(draft) = draft
+            && let Ok(name) = self.name(&path)
+        {
+            name.discard(&draft_name(draft.number));
         }
         filled
     }
@@ -248,21 +262,27 @@ impl<'a> Writer<'a> {
     }
 
     /// What the call leaves out is taken from a file that it replaces, as an editor would do.
-    fn new_file(&self, path: &Path, goes_on: bool) -> io::Result<(File, Option<u64>)> {
-        let name = self.name(path)?;
-        let old = name.status()?;
-        let draft = (goes_on || old.is_some()).then(rand::random);
-        let old = old.filter(|old| kind_of(old).is_file());
-        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-        let first_name = draft.map_or_else(|| name.1.to_owned(), draft_name);
-        let new = openat(&name.0, first_name, flags, Mode::RUSR | Mode::WUSR)?;
+    fn owner_and_mode(&self, name: &Name) -> io::Result<(Owner, u32)> {
+        let old = name.status()?.filter(|old| kind_of(old).is_file());
         let owner = old.map_or(self.root_owner, |old| Owner { uid: old.st_uid, gid: old.st_gid });
         let mode = old.map_or(FILE_MODE, |old| old.st_mode & PERMISSION_BITS);
-        adopt(&new, self.owner.unwrap_or(owner), mode).map(|()| (new.into(), draft))
+        Ok((self.owner.unwrap_or(owner), mode))
+    }
+
+    fn new_file(&self, path: &Path) -> io::Result<(File, Draft)> {
+        let (name, number) = (self.name(path)?, rand::random());
+        let ((owner, mode), draft) = (self.owner_and_mode(&name)?, draft_name(number));
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        let new = openat(&name.0, &draft, flags, Mode::RUSR | Mode::WUSR)?;
+        fchown(&new, Some(owner.uid), Some(owner.gid)).inspect_err(|_| name.discard(&draft))?;
+        Ok((new.into(), Draft { number, mode }))
     }
 
     fn begun_file(&self, path: &Path, begun: Option<Begun>) -> io::Result<File> {
-        let path = path_of(path, begun.and_then(|it| it.draft));
+        let path = match begun.and_then(|it| it.draft) {
+            Some(draft) => path.with_file_name(draft_name(draft.number)),
+            None => path.to_owned(),
+        };
         let file = self.root.open_file(&path, OFlags::WRONLY)?;
         let status = file.metadata()?;
         if status.nlink() != 1 || begun.is_some_and(|it| it.ino != status.ino()) {
@@ -272,11 +292,15 @@ impl<'a> Writer<'a> {
     }
 
     fn symlink(&self, path: &Path, target: &[u8]) -> io::Result<()> {
-        let (name, Owner { uid, gid }) = (self.name(path)?, self.owner.unwrap_or(self.root_owner));
-        name.remove()?;
-        symlinkat(target, &name.0, name.1)?;
+        let (name, draft) = (self.name(path)?, draft_name(rand::random()));
+        let (Owner { uid, gid }, _) = self.owner_and_mode(&name)?;
+        symlinkat(target, &name.0, &draft)?;
         let (uid, gid) = (Uid::from_raw(uid), Gid::from_raw(gid));
-        Ok(chownat(&name.0, name.1, Some(uid), Some(gid), AtFlags::SYMLINK_NOFOLLOW)?)
+        let finish = || {
+            chownat(&name.0, &draft, Some(uid), Some(gid), AtFlags::SYMLINK_NOFOLLOW)?;
+            name.take_from(&draft)
+        };
+        finish().inspect_err(|_| name.discard(&draft))
     }
 
     fn name<'p>(&self, path: &'p Path) -> io::Result<Name<'p>> {
@@ -317,6 +341,11 @@ impl Name<'_> {
         Ok(renameat(&self.0, draft, &self.0, self.1)?)
     }
 
+    /// The failure that has made the draft useless is the one to report.
+    fn discard(&self, draft: &OsStr) {
+        let _ = unlinkat(&self.0, draft, AtFlags::empty());
+    }
+
     /// Returns what had the name. A directory goes only if it is empty.
     fn remove(&self) -> io::Result<Option<Stat>> {
         let Some(old) = self.status()? else { return Ok(None) };
@@ -331,10 +360,6 @@ impl Name<'_> {
 
 fn draft_name(number: u64) -> OsString {
     format!(".forklog-put-{number:016x}").into()
-}
-
-fn path_of(path: &Path, draft: Option<u64>) -> PathBuf {
-    draft.map_or_else(|| path.to_owned(), |number| path.with_file_name(draft_name(number)))
 }
 
 fn kind_of(status: &Stat) -> FileType {
@@ -396,6 +421,21 @@ mod tests {
             assert!(done.put(&paths(dir.path()), &call("k/1", 1, 1), None, 9).is_err());
             assert_eq!(fs::read(&file).unwrap(), b"other");
         }
+    }
+
+    #[test]
+    fn a_draft_is_private_and_gets_its_mode_when_it_is_whole() {
+        let (dir, mut done) = (tempfile::tempdir().unwrap(), DonePuts::default());
+        let modes = || {
+            let entries = fs::read_dir(dir.path()).unwrap().flatten();
+            Vec::from_iter(entries.map(|it| it.metadata().unwrap().mode() & PERMISSION_BITS))
+        };
+        let mut first = call(&format!("k/0{GOES_ON}"), 0, 1);
+        first.files[0].mode = Some(0o444);
+        done.put(&paths(dir.path()), &first, None, 9).unwrap();
+        assert_eq!(modes(), [0o600]);
+        done.put(&paths(dir.path()), &call("k/1", 1, 1), None, 9).unwrap();
+        assert_eq!(modes(), [0o444]);
     }
 
     #[tokio::test]
