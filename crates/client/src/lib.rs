@@ -135,7 +135,7 @@ impl Client {
             spares_daemons: false,
             no_services: false,
             image: None,
-            stdin_base64: Default::default(),
+            stdin_base64: None,
             stdin_open: false,
             terminal: None,
         }

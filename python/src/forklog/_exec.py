@@ -289,9 +289,11 @@ def _request(
         "user": None if user is None else str(user),
         "image": options.get("image"),
         "time_limit": options.get("time_limit"),
-        "stdin_base64": encoded(stdin or b""),
         "stdin_open": stdin is None,
     }
+    # An input that happens to be empty is still a pipe, and not `/dev/null`.
+    if "stdin" in options:
+        request["stdin_base64"] = encoded(stdin or b"")
     if options.get("spares_daemons"):
         request["spares_daemons"] = True
     if options.get("no_services"):

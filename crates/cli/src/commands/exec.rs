@@ -90,7 +90,7 @@ impl ExecArgs {
                 time_limit: time_limit.map(|limit| limit.as_secs_f64()),
                 timeout: (cx.timeout != EXEC_TIMEOUT).then_some(cx.timeout.as_secs_f64()),
                 image,
-                stdin_base64: Base64::default(),
+                stdin_base64: None,
                 stdin_open: has_input(),
                 spares_daemons: false,
                 no_services,

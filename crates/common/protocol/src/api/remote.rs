@@ -50,9 +50,9 @@ pub struct Exec {
     /// The base to use as the root, if the workspace is not an image. A lease's first command
     /// fixes it.
     pub image: Option<String>,
-    /// The start of its input.
-    #[serde(default)]
-    pub stdin_base64: Base64,
+    /// The start of its input. With neither this nor `stdin_open`, its input is `/dev/null`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stdin_base64: Option<Base64>,
     /// Whether `exec/write` brings more input. The call then answers as soon as it has started.
     #[serde(default)]
     pub stdin_open: bool,

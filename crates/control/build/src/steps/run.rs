@@ -77,9 +77,9 @@ impl Run {
             if let Some(script) = &self.script {
                 let write = r#"cat > "$1" && chmod 755 "$1""#;
                 let write = Self::as_root(write, &[Self::SCRIPT_PATH], Variables::new());
-                write.execute(builder, lease, script).await?;
+                write.execute(builder, lease, Some(script)).await?;
             }
-            self.execute(builder, lease, "").await?;
+            self.execute(builder, lease, None).await?;
             // It ends the command's background processes before it saves.
             builder.client.pause(lease).await
         };
@@ -94,12 +94,17 @@ impl Run {
         }
     }
 
-    async fn execute(&self, builder: &Builder<'_>, lease: LeaseId, input: &str) -> Result<()> {
+    async fn execute(
+        &self,
+        builder: &Builder<'_>,
+        lease: LeaseId,
+        input: Option<&str>,
+    ) -> Result<()> {
         let exec = Exec {
             cwd: self.is_roots.then(|| "/".into()),
             user: self.is_roots.then(|| "0:0".into()),
             env: self.env.clone(),
-            stdin_base64: Base64::new(input.as_bytes()),
+            stdin_base64: input.map(|it| Base64::new(it.as_bytes())),
             ..Client::exec_call(lease, self.command.clone())
         };
         let mut progress = builder.client.call_long_until(&exec, |it| it.started).await?;

@@ -9,11 +9,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
+use forklog_init::Request;
 use forklog_protocol::api::ExecOutcome;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::process::{Pid, Signal, WaitStatus, kill_process};
+use serde::Serialize;
 use tokio::io::AsyncReadExt;
 use tokio::time::{sleep, timeout};
 
@@ -54,6 +56,25 @@ impl Channel {
         match u32::from_ne_bytes(version) {
             forklog_init::VERSION => Ok(()),
             other => Err(io::Error::other(format!("its init speaks version {other}"))),
+        }
+    }
+}
+
+/// What a command finds on its standard input. The init knows these by name.
+#[derive(Clone, Copy, Serialize)]
+pub enum InputKind {
+    Pipe,
+    Tty,
+    /// An empty pipe would not do, since programs such as ripgrep read a pipe in place of their files.
+    Null,
+}
+
+impl InputKind {
+    pub fn of(request: &Request, has_input: bool) -> Self {
+        match request.terminal {
+            Some(_) => Self::Tty,
+            None if has_input => Self::Pipe,
+            None => Self::Null,
         }
     }
 }
@@ -234,13 +255,13 @@ impl Container {
         self: &Arc<Self>,
         socket: UnixStream,
         streams: [OwnedFd; 3],
-        has_terminal: bool,
+        input: InputKind,
     ) -> io::Result<Tenancy> {
         let cell = self.counters.take_cell()?;
         let (mut fds, counts) = (vec![socket.as_fd()], self.counters.counts());
         fds.extend(streams.iter().map(AsFd::as_fd));
         fds.extend(cell.as_ref().map(Tenant::door));
-        greeting::send(&self.channel.0, &has_terminal, &fds)?;
+        greeting::send(&self.channel.0, &input, &fds)?;
         self.started.fetch_add(1, Relaxed);
         Ok(Tenancy {
             container: self.clone(),
@@ -269,7 +290,7 @@ impl Tenancy {
     pub fn start_helper(&self, socket: UnixStream) -> io::Result<()> {
         let (unused, _) = io::pipe()?;
         let fds = [socket.as_fd(), unused.as_fd(), unused.as_fd(), unused.as_fd()];
-        greeting::send(&self.container.channel.0, &false, &fds)
+        greeting::send(&self.container.channel.0, &InputKind::Pipe, &fds)
     }
 
     /// Whether one of the command's processes has been killed for memory.

@@ -232,7 +232,9 @@ impl Commands {
         limits: Limits,
     ) -> Result<Arc<Command>> {
         let (mut input, mut table) = (Input::default(), self.table.lock());
-        input.take(0, &call.stdin_base64.bytes()?, !call.stdin_open)?;
+        let given = call.stdin_base64.as_ref().map(|it| it.bytes()).transpose()?;
+        let has_input = given.is_some() || call.stdin_open;
+        input.take(0, &given.unwrap_or_default(), !call.stdin_open)?;
         if let Some(first) = table.started(key, attempt)? {
             return Ok(first);
         }
@@ -247,7 +249,7 @@ impl Commands {
                 }
                 prepared => prepared?,
             };
-        let launched = Launched::new(&container, request, self.containers.clock(limits))
+        let launched = Launched::new(&container, request, has_input, self.containers.clock(limits))
             .map_err(|cause| Error::unavailable(format!("cannot start the command: {cause}")))?;
         let command = Command::new(asked, attempt, &launched, input);
         table.by_key.insert(key, command.clone());

@@ -27,7 +27,7 @@ use super::pipes::{Reader, Writer};
 use super::streams::{Input, Output};
 use crate::clock::{Clock, Streams};
 use crate::container::lifecycle::Containers;
-use crate::container::tenancy::{Container, Tenancy};
+use crate::container::tenancy::{Container, InputKind, Tenancy};
 use crate::supervisor::{Ending, Supervisor};
 
 /// Output waits this long for more, or for the end, so that a quick command takes one call.
@@ -87,19 +87,24 @@ pub struct Launched {
 
 impl Launched {
     /// Nothing has started if it fails.
-    pub fn new(container: &Arc<Container>, request: Request, mut clock: Clock) -> io::Result<Self> {
+    pub fn new(
+        container: &Arc<Container>,
+        request: Request,
+        has_input: bool,
+        mut clock: Clock,
+    ) -> io::Result<Self> {
         let [(stdin, input), (output, stdout), (errors, stderr)] =
             [io::pipe()?, io::pipe()?, io::pipe()?];
         let theirs: [OwnedFd; 3] = [stdin.into(), stdout.into(), stderr.into()];
         give_streams(&request, &theirs)?;
         let input = Arc::new(Writer::new(input.into())?);
         let outputs = [Reader::new(output.into())?, Reader::new(errors.into())?];
-        let (number, has_terminal) = (Some(container.next_number()), request.terminal.is_some());
+        let (number, kind) = (Some(container.next_number()), InputKind::of(&request, has_input));
         let (supervisor, socket) = Supervisor::new(Request { number, ..request })?;
         let started = Instant::now();
         // A command can hand its work to an earlier one's server, so the whole container counts.
         clock.watch(Some(container.process));
-        let tenancy = container.start(socket, theirs, has_terminal)?;
+        let tenancy = container.start(socket, theirs, kind)?;
         Ok(Self { tenancy, supervisor: supervisor.into(), clock, started, input, outputs })
     }
 }

@@ -24,7 +24,7 @@ use super::running::give_streams;
 use crate::clock::{Limits, Streams};
 use crate::container::bundle::WORKSPACE;
 use crate::container::lifecycle::{Containers, Launch};
-use crate::container::tenancy::{Container, Tenancy};
+use crate::container::tenancy::{Container, InputKind, Tenancy};
 use crate::mount::take_in_stores;
 use crate::supervisor::{Ending, Supervisor};
 
@@ -277,9 +277,9 @@ impl Running {
         give_streams(&request, &theirs)?;
         let input = keeps_input.then(|| Writer::new(input.into())).transpose()?;
         let output = Reader::new(output.into())?;
-        let (number, has_terminal) = (Some(container.next_number()), request.terminal.is_some());
+        let (number, kind) = (Some(container.next_number()), InputKind::of(&request, keeps_input));
         let (supervisor, socket) = Supervisor::new(Request { number, ..request })?;
-        let tenancy = container.start(socket, theirs, has_terminal)?;
+        let tenancy = container.start(socket, theirs, kind)?;
         Ok(Self { tenancy, supervisor, output, input })
     }
 }

@@ -16,6 +16,8 @@ use super::terminal::{QUIET_MS, Relay, Terminal};
 use super::wire::{Report, Step, VERSION};
 
 const CHANNEL: Fd = 0;
+/// The container's own `/dev/null`, which was opened before any command could replace it.
+const NULL: Fd = 1;
 /// More than a lease may run, since a killed command keeps its slot until its processes are gone.
 const SLOTS: usize = 128;
 const KILL_PAUSE_MS: u32 = 20;
@@ -74,7 +76,7 @@ pub fn serve(kept_open: Option<&CStr>) -> Result {
     sys::prctl(sys::PR_SET_DUMPABLE, 0)?;
     (1..=64).for_each(sys::default_signal);
     // gVisor lets commands open these two all the same, and the runtime's log is no place for them.
-    let nowhere = sys::open(sys::AT_FDCWD, c"/dev/null", sys::O_WRONLY)?;
+    let nowhere = sys::open(sys::AT_FDCWD, c"/dev/null", sys::O_RDWR_NOCTTY)?;
     (1..3).try_for_each(|stream| sys::dup_to(nowhere, stream))?;
     sys::close(nowhere);
     kept_open.map(|dir| sys::open(sys::AT_FDCWD, dir, sys::O_RDONLY)).transpose()?;
@@ -142,7 +144,7 @@ impl Init {
                     self.is_sigterm_reported = false;
                 }
                 Ok((len, [caller, input, output, errors, cell, ..])) => {
-                    self.start(caller, [input, output, errors], cell, text[..len] == *b"true");
+                    self.start(caller, [input, output, errors], cell, &text[..len]);
                     sys::close(cell);
                 }
                 Err(sys::EAGAIN) => {}
@@ -161,7 +163,7 @@ impl Init {
     }
 
     /// Writing to `cell`, if there is one, moves a process to the command's cgroup.
-    fn start(&mut self, caller: Fd, mut streams: [Fd; 3], cell: Fd, wants_terminal: bool) {
+    fn start(&mut self, caller: Fd, mut streams: [Fd; 3], cell: Fd, input_kind: &[u8]) {
         // A killed shim cannot finish dying, or close the channel, while a command keeps one of its pipes
         // locked. Its main thread does die, and by now that is this process's parent.
         let _ = sys::prctl(sys::PR_SET_PDEATHSIG, sys::SIGKILL as usize);
@@ -170,7 +172,9 @@ impl Init {
             if streams[2] < 0 {
                 return Err(sys::EMFILE);
             }
-            if wants_terminal {
+            if input_kind == b"\"Null\"" {
+                sys::dup_to(NULL, streams[0])?;
+            } else if input_kind == b"\"Tty\"" {
                 let free = self.relays.0.iter().position(Relay::is_free).ok_or(sys::EAGAIN)?;
                 let terminal = Terminal::open(self.terminals?)?;
                 self.relays.0[free].start(terminal, [streams[0], streams[1]]);

@@ -3,8 +3,9 @@
 //!
 //! A container's init sends [`VERSION`] on its standard input once it is ready. Each message that it
 //! then gets there has four descriptors: a socket to a caller, and a command's standard streams. Its
-//! text is `true` if the command is to have a terminal. The text `null`, with no descriptors, has it
-//! discard a pending SIGTERM. It sends one byte whenever such a signal becomes pending.
+//! text is `"Tty"` if the command is to have a terminal, and `"Null"` if its input is `/dev/null`. The
+//! text `null`, with no descriptors, has it discard a pending SIGTERM. It sends one byte whenever such
+//! a signal becomes pending.
 
 use super::sys::{self, Change, Errno, Fd};
 
