@@ -85,13 +85,26 @@ impl ShardLeader {
     /// A host knows nothing of a takeover that it has not heard of, and neither does a deposed leader.
     /// The confirmation runs while the host works.
     pub(crate) async fn confirming<T>(&self, ask: impl Future<Output = Result<T>>) -> Result<T> {
+        self.confirming_if(ask, |_| true).await
+    }
+
+    /// As [`Self::confirming`], but gives an answer at once unless it `must_wait`.
+    pub(crate) async fn confirming_if<T>(
+        &self,
+        ask: impl Future<Output = Result<T>>,
+        must_wait: impl FnOnce(&T) -> bool,
+    ) -> Result<T> {
+        // An `Err` ends the join early, so it carries each result that does not wait for the other.
         let answer = async {
             match ask.await {
-                Err(error) if error.is_retryable() => Err(error),
+                Err(error) if error.is_retryable() => Err(Err(error)),
+                Ok(answer) if !must_wait(&answer) => Err(Ok(answer)),
                 answer => Ok(answer),
             }
         };
-        try_join(answer, self.shard.confirm()).await?.0
+        match try_join(answer, async { self.shard.confirm().await.map_err(Err) }).await {
+            Ok((answer, _)) | Err(answer) => answer,
+        }
     }
 
     /// `Held` if the session's lease is live.

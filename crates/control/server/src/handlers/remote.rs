@@ -11,6 +11,8 @@ use forklog_protocol::api::{
 };
 use forklog_protocol::node::{AfterFlush, FindHolder, Refusal, RefuseExec, RefusePut, ToShim};
 use forklog_protocol::{Attempted, Call, namespace, while_wanted};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
 use tokio::time::Instant;
 
 use super::attempts::{first, mark};
@@ -151,12 +153,16 @@ async fn pass_on_with<C: Call>(
         let timed = async {
             let reply = ask().await?;
             let held = turn.map_or_else(|| replies.count_output(&reply), Ok)?;
-            Ok((reply, held, Instant::now()))
+            let waits_since = (!is_within_stream(&call, &reply)).then(Instant::now);
+            Ok((reply, held, waits_since))
         };
-        let (reply, _held, answered) = leader.confirming(timed).await?;
+        let (reply, _held, waits_since) =
+            leader.confirming_if(timed, |(_, _, since)| since.is_some()).await?;
         // A command that printed as it started has often ended by now. Asking again costs a call to the
         // host, and saves the caller one that would have to be confirmed in its turn.
-        if answered.elapsed() > STALE_AFTER && is_start_of_output(&call, &reply) {
+        if waits_since.is_some_and(|it| it.elapsed() > STALE_AFTER)
+            && is_start_of_output(&call, &reply)
+        {
             return ask().await;
         }
         Ok(reply)
@@ -190,6 +196,19 @@ async fn refuse_ended<T>(leader: &ShardLeader, lease: LeaseId, error: Error) -> 
         _ => error,
     };
     leader.confirmed(Err(error)).await
+}
+
+/// Whether the answer only moves a running command's bytes. Confirming each piece would hold the command
+/// to the store's pace while its clock runs. Its start and its outcome vouch for the lease.
+fn is_within_stream(call: &ToShim, reply: &[u8]) -> bool {
+    #[derive(Deserialize)]
+    struct Claims {
+        outcome: Option<IgnoredAny>,
+        outages: Option<IgnoredAny>,
+    }
+    let claims_nothing = |it: Claims| it.outcome.is_none() && it.outages.is_none();
+    call.name == WriteInput::NAME
+        || call.name == ReadOutput::NAME && ReadOutput::WIRE.decode(reply).is_ok_and(claims_nothing)
 }
 
 /// Whether the answer has a little output and no outcome. A repeat of the call then returns promptly,
