@@ -44,7 +44,7 @@ pub struct Exec {
     /// Whether the time limit kills only the command's process group, as `timeout` does.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub spares_daemons: bool,
-    /// Whether it leaves the session's services for a later command to start.
+    /// Whether it leaves the session's services, and the making of its image's volumes, to a later command.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub no_services: bool,
     /// The base to use as the root, if the workspace is not an image. A lease's first command

@@ -104,6 +104,8 @@ impl Run {
             cwd: self.is_roots.then(|| "/".into()),
             user: self.is_roots.then(|| "0:0".into()),
             env: self.env.clone(),
+            // A step may make the directory of a `VOLUME` itself, so it must not find one.
+            no_services: true,
             stdin_base64: input.map(|it| Base64::new(it.as_bytes())),
             ..Client::exec_call(lease, self.command.clone())
         };

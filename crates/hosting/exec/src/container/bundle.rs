@@ -1,6 +1,7 @@
 //! What the runtime is given to make a lease's container from: its `config.json`, its files in
 //! `/etc`, and its network.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
@@ -42,6 +43,7 @@ pub struct Layout<'a> {
     /// The container's root, as the shim sees it.
     pub root: &'static Path,
     pub image: &'a ImageConfig,
+    pub volumes: &'a BTreeSet<String>,
     /// The workspace's path in the container.
     pub seen_at: &'a Path,
 }

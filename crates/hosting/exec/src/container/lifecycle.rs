@@ -1,7 +1,7 @@
 //! A lease's container. It starts with the mount or with the first command, and the next command
 //! starts it again if it has died. If that was not its own doing, one command is told.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::OwnedFd;
@@ -59,6 +59,7 @@ pub struct UseImage {
     /// As the command names it.
     pub name: String,
     pub config: ImageConfig,
+    pub volumes: BTreeSet<String>,
 }
 call!(UseImage => Done, "use-image", Json, Admin);
 
@@ -79,8 +80,8 @@ pub struct Containers {
     settings: Settings,
     registry: Arc<File>,
     children: Children,
-    /// The settings of the image that was named, once it is mounted.
-    image: OnceLock<ImageConfig>,
+    /// The settings and the volumes of the image that was named, once it is mounted.
+    image: OnceLock<(ImageConfig, BTreeSet<String>)>,
     mounting_image: parking_lot::Mutex<()>,
     /// The latest names that were found to stand for it.
     image_names: parking_lot::Mutex<VecDeque<String>>,
@@ -91,6 +92,8 @@ pub struct Containers {
     loss: parking_lot::Mutex<Option<Error>>,
     /// It is set once the session's working directory has been made.
     workdir: OnceCell<()>,
+    /// It is set once the directories of the image's volumes have been made.
+    volumes: OnceCell<()>,
 }
 
 impl Containers {
@@ -108,6 +111,7 @@ impl Containers {
             told_damage: Arc::default(),
             loss,
             workdir: OnceCell::new(),
+            volumes: OnceCell::new(),
         }))
     }
 
@@ -137,9 +141,9 @@ impl Containers {
         self.current.try_lock().ok()?.clone().filter(|container| container.is_alive())
     }
 
-    pub async fn use_image(self: Arc<Self>, UseImage { name, config }: UseImage) -> Result<Done> {
-        let this = self.clone();
-        blocking(move || this.mount_image(config)).await?;
+    pub async fn use_image(self: Arc<Self>, call: UseImage) -> Result<Done> {
+        let (UseImage { name, config, volumes }, this) = (call, self.clone());
+        blocking(move || this.mount_image(config, volumes)).await?;
         let names = &mut *self.image_names.lock();
         if !names.contains(&name) {
             names.truncate(IMAGE_NAMES_MAX - 1);
@@ -149,20 +153,20 @@ impl Containers {
     }
 
     /// Blocks.
-    fn mount_image(&self, config: ImageConfig) -> Result<()> {
+    fn mount_image(&self, config: ImageConfig, volumes: BTreeSet<String>) -> Result<()> {
         let _turn = self.mounting_image.lock();
         if self.image.get().is_none() {
             let image = images::ask_host(&self.registry, self.settings.lease)
                 .map_err(|cause| Error::unavailable(format!("cannot get the image: {cause}")))?;
             overlay(&image, self.settings.container_limits()?.memory.bytes).map_err(failed)?;
-            self.image.get_or_init(|| config);
+            self.image.get_or_init(|| (config, volumes));
         }
         Ok(())
     }
 
     async fn describe(&self, call: &Launch<'_>) -> Result<Request> {
         let startup = &self.settings.start.startup;
-        let (Settings { lease, .. }, Layout { root, image, seen_at }) =
+        let (Settings { lease, .. }, Layout { root, image, seen_at, .. }) =
             (&self.settings, self.layout()?);
         let who = call.user.or(startup.user.as_ref()).unwrap_or(&image.user).clone();
         let find = move || Account::find(&Root(File::open(root).map_err(failed)?), &who);
@@ -245,6 +249,9 @@ impl Containers {
         let launch = Launch { words, cwd, env: &call.env, user, terminal: call.terminal };
         let prepare = async {
             let (request, container) = (self.describe(&launch).await?, self.running().await?);
+            if !call.no_services {
+                self.make_volumes().await?;
+            }
             if cwd.is_none_or(|it| Path::new(it).is_relative()) {
                 let make = || self.make_directory(self.settings.start.startup.workdir.as_ref());
                 self.workdir.get_or_try_init(make).await?;
@@ -261,6 +268,7 @@ impl Containers {
     ) -> Result<(Arc<Container>, Result<Request>)> {
         let prepare = async {
             let container = self.running().await?;
+            self.make_volumes().await?;
             self.make_directory(launch.cwd).await?;
             match self.describe(&launch).await {
                 Err(error) if error.kind != ErrorKind::Invalid => Err(error),
@@ -268,6 +276,17 @@ impl Containers {
             }
         };
         self.unless_damaged(prepare).await
+    }
+
+    /// Docker makes them as a container starts. BuildKit does not, so a build's steps say `no_services`.
+    async fn make_volumes(&self) -> Result<()> {
+        let make = || async {
+            for volume in self.layout()?.volumes {
+                self.make_directory(Some(volume)).await?;
+            }
+            Ok(())
+        };
+        self.volumes.get_or_try_init(make).await.copied()
     }
 
     /// If it cannot be made, the process that needs it is told that it is missing.
@@ -322,10 +341,12 @@ impl Containers {
         self.runtime()?;
         match (&self.settings.image, self.image.get()) {
             (Some(own), _) => {
-                Ok(Layout { root: WORKSPACE.as_ref(), image: own, seen_at: "/".as_ref() })
+                let volumes = &self.settings.volumes;
+                Ok(Layout { root: WORKSPACE.as_ref(), image: own, volumes, seen_at: "/".as_ref() })
             }
-            (None, Some(image)) => {
-                Ok(Layout { root: OVERLAY.as_ref(), image, seen_at: &self.settings.fixed_path })
+            (None, Some((image, volumes))) => {
+                let seen_at = &self.settings.fixed_path;
+                Ok(Layout { root: OVERLAY.as_ref(), image, volumes, seen_at })
             }
             (None, None) => {
                 Err(Error::invalid("the workspace is not an image, so it has no programs to run")

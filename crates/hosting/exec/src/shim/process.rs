@@ -4,6 +4,7 @@
 //! started can outlive it. It also has a [`View`] of its own, whose `/tmp` takes the runtime's files
 //! and goes with it, and in which the runtime need not copy or read thousands of other mounts.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::{AsFd, OwnedFd};
@@ -51,6 +52,8 @@ pub struct Settings {
     pub fixed_path: PathBuf,
     /// The workspace's own, if it is an image.
     pub image: Option<ImageConfig>,
+    /// The volumes that this image names.
+    pub volumes: BTreeSet<String>,
     pub runtime: Option<Runtime>,
     /// See [`Runtime::compile_filter`].
     pub filter: Option<Base64>,

@@ -17,7 +17,7 @@ use forklog_protocol::api::{Base64, Exec, ExecOutcome, ExecProgress, Limits, Rea
 use forklog_protocol::node::{SessionStart, StartContainers, ToShim};
 use forklog_protocol::version::{NODE_VERSION, UPGRADE_STEPS};
 use forklog_protocol::{Attempted, Call, Router, Wire, while_wanted};
-use forklog_tree::{Chunks, Kind, Tree, native_architecture, runs_on};
+use forklog_tree::{Chunks, ImageSettings, Kind, Tree, native_architecture, runs_on};
 use parking_lot::Mutex;
 use rustix::process::{Signal, geteuid};
 use serde::Deserialize;
@@ -197,10 +197,10 @@ impl Relay {
                 ))
                 .with_hint(format!("import the image with --platform linux/{own}")));
             }
-            tree.image().await
+            tree.image_settings().await
         };
         let outages = self.host.outages().total();
-        let Ok(config) = timeout(WAIT_MAX, read).await else {
+        let Ok(settings) = timeout(WAIT_MAX, read).await else {
             // A call with a time limit must return, and the caller's timeout sees to that.
             return match time_limit.is_some()
                 && self.host.outages().total() > outages + WAIT_MAX / 2
@@ -209,7 +209,7 @@ impl Relay {
                 false => Ok(false),
             };
         };
-        let config = config?.unwrap_or_default();
+        let ImageSettings { config, extras, .. } = settings?.unwrap_or_default();
         let (lowers, chunks, root) = (self.lowers.clone(), self.chunks.clone(), image.root);
         let files = self.host.live_workspace(lease).await?;
         let given = tokio::task::spawn_blocking(move || lowers.give(lease, &files, &chunks, root));
@@ -217,7 +217,8 @@ impl Relay {
             return Err(Error::invalid("the lease's container has another image")
                 .with_hint("a lease's first command fixes it; pause and resume to change it"));
         }
-        let call = UseImage::WIRE.encode(&UseImage { name: name.unwrap_or_default(), config });
+        let (name, volumes) = (name.unwrap_or_default(), extras.volumes);
+        let call = UseImage::WIRE.encode(&UseImage { name, config, volumes });
         self.send(lease, workspace, terms, UseImage::NAME, &call).await.map(|_| true)
     }
 
@@ -265,12 +266,14 @@ impl Relay {
             let runtime = self.runtime.clone()?;
             tokio::task::spawn_blocking(move || runtime.compile_filter()).await.ok()?
         };
+        let (image, extras) = tree.image_settings().await?.map(|it| (it.config, it.extras)).unzip();
         let settings = shim::Settings {
             filter: self.filter.get_or_init(compile).await.clone(),
             lease: mount.lease,
             mount_dir: mount.mount_dir.clone(),
             fixed_path: tree.fixed_path().await?.to_string().into(),
-            image: tree.image().await?,
+            image,
+            volumes: extras.unwrap_or_default().volumes,
             runtime: self.runtime.as_ref().map(|it| it.for_session(&terms.limits)),
             limits: terms.limits.clone(),
             start: terms.start.clone(),
