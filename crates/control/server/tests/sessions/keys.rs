@@ -121,7 +121,7 @@ async fn delete_and_trim_are_safe_to_repeat() {
     assert_eq!(rig.refused(rig.fork(format!("{session}@1"), 1)).await, Trimmed);
     assert_eq!(rig.refused(rig.fork(format!("{session}@3"), 1)).await, NotFound);
     assert_eq!(
-        rig.refused(Delete { session: SessionId { number: 7, ..session }, force: false }).await,
+        rig.refused(Delete::by_id(SessionId { number: 7, ..session }, false)).await,
         NotFound
     );
 
