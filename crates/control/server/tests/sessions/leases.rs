@@ -528,12 +528,23 @@ async fn an_answer_waits_for_the_store_and_then_has_the_output_that_came_meanwhi
     {
         *rig.wires.shim_replies.lock() = [&ended, &first].map(|it| Exec::WIRE.encode(it)).into();
         let outage = rig.store.outage.write().await;
-        let read = rig.ok(ReadOutput { lease, key: rig.key(), stdout_offset: 0, stderr_offset: 0 });
+        let start = rig.ok(forklog_client::Client::exec_call(lease, vec!["true".into()]));
         let recover = async {
             sleep(Duration::from_millis(100)).await;
             drop(outage);
         };
-        assert_eq!(tokio::join!(read, recover).0, *expected);
+        assert_eq!(tokio::join!(start, recover).0, *expected);
+    }
+    let counted = ExecProgress { outages: Some(0.0), ..ExecProgress::default() };
+    for (reply, waits) in [(progress(b"begun", None), false), (ended, true), (counted, true)] {
+        *rig.wires.shim_replies.lock() = vec![Exec::WIRE.encode(&reply)];
+        let outage = rig.store.outage.write().await;
+        let read = rig.ok(ReadOutput { lease, key: rig.key(), stdout_offset: 0, stderr_offset: 0 });
+        let mut read = std::pin::pin!(futures::future::maybe_done(read));
+        let early = tokio::time::timeout(Duration::from_millis(100), &mut read).await;
+        drop(outage);
+        read.as_mut().await;
+        assert_eq!((early.is_err(), read.take_output()), (waits, Some(reply)));
     }
 }
 
