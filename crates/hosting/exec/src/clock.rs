@@ -25,12 +25,14 @@ use tokio::net::UnixStream;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::LeaseMount;
 pub use crate::excuses::Streams;
 use crate::excuses::{Activity, Excuses, Reading};
 use crate::pace::Pace;
 use crate::registry::{
     ACCEPT_PAUSE, address, bind_patiently, is_listed, listen_async, registry_of,
 };
+use crate::shim::relay::shim_process;
 use crate::threads::Threads;
 use crate::wait_meter::WaitMeter;
 
@@ -279,29 +281,47 @@ pub async fn waits_of(registry: &File, lease: LeaseId) -> Waits {
 
 /// A clock for each lease whose caller keeps limits of its own. It sees background processes too.
 #[derive(Default)]
-pub struct LeaseClocks(Arc<Mutex<HashMap<LeaseId, Duration>>>);
+pub struct LeaseClocks(Arc<Mutex<HashMap<LeaseId, (Instant, LeaseWaits)>>>);
+
+#[derive(Clone, Copy, Default)]
+pub struct LeaseWaits {
+    /// For how long outages have kept it waiting.
+    pub outages: Duration,
+    /// For how long the clock of a command with a time limit would have been stopped.
+    pub excused: Duration,
+}
 
 impl LeaseClocks {
     /// The first call starts the lease's clock, which runs until the lease ends.
-    pub fn waited(&self, mount_dir: &Path, lease: LeaseId) -> io::Result<Duration> {
-        let mut readings = self.0.lock();
-        if let Some(waited) = readings.get(&lease) {
-            return Ok(*waited);
+    pub fn waited(&self, mount: LeaseMount) -> io::Result<LeaseWaits> {
+        let (mut readings, lease) = (self.0.lock(), mount.lease);
+        if let Some(&(taken, LeaseWaits { outages, excused })) = readings.get(&lease) {
+            // A host that has just been thawed may answer before its clock has woken.
+            let late = taken.elapsed().saturating_sub(TICK);
+            let stood = if late > SILENCE_MAX { late } else { Duration::ZERO };
+            return Ok(LeaseWaits { outages: outages + stood, excused: excused + stood });
         }
-        let limits = Limits { time_limit: None, timeout: FOREVER, spares_daemons: false };
+        let limits = Limits { time_limit: Some(FOREVER), timeout: FOREVER, spares_daemons: false };
         let mut clock =
-            Clock::start(File::open(registry_of(mount_dir))?.into(), lease, limits, true);
-        readings.insert(lease, Duration::ZERO);
+            Clock::start(File::open(registry_of(&mount.mount_dir))?.into(), lease, limits, true);
+        readings.insert(lease, (Instant::now(), LeaseWaits::default()));
         let readings = self.0.clone();
         tokio::spawn(async move {
             while is_listed(&clock.registry, lease) {
+                if clock.watch.is_none() {
+                    clock.watch(shim_process(&mount).await);
+                }
                 let _ = clock.ask(FOREVER, Streams::default(), false).await;
-                readings.lock().insert(lease, clock.outages());
+                // The host may also have been frozen during the look at the threads.
+                let looked = clock.answered.elapsed();
+                clock.stood += if looked > SILENCE_MAX { looked } else { Duration::ZERO };
+                let waits = LeaseWaits { outages: clock.outages(), excused: clock.waited() };
+                readings.lock().insert(lease, (Instant::now(), waits));
                 clock.sleep(TICK).await;
             }
             readings.lock().remove(&lease);
         });
-        Ok(Duration::ZERO)
+        Ok(LeaseWaits::default())
     }
 }
 

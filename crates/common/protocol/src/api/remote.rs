@@ -83,6 +83,9 @@ pub struct ExecProgress {
     /// process of the lease waiting, since the first such call or the host's last upgrade.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub outages: Option<f64>,
+    /// It comes with `outages`: for how many seconds the clock of a time limit would have stood.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waited: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -94,4 +94,15 @@ pub struct Got {
     /// It comes with a piece at offset 0 that is not the whole file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version: Option<String>,
+    /// It comes unless the call has a `version`, or the last name of its path is a symlink.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub status: Option<GotStatus>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GotStatus {
+    /// The permission bits.
+    pub mode: u32,
+    /// In whole seconds since 1970.
+    pub mtime: i64,
 }

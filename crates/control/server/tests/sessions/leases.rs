@@ -520,7 +520,13 @@ async fn an_answer_waits_for_the_store_and_then_has_the_output_that_came_meanwhi
     let lease = rig.mount(rig.session().await).await.lease;
     let progress = |output: &[u8], outcome| {
         let stdout = Piece { offset: 0, data_base64: Base64::new(output) };
-        ExecProgress { started: true, stdout, stderr: Piece::default(), outcome, outages: None }
+        ExecProgress {
+            started: true,
+            stdout,
+            stderr: Piece::default(),
+            outcome,
+            ..Default::default()
+        }
     };
     let ended = progress(b"begun, done", Some(ExecOutcome::of_exit(3)));
     for (first, expected) in

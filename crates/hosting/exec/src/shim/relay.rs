@@ -19,7 +19,7 @@ use forklog_protocol::version::{NODE_VERSION, UPGRADE_STEPS};
 use forklog_protocol::{Attempted, Call, Router, Wire, while_wanted};
 use forklog_tree::{Chunks, ImageSettings, Kind, Tree, native_architecture, runs_on};
 use parking_lot::Mutex;
-use rustix::process::{Signal, geteuid};
+use rustix::process::{Pid, Signal, geteuid};
 use serde::Deserialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
@@ -124,9 +124,10 @@ impl Relay {
         if name == ReadOutput::NAME && ReadOutput::WIRE.decode::<ReadOutput>(&body)?.key.is_empty()
         {
             let failed = |cause| Error::unavailable(format!("cannot start a clock: {cause}"));
-            let waited = self.clocks.waited(&self.mount_dir, lease).map_err(failed)?;
-            let outages = Some(waited.as_secs_f64());
-            return Ok(Wire::Json.encode(&ExecProgress { outages, ..ExecProgress::default() }));
+            let mount = LeaseMount { lease, mount_dir: self.mount_dir.clone() };
+            let waits = self.clocks.waited(mount).map_err(failed)?;
+            let [outages, waited] = [waits.outages, waits.excused].map(|it| Some(it.as_secs_f64()));
+            return Ok(Wire::Json.encode(&ExecProgress { outages, waited, ..Default::default() }));
         }
         let answer = while_wanted(async {
             if let Some(image) = image
@@ -319,6 +320,13 @@ pub async fn call_shim(mount: &LeaseMount, name: &str, body: &[u8]) -> io::Resul
     let mut socket = connect(mount).await?;
     socket.write_all(&[name.as_bytes(), b"\n", body].concat()).await?;
     socket.shutdown().await.map(|()| socket)
+}
+
+/// Every process of the lease's container descends from this one.
+pub async fn shim_process(mount: &LeaseMount) -> Option<Pid> {
+    let registration = File::open(mount.registration()).ok()?;
+    let socket = UnixStream::connect(address(&registration, shim::SOCKET)).await.ok()?;
+    Pid::from_raw(socket.peer_cred().ok()?.pid()?)
 }
 
 async fn connect(mount: &LeaseMount) -> io::Result<UnixStream> {

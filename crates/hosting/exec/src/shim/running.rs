@@ -179,7 +179,7 @@ impl Command {
         let outcome = outcome.clone().transpose()?;
         let (stdout, stderr) = (stdout.piece_from(from[0]), stderr.piece_from(from[1]));
         let started = self.entered.initialized() || outcome.is_some();
-        Ok(ExecProgress { started, stdout, stderr, outcome, outages: None })
+        Ok(ExecProgress { started, stdout, stderr, outcome, ..Default::default() })
     }
 
     /// Moves its input to its pipe. What is left at the command's end is dropped, though a background

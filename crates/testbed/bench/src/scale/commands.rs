@@ -126,7 +126,7 @@ impl Shims {
             stdout: Piece { offset: from as u64, data_base64 },
             stderr: Piece::default(),
             outcome: (has_ended && to == written).then(|| ExecOutcome::of_exit(script.exit)),
-            outages: None,
+            ..ExecProgress::default()
         }))
     }
 

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use blake3::{Hash, hash};
 use forklog_core::{Error, ErrorCode, Result};
-use forklog_protocol::api::{Base64, FilePath, Get, Got, PIECE_BYTES_MAX};
+use forklog_protocol::api::{Base64, FilePath, Get, Got, GotStatus, PIECE_BYTES_MAX};
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use tokio::sync::Semaphore;
@@ -116,7 +116,12 @@ impl Gets {
     fn first_piece(&self, path: &[u8], offset: u64) -> io::Result<Got> {
         let attempt = || {
             let mut reading = Reading::open(&self.paths, path, offset)?;
+            let found = reading.file.as_deref().map(File::metadata).transpose()?;
             let mut got = reading.piece(&self.paths, offset)?;
+            if self.paths.root()?.resolve(path, LastLink::Keep).is_ok_and(|it| it == reading.path) {
+                got.status =
+                    found.map(|it| GotStatus { mode: it.mode() & 0o7777, mtime: it.mtime() });
+            }
             // A caller that names an offset and no version wants that piece alone.
             if offset == 0 && !reading.is_verified {
                 got.version = Some(self.keep(reading));
@@ -197,7 +202,7 @@ impl Reading {
             self.verify(paths, &file)?;
             self.is_verified = true;
         }
-        Ok(Got { size: self.size, data_base64: Base64::new(&data), version: None })
+        Ok(Got { size: self.size, data_base64: Base64::new(&data), version: None, status: None })
     }
 
     /// Succeeds if the file has the pieces that were given, and after them only what was appended.
