@@ -1,5 +1,7 @@
 # Control runs of Harbor's verifier
 
+They were [removed](bugs/second-verifier-run-passes-wrong-solution.md) after 0.6, since they made wrong scores of their own.
+
 ## Problem
 
 Harbor gives no score to a trial whose verifier wrote no reward. Training drops such a trial, which is better for the agent than a 0. Two fixes had each closed [a few](bugs/agent-voids-zero-through-logs.md) [ways](bugs/agent-voids-zero-by-size.md) to get there. Nine more were quickly found: a directory at `reward.txt`, a closed `/logs/verifier`, a removed user, a removed shell, a file at `/tests`, a full quota, an empty `reward.json`, and a program that ends the verifier, in a step and in a separate verifier.

@@ -1,6 +1,6 @@
 # A control run can give a right solution 0
 
-**Found by** the independent test of [control runs](../control-runs.md). It is open.
+**Found by** the independent test of [control runs](../control-runs.md).
 
 **How it shows.** In both of these cases the verifier's first run writes no reward, so Harbor alone would give no score.
 
@@ -17,6 +17,8 @@ The second run can also raise a score. A verifier with a limit of 8 s had 12 s o
 | run again in a fork from before the first run | every trial pays for a checkpoint, the agent's services are gone, and the second case stays |
 | run the task's own solution in the control | not every task has one, and the first case stays |
 
-A trial that may be affected has a `control/` directory.
+A trial of 0.6 that may be affected has a `control/` directory.
+
+**Fix.** [The verifier runs once](second-verifier-run-passes-wrong-solution.md), so such a trial has no valid reward, as under Harbor alone.
 
 **Test.** `scenarios/adapters/test_harbor_right_solutions.py`.

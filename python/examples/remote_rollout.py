@@ -13,11 +13,14 @@ import forklog
 async def attempt(forks: forklog.AsyncWorkspaces, n: int) -> int:
     while True:
         try:
-            await forks[n].exec("try-fix", str(n), time_limit=600)
-            failures = (await forks[n].exec("/tests/run", time_limit=600)).returncode
+            try:
+                await forks[n].exec("try-fix", str(n), time_limit=600)
+                failures = (await forks[n].exec("/tests/run", time_limit=600)).returncode
+            except forklog.TimedOut:
+                failures = 255
             await forks[n].pause()
             return failures
-        except forklog.Fenced:  # Its host was lost, so start again on another.
+        except (forklog.Fenced, forklog.Interrupted):  # That was forklog's doing, so start again.
             print("lost", forks[n].host)
             await forks.roll_back(n, forks.parent)
 

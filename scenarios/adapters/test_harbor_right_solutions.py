@@ -1,14 +1,9 @@
 """A right solution may go without a score when its verifier fails, and never gets 0 for that."""
 
 from adapters.test_harbor_zeroes import TOOLS, rewards_of
-from harness import TRIGGER, Cluster, known_issue, promise
+from harness import TRIGGER, Cluster, promise
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A right solution gets 0 where Harbor alone gives no score, if its verifier fails once and"
-    " cannot run twice in one container, or fails at a step that only a solution reaches.",
-)
 def test_a_verifiers_own_failure_gives_a_right_solution_no_zero(cluster: Cluster) -> None:
     cluster.image(TOOLS, "--name=task")
     # This file stands for a download that fails.

@@ -1,9 +1,10 @@
-"""Whatever an agent does to its verifier, it keeps its 0. A broken task still has no score."""
+"""Whatever an agent does to its verifier, it has the lowest reward to train on."""
 
 from pathlib import Path
 
 from harness import Cluster, Scene, promise, sh
 from harness.labs import INSPECT, harbor_job, in_lab, reward_of, verifier, with_programs
+from rig import REPOSITORY
 
 TOOLS = with_programs("bash", "tar", "find")
 TASK = '[environment]\ndocker_image = "task"\nnetwork_mode = "no-network"\n'
@@ -13,7 +14,9 @@ SEPARATE = """[verifier]\nenvironment_mode = "separate"
 CHECK = "source /work/program; false"
 
 
-def rewards_of(cluster: Cluster, tasks: dict[str, tuple[str, str, str]]) -> dict[str, float | None]:
+def rewards_of(
+    cluster: Cluster, tasks: dict[str, tuple[str, str, str]], *flags: str
+) -> dict[str, float | None]:
     """Each task has its settings, its solution and its verifier's check."""
     for name, (settings, solution, check) in tasks.items():
         task = Path("task", name)
@@ -22,8 +25,18 @@ def rewards_of(cluster: Cluster, tasks: dict[str, tuple[str, str, str]]) -> dict
         (task / "task.toml").write_text(settings + TASK)
         (parts / "solution/solve.sh").write_text(f"#!/bin/bash\n{solution}\n:\n")
         sh(f"chmod +x solution/*; echo Solve. > instruction.md; {verifier(check)}", parts)
-    trials = harbor_job(cluster, "oracle")
+    trials = harbor_job(cluster, "oracle", *flags)
     return {it["task_name"]: reward_of(it) if it["reward_valid"] else None for it in trials}
+
+
+def to_train_on(cluster: Cluster) -> dict[str, float | None]:
+    """What the manual's rule makes of each trial that has run."""
+    program = """
+        from pathlib import Path
+        results = (it.read_text() for it in Path("jobs").glob("*/*/result.json"))
+        trials = map(TrialResult.model_validate_json, results)
+        answer = {it.task_name: reward_to_train_on(it) for it in trials}"""
+    return in_lab(cluster, (REPOSITORY / "python/examples/harbor_rewards.py").read_text(), program)
 
 
 def test_an_agent_that_breaks_its_verifier_keeps_its_zero(scene: Scene) -> None:
@@ -43,7 +56,8 @@ def test_an_agent_that_breaks_its_verifier_keeps_its_zero(scene: Scene) -> None:
         "separate": (f'artifacts = ["/work/program"]\n{SEPARATE}', "echo exit > /work/program"),
     }
     rewards = rewards_of(cluster, {name: (*harm, CHECK) for name, harm in harms.items()})
-    promise(rewards == dict.fromkeys(harms, 0), rewards)
+    promise(not any(rewards.values()), rewards)
+    promise((rewards := to_train_on(cluster)) == dict.fromkeys(harms, 0), rewards)
     with cluster.client() as client:
         promise(not list(client.sessions()))
 
@@ -64,7 +78,7 @@ def test_a_verifiers_own_failure_is_not_the_agents(cluster: Cluster) -> None:
         "flaky": ("", "touch /tmp/unlucky", "rm /tmp/unlucky && exit; true"),
     }
     rewards = rewards_of(cluster, tasks)
-    promise(rewards == {"broken": None, "unknown-user": None, "flaky": 1}, rewards)
+    promise(rewards == dict.fromkeys(tasks), rewards)
 
 
 def test_artifacts_that_each_fit_do_not_fill_the_disk_together(cluster: Cluster) -> None:

@@ -59,6 +59,7 @@ def test_a_refused_task_leaves_the_rest_of_its_job(cluster: Cluster) -> None:
 def test_a_trials_fsync_waits_for_no_upload(scene: Scene) -> None:
     cluster, proxy = scene.up_behind_proxy("--runtime=runc")
     cluster.image("", "--name=task")
+    cluster.environment["FORKLOG_FSYNC"] = "background"
     is_over = threading.Event()
 
     def hold_packs(request: Request) -> None:

@@ -11,7 +11,7 @@ from pydantic import BaseModel
 
 from ._compose_models import Build, Deploy, File, Healthcheck, Pairs, Service
 from ._compose_values import Variables, filled, load, read_variables, seconds, text, words
-from ._disposable import IDLE, Container
+from ._disposable import IDLE, Container, idling
 from ._recipes import Recipe
 from .client import LimitOptions
 
@@ -21,7 +21,11 @@ HARMLESS_OF_FILE = {"name", "version", "volumes"}
 HARMLESS_OF_BUILD = {"cache_from", "cache_to", "labels", "tags"}
 HARMLESS_OF_NETWORK = {"attachable", "labels", "name"}
 NETWORKS = {None: "out", "bridge": "out", "none": "none"}
-IDLE_COMMANDS = (["tail", "-f", "/dev/null"], ["sleep", "infinity"], ["sh", "-c", "sleep infinity"])
+IDLE_COMMANDS: dict[tuple[str, ...], tuple[str, ...]] = {
+    ("tail", "-f", "/dev/null"): idling("tail", "-f", "/dev/null"),
+    ("sleep", "infinity"): IDLE,
+    ("sh", "-c", "sleep infinity"): IDLE,
+}
 ARCHITECTURES = {"x86_64": "amd64", "x86-64": "amd64", "aarch64": "arm64"}
 
 
@@ -109,8 +113,8 @@ def _recipe(build: Build | str, directory: Path, variables: Variables) -> Recipe
     if refused:
         raise ValueError(f"forklog cannot give the build its {', '.join(refused)}")
     args = {name: it for name, it in _values(build.args, variables).items() if it is not None}
-    context, is_offline = directory / build.context, build.network == "none"
-    return Recipe(context, build.dockerfile, args, build.target, is_offline)
+    context, is_offline = directory / Path(build.context).expanduser(), build.network == "none"
+    return Recipe(context, build.dockerfile or "Dockerfile", args, build.target or None, is_offline)
 
 
 def _network(config: File, service: Service) -> str:
@@ -133,8 +137,8 @@ def _command(service: Service) -> list[str] | None:
     command = words(service.command)
     # An entrypoint of the task's own may take these words as anything. As one word they are a
     # script for the image's, such as `bash -c`.
-    is_idle = command in IDLE_COMMANDS and not service.entrypoint
-    return list(IDLE) if is_idle else command
+    idle = IDLE_COMMANDS.get(tuple(command or ()))
+    return list(idle) if idle and not service.entrypoint else command
 
 
 def _values(pairs: Pairs | None, variables: Variables) -> dict[str, str | None]:

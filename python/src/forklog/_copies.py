@@ -1,7 +1,7 @@
 """Files in and out of a trial's container, as `docker cp` moves them.
 
-A download reads a saved position, so it needs no room or packing tool in the container, and no
-running program can change a file under it. It leaves out whatever could lead a framework astray on
+A download needs no room or packing tool in the container, and gives one version of each file. One
+of a directory reads a saved position. It leaves out whatever could lead a framework astray on
 this machine: FIFOs, paths that are too long, and symlinks that may point out of the destination. It
 also leaves out files that would fill the disk, which would take the agent's score away.
 """
@@ -15,7 +15,6 @@ import shutil
 import stat
 import tarfile
 import tempfile
-import weakref
 from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Iterator, Sequence
 from decimal import Decimal
@@ -25,6 +24,7 @@ from typing import IO, cast
 from . import _archives, _files
 from ._chores import do_chore
 from ._disposable import DisposableSession
+from ._disturbance import SMALL_BYTES
 from ._exec import ExecOptions, Stream
 from ._output import CompletedCommand
 from .client import READ_BYTES_MAX
@@ -43,9 +43,7 @@ CONTAINERS_OWN = ("etc/hosts", "etc/hostname", "etc/resolv.conf")
 # Harbor's own limit.
 TAR_TIME_LIMIT = 600
 TAR_MESSAGES_BYTES_MAX = 1 << 20
-# If there is no room for this much of a trial's downloads, the fault is the machine's.
-SMALL_BYTES = 64 << 20
-# Past that, each download still gets enough for a reward.
+# However much a trial has downloaded, each download still gets enough for a reward.
 LEAST_BYTES = 1 << 20
 # A large download leaves this much of a disk to other trials.
 RESERVE_BYTES = 2 * SMALL_BYTES
@@ -54,9 +52,6 @@ RESERVE_BYTES = 2 * SMALL_BYTES
 COPIES = 3
 BLOCK_BYTES = 4096
 MEMBER_TYPES = {"file": tarfile.REGTYPE, "directory": tarfile.DIRTYPE, "symlink": tarfile.SYMTYPE}
-
-
-_DOWNLOADED_BYTES = weakref.WeakKeyDictionary[DisposableSession, int]()
 
 
 class TooLarge(OSError):
@@ -74,7 +69,7 @@ class Room:
         )
         size = min((shutil.disk_usage(it).free - RESERVE_BYTES) // n for it, n in places)
         self._session, self._staging = session, staging
-        self._earlier = _DOWNLOADED_BYTES.get(session, 0)
+        self._earlier = session.disturbance.downloaded_bytes
         self.size = max(size, SMALL_BYTES - self._earlier, LEAST_BYTES)
 
     @classmethod
@@ -88,7 +83,7 @@ class Room:
         return tempfile.TemporaryFile(dir=self._staging)
 
     def require(self, size: int) -> None:
-        _DOWNLOADED_BYTES[self._session] = self._earlier + min(size, self.size)
+        self._session.disturbance.downloaded_bytes = self._earlier + min(size, self.size)
         if size > self.size:
             raise TooLarge(errno.EFBIG, f"there is room for a download of {self.size} bytes")
 
@@ -158,11 +153,42 @@ async def upload(session: DisposableSession, source: Path, target: str) -> None:
         await do_chore(session, "mkdir", "-p", "--", str(place))
     elif target.endswith("/") or await _real_directory(session, str(place)) is not None:
         place /= name
-    # The agent may have put something in the way, which would stop Docker too.
-    with session.watching(Invalid):
-        await session.workspace.put(source, f"{place}/" if is_directory else place)
-    if script := await asyncio.to_thread(_touching, source, place):
-        await do_chore(session, "/bin/sh", stdin=script)
+    owns = await asyncio.to_thread(_containers_own, source, place)
+    with session.watching():
+        servers, own = session.client._servers, session.workspace
+        path, skipped = f"{place}/" if is_directory else place, owns.values()
+        try:
+            # The agent may have put something in the way, which would stop Docker too.
+            await _files.put_tree(servers, own.lease, source, path, None, None, skipped)
+        except NotFound as cause:
+            # This fails too if what has gone is the session, and not a directory of the agent's.
+            await session.client.show(own.session)
+            raise FileNotFoundError(errno.ENOENT, cause.message) from cause
+    for name, file in owns.items():
+        text = await asyncio.to_thread(file.read_bytes)
+        if await do_chore(session, "/bin/sh", "-c", f"cat > /{name}", stdin=text) is None:
+            raise OSError(f"the container's `cat` cannot write /{name}")
+    for scripting in (_linking, _touching):
+        if script := await asyncio.to_thread(scripting, source, place):
+            await do_chore(session, "/bin/sh", stdin=script)
+
+
+def _containers_own(source: Path, target: PurePosixPath) -> dict[str, Path]:
+    """The files whose place `put` refuses, since it is the container's and not the workspace's."""
+    places = ((it, PurePosixPath("/", it)) for it in CONTAINERS_OWN)
+    files = {it: source / at.relative_to(target) for it, at in places if at.is_relative_to(target)}
+    return {name: it for name, it in files.items() if it.is_file() and not it.is_symlink()}
+
+
+def _linking(source: Path, target: PurePosixPath) -> bytes:
+    """A script that joins the copies of one file's names again, since `put` sends each apart."""
+    firsts, lines = dict[tuple[int, int], str](), []
+    for path in _below(source) if source.is_dir() else ():
+        found, copy = path.lstat(), shlex.quote(str(target / path.relative_to(source)))
+        if stat.S_ISREG(found.st_mode) and found.st_nlink > 1:
+            first = firsts.setdefault((found.st_dev, found.st_ino), copy)
+            lines += [f"ln -f {first} {copy}\n"] * (first != copy)
+    return os.fsencode("".join(lines))
 
 
 def _touching(source: Path, target: PurePosixPath) -> bytes:
@@ -192,7 +218,7 @@ def _below(top: Path) -> Iterator[Path]:
 
 async def download_directory(session: DisposableSession, source: str, target: Path) -> None:
     at, real = await _saved(session, source)
-    with session.watching(Invalid):
+    with session.watching():
         room = Room(session, target, Path(tempfile.gettempdir()))
         try:
             exported = session.client._exported(at, real, privileged=False, on_size=room.require)
@@ -334,27 +360,50 @@ async def download_file(session: DisposableSession, source: str, target: Path) -
         # The agent has put a file where its task expects a directory, which is no disturbance.
         raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), str(target))
     wanted = PurePosixPath("/", source)
+    with session.watching():
+        if await _fetch_live(session, wanted, target):
+            return
     at, parent = await _saved(session, str(wanted.parent))
     if (path := str(PurePosixPath(parent, wanted.name))) in CONTAINERS_OWN:
         return await _fetch_own(session, path, target)
-    with session.watching(TooLarge, Invalid):
+    with session.watching():
         async for info in session.client.ls(at, parent):
             if PurePosixPath(info.path).name == wanted.name and info.kind == "file":
-                return await _fetch(session, at, path, info, target)
+                pieces = _pieces(session, at, path, info.size)
+                return await _store(
+                    session, pieces, target, info.size, info.mode, info.mtime.seconds
+                )
     raise FileNotFoundError(errno.ENOENT, "No such regular file", source)
 
 
-async def _fetch(
-    session: DisposableSession, at: Point, path: str, info: FileInfo, target: Path
+async def _fetch_live(session: DisposableSession, path: PurePosixPath, target: Path) -> bool:
+    """Copies a regular file that holds still, and so spares the agent's time a save of the rest."""
+    servers, lease = session.client._servers, session.workspace.lease
+    with contextlib.suppress(Invalid, NotFound):
+        first = await servers.call("get", {"lease": lease, **_files.path_fields(path)})
+        if status := first.get("status"):
+            pieces = _files.pieces(servers, lease, path, first["size"], first)
+            await _store(session, pieces, target, first["size"], status["mode"], status["mtime"])
+            return True
+    return False
+
+
+async def _store(
+    session: DisposableSession,
+    pieces: AsyncIterator[bytes],
+    target: Path,
+    size: int,
+    mode: int,
+    mtime: int,
 ) -> None:
-    Room(session, target).require(info.size)
+    Room(session, target).require(size)
     await asyncio.to_thread(target.parent.mkdir, parents=True, exist_ok=True)
     with _files.replacing(target) as file:
-        async for piece in _pieces(session, at, path, info.size):
+        async for piece in pieces:
             await asyncio.to_thread(file.write, piece)
         file.flush()
-        os.fchmod(file.fileno(), info.mode & 0o777 | stat.S_IRUSR)
-        os.utime(file.fileno(), (info.mtime.seconds, info.mtime.seconds))
+        os.fchmod(file.fileno(), mode & 0o777 | stat.S_IRUSR)
+        os.utime(file.fileno(), (mtime, mtime))
 
 
 async def _fetch_own(session: DisposableSession, path: str, target: Path) -> None:

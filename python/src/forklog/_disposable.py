@@ -18,16 +18,18 @@ from typing import Any, Self, Unpack, cast
 import anyio
 
 from . import _recipes, _shared_client
+from ._clock import SessionClock
 from ._config import key_or_fresh
-from ._disturbance import Disturbance
-from ._exec import ExecOptions, StartOptions
+from ._disturbance import Disturbance, EntrypointEnded
+from ._exec import ExecOptions
 from ._output import CompletedCommand
-from ._probes import probe
+from ._probes import Probe
+from ._queue import GIVEN_UP, trial_wait
 from ._servers import ON_DELAY
 from ._startup import StartupOptions
 from ._task_startup import ENTRYPOINT, recordable
 from .client import AsyncClient, LimitOptions
-from .errors import Fenced, Interrupted, Invalid, NotFound, TimedOut
+from .errors import Fenced, Interrupted, Invalid, NotFound, TimedOut, Usage
 from .models import BaseInfo, Healthcheck, ImageInfo, Point, Service
 from .workspace import AsyncWorkspace, Fsync
 
@@ -35,9 +37,9 @@ from .workspace import AsyncWorkspace, Fsync
 TTL = 600.0
 LABEL_BYTES_MAX = 128
 READY = "forklog-entrypoint-has-finished"
-# It keeps a container up as `sleep infinity` does, and also shows that the entrypoint got this far.
-# The script has no spaces, since some entrypoints split their arguments again.
-IDLE = ("sh", "-c", f"echo {READY};exec sleep infinity".replace(" ", "${IFS}"))
+# A script that begins so shows that the entrypoint has reached its idle command. Like Docker's
+# process 1, that then ignores the usual signals, since its end would hang up a terminal's services.
+BEFORE_IDLING = f"echo {READY};trap '' HUP INT QUIT USR1 USR2 ALRM TERM;exec "
 # Any of these only keeps a container up, if it is what the first command has become.
 IDLE_PROGRAMS = {"(sleep)", "(tail)", "(cat)"}
 # Each command leads a session, so this names the first among others.
@@ -53,12 +55,22 @@ SHELLS = ("sh", "bash", "/bin/sh", "/bin/bash")
 ENTRYPOINT_WAIT, COMMAND_WAIT = 10.0, 1.0
 # The signals with which a program crashes, even as process 1.
 FAULTS = (SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP)
+# `docker run`, unlike Compose, waits for no health check.
+NO_HEALTHCHECK = {"test": ["NONE"]}
 HEALTH_POLL_INTERVAL = 0.5
 MESSAGE_BYTES_MAX = 4096
 HOSTS_BYTES_MAX = 1 << 20
 # A command that takes longer than this to die is held by an outage.
 DEATH_WAIT = 30.0
 SIGNAL_INTERVAL = 1.0
+
+
+def idling(*words: str) -> tuple[str, ...]:
+    """The script has no spaces, since some entrypoints split their arguments again."""
+    return "sh", "-c", (BEFORE_IDLING + " ".join(words)).replace(" ", "${IFS}")
+
+
+IDLE = idling("sleep", "infinity")
 
 
 class CannotStart(RuntimeError):
@@ -87,6 +99,10 @@ class Container:
     stdin_open: bool = False
     recipe: _recipes.Recipe | None = None
     """It is built unless the cluster has `base`, which may then be empty."""
+    pulls_first: bool = False
+    """Whether the recipe is only for the case that the registry lacks `base` too."""
+    volumes: Sequence[str] = ()
+    """Directories that Docker would mount, which any user can write to before anything runs."""
     commands_workdir: str | None = None
     """Where the task's commands run, if that is not where its entrypoint does."""
     written: str = ""
@@ -108,6 +124,10 @@ class DisposableSession:
     ) -> None:
         self.client, self.workspace, self.image = client, workspace, image
         self.disturbance = disturbance
+        self.save_seconds = 0.0
+        """For how long its commands have waited for saves."""
+        self._clock = SessionClock(disturbance.clock)
+        self.probe = Probe(client._servers, workspace, disturbance, self._clock)
         self._main: asyncio.Task[None] | None = None
         self._probing: asyncio.Task[None] | None = None
         self._wanted, self._entrypoint = wanted, _entrypoint(wanted, image)
@@ -127,9 +147,11 @@ class DisposableSession:
         ttl: float = TTL,
         disturbance: Disturbance | None = None,
         fsync: Fsync | None = None,
+        *,
+        is_verifier: bool = False,
     ) -> Self:
         """Starts a new session on any host of the cluster that `FORKLOG_URL` names."""
-        fsync = fsync or _default_fsync()
+        fsync, wait = fsync or _default_fsync(), trial_wait(for_running_trial=is_verifier)
         disturbance = disturbance or Disturbance()
         fitted = {
             name: value.encode()[:LABEL_BYTES_MAX].decode(errors="ignore")
@@ -162,9 +184,13 @@ class DisposableSession:
             )
             creating = asyncio.create_task(create)
             session = await asyncio.shield(creating)
-            workspace = await client.resume(session, host="any", ttl=ttl, fsync=fsync)
+            with disturbance.clock.stopped():
+                workspace = await client.resume(
+                    session, host="any", wait=wait, ttl=ttl, fsync=fsync
+                )
             started = cls(client, workspace, found.image, wanted, disturbance)
-            await started._boot(wanted)
+            with started._clock.awaited():
+                await started._boot(wanted)
         except BaseException:
             await clean_up(client, undo())
             raise
@@ -178,29 +204,35 @@ class DisposableSession:
         own, forks = self.workspace, list[DisposableSession]()
         services = _recorded(self._wanted, self.image)["services"] if entrypoint else None
         changes = StartupOptions(services=services or {ENTRYPOINT: None})
+        wait, given_up = trial_wait(for_running_trial=True), asyncio.Event()
 
         async def mount() -> None:
+            GIVEN_UP.set(given_up)
             for child in await self.client.spawn(
-                at, count, fsync=own.fsync, ttl=own.ttl, **changes
+                at, count, wait=wait, fsync=own.fsync, ttl=own.ttl, **changes
             ):
                 client = _shared_client.acquire()
                 fork = DisposableSession(client, child, self.image, self._wanted, self.disturbance)
                 forks.append(fork)
 
         async def undo(mounting: asyncio.Task[None], boots: list[asyncio.Task[None]]) -> None:
+            given_up.set()
             for boot in boots:
                 boot.cancel()
             await asyncio.gather(mounting, *boots, return_exceptions=True)
             await asyncio.gather(*(it.end() for it in forks), return_exceptions=True)
 
-        with self.watching(Invalid):
+        with self.watching():
             mounting, boots = asyncio.create_task(mount()), list[asyncio.Task[None]]()
             try:
                 await asyncio.shield(mounting)
                 boots += (asyncio.create_task(it._boot_fork(entrypoint, hosts)) for it in forks)
                 await asyncio.gather(*boots)
                 self.disturbance.check()
-            except BaseException:
+            except BaseException as failure:
+                # Only other trials can have kept a call waiting until it was refused.
+                if isinstance(failure, Invalid) and failure._has_queued:
+                    self._record(CannotStart(f"its forks have found no room: {failure}"))
                 await clean_up(_shared_client.acquire(), undo(mounting, boots))
                 raise
         return forks
@@ -248,13 +280,13 @@ class DisposableSession:
             self._is_over.set()
 
     @contextlib.contextmanager
-    def watching(self, *tasks_own: type[Exception]) -> Iterator[None]:
+    def watching(self) -> Iterator[None]:
         """As `Disturbance.watching`, and charges the shared client's retries to this session."""
         if self.has_ended:
             raise Ended("the environment is not running")
         outer = ON_DELAY.set(self._note_delay if self._is_running else None)
         try:
-            with self.disturbance.watching(Ended, *tasks_own):
+            with self.disturbance.watching():
                 try:
                     yield
                 except Exception as failure:
@@ -268,29 +300,35 @@ class DisposableSession:
     async def exec(
         self, *words: str, patience: float | None = None, **options: Unpack[ExecOptions]
     ) -> CompletedCommand:
-        """`patience` is a time limit that kills only the first process. It goes with no input."""
-        with self.watching(Invalid, TimedOut):
+        """`patience` is a time limit that kills only the first process, unlike a host's."""
+        with self.watching():
             await self._look_at_main_again()
             options["key"] = key = key_or_fresh(None)
-            running = asyncio.create_task(self._exec(words, options, patience))
+            running = asyncio.create_task(self._exec(words, options))
+            held_up = self.disturbance.held_up
             try:
-                await asyncio.wait([running])
+                async with self._clock.limit(patience):
+                    await asyncio.wait([running])
             except asyncio.CancelledError:
                 with anyio.CancelScope(shield=True):
                     await self._cut_short(running, key)
                 raise
+            except TimeoutError:
+                await self._cut_short(running, key)
+                self.disturbance.time_ran_out(since=held_up)
+                if running.cancelled() or running.result().signal == SIGKILL:
+                    raise TimedOut(f"the command was killed after {patience} s") from None
             return running.result()
 
     async def require(self, *words: str, **options: Unpack[ExecOptions]) -> bytes:
-        """Runs a command without which the task cannot be scored, and returns its output."""
-        with self.watching():
-            try:
-                done = await self.exec(*words, **options)
-            except Invalid as refusal:
-                raise CannotStart(f"the container cannot run {words[0]}: {refusal}") from refusal
-            if done.returncode != 0:
-                raise CannotStart(f"the container cannot run {words[0]}: {_describe(done)}")
-            return done.stdout
+        """Runs a command without which the task cannot start, and returns its output."""
+        try:
+            done = await self.exec(*words, **options)
+        except Invalid as refusal:
+            raise CannotStart(f"the container cannot run {words[0]}: {refusal}") from refusal
+        if done.returncode != 0:
+            raise CannotStart(f"the container cannot run {words[0]}: {_describe(done)}")
+        return done.stdout
 
     def _record(self, failure: Exception) -> None:
         if not self.has_ended:
@@ -299,55 +337,21 @@ class DisposableSession:
     def _note_delay(self, seconds: float) -> None:
         self.disturbance.held_up += seconds
 
-    def _note_wait(self, seconds: float) -> None:
-        self._note_delay(seconds)
+    def _note_waits(self, usage: Usage) -> None:
+        self.save_seconds += usage.save_seconds or 0
+        self._note_delay(usage.outage_seconds)
         if self._probing is not None:
-            self.disturbance.processes_waited(seconds)
+            self.disturbance.processes_waited(usage.outage_seconds)
 
-    async def _probe_for_outages(self) -> None:
-        own = self.workspace
-        await probe(self.client._servers, own.session, own.lease, self.disturbance)
-
-    async def _exec(
-        self, words: Sequence[str], options: ExecOptions, patience: float | None
-    ) -> CompletedCommand:
-        with self.watching(Invalid, TimedOut):
-            if patience is not None:
-                return await self._exec_within(patience, words, options)
+    async def _exec(self, words: Sequence[str], options: ExecOptions) -> CompletedCommand:
+        with self.watching(), self._clock.awaited():
             try:
                 done = await self.workspace.exec(*words, **options)
             except TimedOut as timeout:
-                self._note_wait(timeout.outage_seconds)
+                self._note_waits(timeout)
                 raise
-            self._note_wait(done.outage_seconds)
+            self._note_waits(done)
             return done
-
-    async def _exec_within(
-        self, seconds: float, words: Sequence[str], options: StartOptions
-    ) -> CompletedCommand:
-        """A host's time limit would kill every process, so this machine's clock keeps it."""
-        async with await self.workspace.start(*words, **options) as process:
-            held_up = self.disturbance.held_up
-
-            async def finish() -> CompletedCommand:
-                await process.write(b"", close=True)
-                return await process.wait()
-
-            running = asyncio.create_task(finish())
-            try:
-                in_time, _ = await asyncio.wait([running], timeout=seconds)
-                if not in_time:
-                    await self._cut_short(running, process.key)
-                    self.disturbance.check()
-            finally:
-                running.cancel()
-        done = running.result()
-        self._note_wait(done.outage_seconds)
-        if not in_time:
-            self.disturbance.time_ran_out(since=held_up)
-            if done.signal == SIGKILL:
-                raise TimedOut(f"the command was killed after {seconds} s")
-        return done
 
     async def _cut_short(self, running: asyncio.Task[CompletedCommand], key: str) -> None:
         """Kills only the first process, since Docker leaves a cancelled command's services running.
@@ -372,19 +376,22 @@ class DisposableSession:
 
     async def _boot(self, wanted: Container) -> None:
         options = wanted.options | {"cwd": _workdir(wanted, self.image), "no_services": True}
+        as_root = ExecOptions(user=0, cwd="/", no_services=True)
+        if wanted.volumes:
+            script = 'mkdir -p -- "$@" && chmod 777 -- "$@"'
+            await self.require("/bin/sh", "-c", script, "sh", *wanted.volumes, **as_root)
         if wanted.workdir:
-            as_root = ExecOptions(user=0, cwd="/", no_services=True)
             await self.require("mkdir", "-p", "--", wanted.workdir, **as_root)
         await self.require("/bin/sh", "-c", ":", **options)
         # From here on the task's own processes run.
-        self._probing = asyncio.create_task(self._probe_for_outages())
+        self._probing = asyncio.create_task(self.probe.run())
         await self._start_services(wanted)
         self.disturbance.check()
 
     async def _boot_fork(self, entrypoint: bool, hosts: bytes | None) -> None:
         """The agent has had these files, so a service that now fails is no reason not to score."""
         self._is_fork = self._is_running = True
-        self._probing = asyncio.create_task(self._probe_for_outages())
+        self._probing = asyncio.create_task(self.probe.run())
         if hosts is not None:
             options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT, no_services=True)
             with contextlib.suppress(Invalid, TimedOut):
@@ -406,9 +413,10 @@ class DisposableSession:
         self._main.add_done_callback(lambda _: begun.set())
         self._main.add_done_callback(lambda _: ready.set())
         await begun.wait()
-        is_idle = tuple(service.command[-len(IDLE) :]) == IDLE
+        is_idle = READY in service.command[-1]
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(ready.wait(), ENTRYPOINT_WAIT if is_idle else COMMAND_WAIT)
+            async with self._clock.limit(ENTRYPOINT_WAIT if is_idle else COMMAND_WAIT):
+                await ready.wait()
         if not (ready.is_set() or self._is_fork):
             leaders = _leaders(await self.require("/bin/sh", "-c", LIST_LEADERS, user=0, cwd="/"))
             self._is_main_idle = not IDLE_PROGRAMS.isdisjoint(leaders.values())
@@ -448,7 +456,14 @@ class DisposableSession:
             is_agents_doing = self._is_main_idle and not has_failed
             if not (done.signal and (ready.is_set() or is_agents_doing)):
                 how = f"exited with {done.exit}: {done.output[-MESSAGE_BYTES_MAX:].strip()}"
-                raise CannotStart(f"its first command, {service.command}, {how}")
+                message = f"its first command, {service.command}, {how}"
+                if self._is_fork or not self._is_running:
+                    raise CannotStart(message)
+                # If the machine has failed a service, the host tells that to the next command.
+                with contextlib.suppress(Invalid, TimedOut):
+                    options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT, no_services=True)
+                    await self.workspace.exec("/bin/sh", "-c", ":", **options)
+                raise EntrypointEnded(message)
         except Exception as failure:
             if not (self._is_fork and isinstance(failure, CannotStart | Invalid)):
                 self._record(failure)
@@ -467,10 +482,10 @@ class DisposableSession:
                 words = ["/bin/sh", "-c", *script]
             case _:
                 return
-        deadline = time.monotonic() + check.start_period + check.retries * check.interval
         options = options | {"time_limit": check.timeout, "output_limit": MESSAGE_BYTES_MAX}
-        tries = 0
+        began, tries, longest = self._clock.read(), 0, 0.0
         while True:
+            asked = self._clock.read()
             try:
                 done = await self.exec(*words, **options)
                 if done.returncode == 0:
@@ -478,8 +493,10 @@ class DisposableSession:
                 outcome = _describe(done)
             except TimedOut as timeout:
                 outcome = str(timeout)
-            tries += 1
-            if tries >= check.retries and time.monotonic() > deadline:
+            # Docker counts each interval from the end of the probe before.
+            tries, longest = tries + 1, max(longest, self._clock.read() - asked)
+            deadline = began + check.start_period + check.retries * (check.interval + longest)
+            if tries >= check.retries and self._clock.read() > deadline:
                 raise CannotStart(f"the container is not healthy: {outcome}")
             await asyncio.sleep(HEALTH_POLL_INTERVAL)
 
@@ -492,12 +509,11 @@ def _entrypoint(wanted: Container, image: ImageInfo) -> Service | None:
         command = image.cmd if entrypoint is None else None
     is_interactive = wanted.tty or wanted.stdin_open
     if is_interactive and not entrypoint and " ".join(command or ()) in SHELLS:
-        command = IDLE
-    words = [
-        *((image.entrypoint if entrypoint is None else entrypoint) or ()),
-        *(command or ()),
-    ]
-    if tuple(words) in (IDLE, ()):
+        command = idling(*command or ())
+    program = list((image.entrypoint if entrypoint is None else entrypoint) or ())
+    # Docker takes one empty word for no entrypoint.
+    words = [*(() if program == [""] else program), *(command or ())]
+    if not words or (len(words) == len(IDLE) and READY in words[-1]):
         return None
     workdir = _workdir(wanted, image)
     return Service(command=words, workdir=workdir, tty=wanted.tty, stdin_open=wanted.stdin_open)
@@ -508,17 +524,18 @@ def _workdir(wanted: Container, image: ImageInfo) -> str:
 
 
 def _recorded(wanted: Container, image: ImageInfo) -> StartupOptions:
-    written = "\n".join([wanted.written, *(image.entrypoint or ()), *(image.cmd or ()), *IDLE])
+    service = _entrypoint(wanted, image)
+    own = service.command[-len(IDLE) :] if service and READY in service.command[-1] else ()
+    written = "\n".join(
+        [wanted.written, *(image.entrypoint or ()), *(image.cmd or ()), *IDLE, *own]
+    )
     workdir = wanted.commands_workdir or wanted.workdir
-    return recordable(written, wanted.env, workdir, wanted.user, _entrypoint(wanted, image))
+    return recordable(written, wanted.env, workdir, wanted.user, service)
 
 
 def _default_fsync() -> Fsync:
-    """Tasks set their time limits for a local disk, where an `fsync` costs no trip to a store.
-
-    Nothing is lost by not waiting, since a trial whose host dies has no score anyway.
-    """
-    chosen = os.environ.get("FORKLOG_FSYNC") or "background"
+    """A trial's session can be kept or forked, so only its user may waive what `fsync` promises."""
+    chosen = os.environ.get("FORKLOG_FSYNC") or "wait"
     if chosen not in ("wait", "background"):
         raise Invalid(f"FORKLOG_FSYNC must be `wait` or `background`, and is {chosen!r}")
     return cast("Fsync", chosen)
@@ -545,9 +562,17 @@ async def _find_or_make(client: AsyncClient, wanted: Container) -> BaseInfo:
     if wanted.base:
         with contextlib.suppress(NotFound):
             return await client.show_base(wanted.base)
-    if wanted.recipe is None:
+
+    async def pull() -> BaseInfo:
         pulled = await client.pull(wanted.base, platform=wanted.architecture)
         return await client.show_base(pulled.base)
+
+    if wanted.recipe is None:
+        return await pull()
+    if wanted.pulls_first:
+        # After any other failure the image may exist, and differ from what the recipe gives.
+        with contextlib.suppress(NotFound):
+            return await pull()
     # Docker gives every build a network. A task that needs none itself may be meant for a cluster
     # that has none, so its build gets the cluster's default.
     limits = LimitOptions()

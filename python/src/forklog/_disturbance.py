@@ -6,10 +6,12 @@ later call raises it again, and each adapter gives it to its framework before th
 
 import asyncio
 import contextlib
+import errno
 import math
 from collections.abc import Callable, Iterator
 
-from .errors import Interrupted
+from ._clock import Clock
+from .errors import ForklogError, Interrupted, Invalid
 
 # An agent that runs out of time is scored, unless outages took this many seconds of it.
 HELD_UP_MIN = 1.0
@@ -17,6 +19,14 @@ HELD_UP_MIN = 1.0
 SILENCE_MAX = 2.0
 # So has a run of answers that all take this much longer than the quickest, and that lasts as long.
 EXCESS_MAX = 0.25
+# If there is no room for this much of a trial's downloads, the fault is the machine's.
+SMALL_BYTES = 64 << 20
+NO_SPACE = (errno.ENOSPC, errno.EDQUOT)
+MACHINES_FAULTS = (errno.EIO, errno.EROFS, errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+
+
+class EntrypointEnded(RuntimeError):
+    """The task has no score. That is no disturbance, since its agent may have brought it about."""
 
 
 class Pace:
@@ -49,9 +59,13 @@ class Disturbance:
         self.on_failure: Callable[[Exception], object] | None = None
         self.held_up = 0.0
         """The seconds for which outages have kept the task waiting, on its host or on the way."""
+        self.downloaded_bytes = 0
+        self.clock = Clock()
 
     def record(self, failure: Exception) -> None:
-        self.failure = self.failure or failure
+        """The first is kept, unless it is an entrypoint's end, which a disturbance may explain."""
+        if self.failure is None or isinstance(self.failure, EntrypointEnded):
+            self.failure = failure
         if self.on_failure is not None:
             self.on_failure(self.failure)
 
@@ -70,18 +84,24 @@ class Disturbance:
             self.record(Interrupted(f"time ran out after outages of {seconds:.1f} s"))
 
     @contextlib.contextmanager
-    def watching(self, *tasks_own: type[Exception]) -> Iterator[None]:
-        """Every exception is a disturbance, except those that the task may have caused."""
+    def watching(self, *, is_start: bool = False) -> Iterator[None]:
+        """Records the exceptions that no agent can have caused, which at a start is every one."""
         self.check()
         try:
             yield
         except asyncio.CancelledError:
             self.time_ran_out()
             raise
-        except tasks_own:
-            self.check()
-            raise
         except Exception as failure:
-            self.record(failure)
+            if is_start or self._is_disturbance(failure):
+                self.record(failure)
+            else:
+                self.check()
             raise
         self.check()
+
+    def _is_disturbance(self, failure: Exception) -> bool:
+        if isinstance(failure, OSError):
+            is_small = self.downloaded_bytes <= SMALL_BYTES
+            return failure.errno in MACHINES_FAULTS or (failure.errno in NO_SPACE and is_small)
+        return isinstance(failure, ForklogError) and not isinstance(failure, Invalid)

@@ -4,11 +4,12 @@ import asyncio
 import base64
 import contextlib
 import errno
+import functools
 import itertools
 import os
 import stat
 import uuid
-from collections.abc import AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Iterator
 from pathlib import Path
 from typing import IO, Any
 
@@ -17,6 +18,7 @@ from ._servers import PIECE_BYTES_MAX, Servers, encoded
 from .errors import Invalid, KeyReused, NotFound, Unavailable
 
 Entry = dict[str, Any]
+Write = Callable[[bytes], Awaitable[object]]
 Owner = tuple[int, int]
 
 # In base64 a whole piece is 683 KiB, and a request may have 1 MiB.
@@ -30,6 +32,8 @@ GOES_ON = "+file-goes-on+"
 LAST_CALL = "+last-call+"
 # The kernel follows no more.
 LINKS_MAX = 40
+# Nothing tells a writer that a FIFO has got a reader.
+READER_POLL_INTERVAL = 0.02
 ACL = "system.posix_acl_access"
 
 
@@ -54,14 +58,16 @@ def entries_of_file(file: IO[bytes], path: StrPath, mode: int | None) -> Iterato
         offset, piece = offset + len(piece), following
 
 
-def entries_of(source: StrPath, path: StrPath, *, keeps_top: bool) -> Iterator[Entry]:
+def entries_of(
+    source: StrPath, path: StrPath, skipped: Collection[Path], *, keeps_top: bool
+) -> Iterator[Entry]:
     """It follows `source` if that is a symlink, and none below it.
 
     With `keeps_top`, the directory at `path` keeps its mode.
     """
     top = path_fields(path)
     try:
-        for entry in _walk(Path(source).resolve(strict=True), os.fspath(path)):
+        for entry in _walk(Path(source).resolve(strict=True), os.fspath(path), skipped):
             if keeps_top and entry["path_base64"] == top["path_base64"]:
                 entry["mode"] = None
             yield entry
@@ -70,10 +76,12 @@ def entries_of(source: StrPath, path: StrPath, *, keeps_top: bool) -> Iterator[E
         raise kind(f"cannot put {source}: {cause}") from None
 
 
-def _walk(top: Path, top_path: str) -> Iterator[Entry]:
+def _walk(top: Path, top_path: str, skipped: Collection[Path]) -> Iterator[Entry]:
     waiting, read_only = [(top, top_path)], []
     while waiting:
         source, path = waiting.pop()
+        if source in skipped:
+            continue
         kind = source.lstat().st_mode
         mode = stat.S_IMODE(kind)
         if stat.S_ISLNK(kind):
@@ -116,6 +124,7 @@ async def put_tree(
     path: StrPath,
     owner: Owner | None,
     key: str | None,
+    skipped: Collection[Path] = (),
 ) -> None:
     """A directory gives its mode only to one that it makes, and so not to such as `/tmp`."""
     key, exists = key_or_fresh(key), False
@@ -126,7 +135,7 @@ async def put_tree(
     except Unavailable as error:
         error.key = key
         raise
-    await put(servers, lease, entries_of(source, path, keeps_top=exists), owner, key)
+    await put(servers, lease, entries_of(source, path, skipped, keeps_top=exists), owner, key)
 
 
 async def _found_directory(
@@ -168,11 +177,16 @@ async def put(
             raise
 
 
-async def pieces(servers: Servers, lease: str, path: StrPath, limit: int) -> AsyncIterator[bytes]:
-    """One version of a file, less what is appended meanwhile, or else `Invalid` at some piece."""
+async def pieces(
+    servers: Servers, lease: str, path: StrPath, limit: int, first: Any = None
+) -> AsyncIterator[bytes]:
+    """One version of a file, less what is appended meanwhile, or else `Invalid` at some piece.
+
+    `first` is the answer for its first piece, if the caller has that.
+    """
     offset, size, body = 0, None, {"lease": lease, **path_fields(path)}
     while size is None or offset < size:
-        reply = await servers.call("get", {**body, "offset": offset})
+        reply, first = first or await servers.call("get", {**body, "offset": offset}), None
         if version := reply.get("version"):
             body["version"] = version
         piece = base64.b64decode(reply["data_base64"])
@@ -197,15 +211,58 @@ def replacing(destination: Path) -> Iterator[IO[bytes]]:
         partial.unlink(missing_ok=True)
 
 
-@contextlib.contextmanager
-def overwriting(destination: Path) -> Iterator[IO[bytes]]:
+@contextlib.asynccontextmanager
+async def overwriting(destination: Path) -> AsyncIterator[Write]:
     """As `replacing`, but it follows a link, and the new file has the old one's rights."""
     try:
-        old = destination.stat()
+        old = await asyncio.to_thread(destination.stat)
     except FileNotFoundError:
         old = None
+    if old is not None and stat.S_ISFIFO(old.st_mode):
+        pipe = await _open_pipe(destination)
+        try:
+            yield functools.partial(_write_pipe, pipe)
+        finally:
+            os.close(pipe)
+        return
+    with _opened(destination, old) as file:
+
+        def write(data: bytes) -> None:
+            file.write(data)
+            file.flush()
+
+        yield lambda data: asyncio.to_thread(write, data)
+
+
+async def _open_pipe(name: Path) -> int:
+    """To wait in `open` would stop the client's renewals, or take a thread that nothing can end."""
+    while True:
+        try:
+            return os.open(name, os.O_WRONLY | os.O_NONBLOCK)
+        except OSError as cause:
+            if cause.errno != errno.ENXIO:
+                raise
+        await asyncio.sleep(READER_POLL_INTERVAL)
+
+
+async def _write_pipe(pipe: int, data: bytes) -> None:
+    loop, rest = asyncio.get_running_loop(), memoryview(data)
+    while rest:
+        try:
+            rest = rest[os.write(pipe, rest) :]
+        except BlockingIOError:
+            has_room = asyncio.Event()
+            loop.add_writer(pipe, has_room.set)
+            try:
+                await has_room.wait()
+            finally:
+                loop.remove_writer(pipe)
+
+
+@contextlib.contextmanager
+def _opened(destination: Path, old: os.stat_result | None) -> Iterator[IO[bytes]]:
     if old is not None and (not stat.S_ISREG(old.st_mode) or _is_descriptor(destination)):
-        # A pipe, a device or a descriptor has no name that could be taken over.
+        # A device or a descriptor has no name that could be taken over.
         with destination.open("wb") as stream:
             yield stream
         return

@@ -43,9 +43,14 @@ def _of_compose_file(directory: Path, plain: Container, mounts: Sequence[str]) -
     # The file can take the network away, and never gives more than the task's settings do.
     if asked.limits["network"] == "none":
         limits["network"] = "none"
+    # Harbor builds nothing for a task that names an image, so Compose's own rule decides.
+    policy = main.get("pull_policy") if asked.recipe else None
+    base = asked.base if plain.base and policy != "build" else ""
     return dataclasses.replace(
         asked,
-        base=asked.base if plain.base else "",
+        base=base,
+        pulls_first=bool(base) and policy != "never",
+        volumes=plain.volumes,
         limits=limits,
         env={**asked.env, **plain.env},
         commands_workdir=plain.commands_workdir,

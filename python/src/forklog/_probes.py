@@ -11,37 +11,50 @@ import time
 import anyio
 import anyio.to_thread
 
+from ._clock import SessionClock
 from ._disturbance import SILENCE_MAX, Disturbance, Pace
 from ._servers import Servers
 from .errors import Fenced
+from .workspace import Mount
 
 PROBE_INTERVAL, TICK = 0.5, 0.25
 
 
-async def probe(servers: Servers, session: str, lease: str, disturbance: Disturbance) -> None:
-    async with asyncio.TaskGroup() as tasks:
-        timing = tasks.create_task(_time_servers(servers, session, disturbance))
-        await _follow_host(servers, lease, disturbance)
-        timing.cancel()
+class Probe:
+    def __init__(
+        self, servers: Servers, mount: Mount, disturbance: Disturbance, clock: SessionClock
+    ) -> None:
+        self._servers, self._mount = servers, mount
+        self._disturbance, self._clock = disturbance, clock
+        self._counts, self._outages = {"outages": 0.0, "waited": 0.0}, 0.0
+        self._turn = asyncio.Lock()
 
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            session, disturbance = self._mount.session, self._disturbance
+            timing = tasks.create_task(_time_servers(self._servers, session, disturbance))
+            while disturbance.failure is None:
+                try:
+                    await self.ask_host()
+                except Fenced:
+                    break
+                except Exception:
+                    self._clock.note_report(0)
+                await asyncio.sleep(PROBE_INTERVAL)
+            timing.cancel()
 
-async def _follow_host(servers: Servers, lease: str, disturbance: Disturbance) -> None:
-    """The host counts the time for which outages, or its own freezing, have held the lease up."""
-    body = {"lease": lease, "key": "", "stdout_offset": 0, "stderr_offset": 0}
-    last = waited = 0.0
-    while disturbance.failure is None:
-        try:
-            total = (await servers.call_unnoticed("exec/read", body)).get("outages", last)
-        except Fenced:
-            return
-        except Exception:
-            total = last
-        # An upgrade starts the host's count again.
-        growth, last = max(total - last, 0), total
-        waited += growth
-        disturbance.held_up += growth
-        disturbance.processes_waited(waited)
-        await asyncio.sleep(PROBE_INTERVAL)
+    async def ask_host(self) -> None:
+        """It counts the time for which outages have held the lease up, and that it would excuse."""
+        body = {"lease": self._mount.lease, "key": "", "stdout_offset": 0, "stderr_offset": 0}
+        async with self._turn:
+            reply, before = await self._servers.call_unnoticed("exec/read", body), self._counts
+            self._counts = {name: reply.get(name, it) for name, it in before.items()}
+        # An upgrade starts the host's counts again.
+        growth = {name: max(self._counts[name] - it, 0) for name, it in before.items()}
+        self._clock.note_report(growth["waited"])
+        self._outages += growth["outages"]
+        self._disturbance.held_up += growth["outages"]
+        self._disturbance.processes_waited(self._outages)
 
 
 async def _time_servers(servers: Servers, session: str, disturbance: Disturbance) -> None:

@@ -36,12 +36,12 @@ class Wait:
     """Whether a running trial of another family needs the lease, as it does its verifier's."""
 
 
-def trial_wait(is_verifier: bool = False) -> Wait:
+def trial_wait(*, for_running_trial: bool) -> Wait:
     """How the adapters wait. Any trial may need one more lease, for a verifier or a `restore`."""
     headroom = os.environ.get("FORKLOG_HEADROOM") or "1"
     if not headroom.isdecimal():
         raise Invalid(f"FORKLOG_HEADROOM must be a number of leases, and is {headroom!r}")
-    return Wait(headroom=int(headroom), for_running_trial=is_verifier)
+    return Wait(headroom=int(headroom), for_running_trial=for_running_trial)
 
 
 async def in_turn(
@@ -67,8 +67,9 @@ async def in_turn(
     while True:
         try:
             return await ask({**body, "wait": terms})
-        except Unavailable as error:
+        except ForklogError as error:
             if error._queued is None:
+                error._has_queued = "since_ms" in terms
                 raise
             answer, queued = error, error._queued
         terms["since_ms"], waited = queued["since_ms"], time.monotonic() - began

@@ -7,6 +7,7 @@ import functools
 import os
 import threading
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar
 
 from ._config import StrPath
@@ -25,11 +26,32 @@ P = ParamSpec("P")
 CLEAN_UP_WAIT = 30.0
 
 
-@functools.cache
+class _Threads(ThreadPoolExecutor):
+    def submit(self, work: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
+        """No pool takes work once the main thread has ended, yet clean-up must resolve names."""
+        try:
+            return super().submit(work, *args, **kwargs)
+        except RuntimeError:
+            if threading.main_thread().is_alive():
+                raise
+        done = Future[T]()
+        done.set_result(work(*args, **kwargs))
+        return done
+
+
+_loops: dict[int, asyncio.AbstractEventLoop] = {}
+
+
 def _loop_of(pid: int) -> asyncio.AbstractEventLoop:
-    loop = asyncio.new_event_loop()
-    threading.Thread(target=loop.run_forever, name="forklog", daemon=True).start()
-    return loop
+    """Threads that come at once must get the same one. A lock could be held across `os.fork`."""
+    if pid not in _loops:
+        loop = asyncio.new_event_loop()
+        loop.set_default_executor(_Threads(thread_name_prefix="forklog"))
+        if _loops.setdefault(pid, loop) is loop:
+            threading.Thread(target=loop.run_forever, name="forklog", daemon=True).start()
+        else:
+            loop.close()
+    return _loops[pid]
 
 
 class _Facade(Generic[A]):

@@ -364,9 +364,9 @@ class AsyncClient:
     ) -> None:
         """As `AsyncWorkspace.get`."""
         limit = GET_BYTES_MAX if limit is None else limit
-        with _files.overwriting(Path(destination)) as file:
+        async with _files.overwriting(Path(destination)) as write:
             async for piece in _files.pieces(self._servers, lease, path, limit):
-                await asyncio.to_thread(file.write, piece)
+                await write(piece)
 
     async def unsaved(self, session: str) -> models.Unsaved:
         """How much the holder has yet to save."""
@@ -410,7 +410,7 @@ class AsyncClient:
             owner = (given["uid"], given["gid"])
         children = [self._workspace(child, owner, fsync, ttl) for child in reply["children"]]
         parent = Point(session=reply["parent"], position=reply["position"])
-        return AsyncWorkspaces(self, parent, children, labels, options)
+        return AsyncWorkspaces(self, parent, children, labels, options, wait)
 
     async def merge(
         self,

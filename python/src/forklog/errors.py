@@ -12,6 +12,7 @@ class ForklogError(Exception):
     """Tells apart some errors of one kind. Unlike the message, it is never reworded."""
     _last_refusal: int | None = None
     _queued: Mapping[str, int] | None = None
+    _has_queued = False
 
     def __init__(self, message: str, hint: str | None = None) -> None:
         super().__init__(message, hint)

@@ -7,13 +7,11 @@ import asyncio
 import contextlib
 import copy
 import dataclasses
+import math
 import tarfile
-import traceback
-import weakref
-from collections.abc import AsyncIterator, Generator, Iterator
-from pathlib import Path, PurePosixPath
+from collections.abc import AsyncIterator, Generator, Iterator, Sequence
+from pathlib import Path, PurePath, PurePosixPath
 from typing import IO, Any, Self
-from uuid import UUID
 
 from harbor.environments.base import BaseEnvironment, ExecResult, transfer_tar_filter
 from harbor.environments.capabilities import (
@@ -25,17 +23,19 @@ from harbor.environments.options import EnvironmentOptions
 from harbor.environments.tar_transfer import tar_pack_succeeded
 from harbor.models.task.config import NetworkPolicy
 from harbor.models.trial.config import ResourceMode
-from harbor.trial.trial import Trial
+from harbor.trial.hooks import TrialEvent
 from pydantic import Field
 
-from . import _copies, _harbor_tasks, _harbor_verifiers
+from . import _chores, _copies, _harbor_tasks
 from ._disposable import TTL, CannotStart, Container, DisposableSession
 from ._disturbance import Disturbance
-from ._recipes import BuildFailed
+from ._harbor_trials import Oversight, RuntimeRequestError, SandboxBuildFailedError, raise_if_void
 from .client import LimitOptions
 from .errors import Invalid, TimedOut
 from .search import Branch, Checkpoint
 from .workspace import AsyncWorkspace, Fsync
+
+__all__ = ["ForklogEnvironment", "ForklogOptions", "RuntimeRequestError", "SandboxBuildFailedError"]
 
 CANNOT_RUN = 126
 RESTORE_TIME_LIMIT = 30
@@ -52,16 +52,6 @@ done"""
 OUTPUT_BYTES_MAX = 256 << 20
 
 
-# Harbor tells by an exception's name whether a reward is valid, and takes it to be so after any
-# name that it does not know. These two are among its names for failures of the infrastructure.
-class RuntimeRequestError(RuntimeError):
-    """forklog has disturbed the trial. Its cause says how."""
-
-
-class SandboxBuildFailedError(ValueError):
-    """The task asks for an environment that forklog cannot make."""
-
-
 class ForklogOptions(EnvironmentOptions):
     base: str | None = Field(
         default=None, description="The agent's base, in place of the task's docker_image."
@@ -73,7 +63,8 @@ class ForklogOptions(EnvironmentOptions):
         default=TTL, ge=1, description="Seconds for which a trial's mount outlives a dead Harbor."
     )
     fsync: Fsync | None = Field(
-        default=None, description="With `wait`, a program's fsync waits for the store."
+        default=None,
+        description="With `background`, a program's fsync does not wait for the store.",
     )
     offline: bool = Field(
         default=False, description="Give no network even to tasks that ask for one."
@@ -84,8 +75,6 @@ class ForklogEnvironment(BaseEnvironment):
     options_model = ForklogOptions
     options: ForklogOptions
     _started: Branch | None = None
-    _disturbance: Disturbance | None = None
-    _trial: Trial | None = None
     _is_running = False
     _are_mounts_checked = True
     _mirrors: dict[tuple[str, Path], _copies.Mirror]
@@ -94,6 +83,8 @@ class ForklogEnvironment(BaseEnvironment):
         """An exception here would end Harbor's whole job, so a refusal waits for `start`."""
         self._is_constructed = False
         self._refusal: Exception | None = None
+        self._oversight = Oversight.of_caller()
+        self._disturbance = self._oversight.disturbance if self._oversight else Disturbance()
         try:
             super().__init__(*arguments, **options)
         except (ValueError, RuntimeError) as refusal:
@@ -183,6 +174,7 @@ class ForklogEnvironment(BaseEnvironment):
             base,
             self._limits(),
             env=self._startup_env(),
+            volumes=self._mount_targets(writable_only=True),
             commands_workdir=own.workdir,
             written=written,
         )
@@ -203,69 +195,50 @@ class ForklogEnvironment(BaseEnvironment):
             raise SandboxBuildFailedError(message)
 
     async def start(self, force_build: bool) -> None:
-        if self._refusal is not None:
-            raise SandboxBuildFailedError(str(self._refusal)) from self._refusal
-        self._wanted = self._container(force_build=force_build)
-        disturbance = Disturbance()
-        is_verifiers = self._disturbance is None and self.context_id in _DISTURBANCES
-        if self.context_id is not None:
-            disturbance = _DISTURBANCES.setdefault(self.context_id, disturbance)
-        self._disturbance, self._trial, self._mirrors = disturbance, _calling_trial(), {}
-        if self._trial is not None and getattr(self._trial, "agent_environment", None) is self:
-            _harbor_verifiers.guard(self._trial, disturbance, self._untouched)
-        with self._reporting(), disturbance.watching():
+        oversight = self._oversight
+        if oversight is None:
+            self._disturbance = Disturbance()
+        is_verifiers = oversight is not None and oversight.trial.agent_environment is not self
+        if oversight is not None and not is_verifiers:
+            oversight.trial.add_hook(TrialEvent.AGENT_START, self._check_first_user)
+        with self._reporting(), self._disturbance.watching(is_start=True):
+            if self._refusal is not None:
+                raise SandboxBuildFailedError(str(self._refusal)) from self._refusal
+            self._wanted, self._mirrors = self._container(force_build=force_build), {}
             try:
-                await self._start(disturbance)
+                await self._start(is_verifier=is_verifiers)
             except asyncio.CancelledError:
-                # Harbor may drop a verifier's timeout, and average the steps before it.
+                # Harbor drops a verifier's timeout if the agent has had an exception of its own.
                 if is_verifiers:
-                    disturbance.record(CannotStart("a verifier's container did not start in time"))
+                    late = CannotStart("a verifier's container did not start in time")
+                    self._disturbance.record(late)
                 raise
 
-    async def _start(self, disturbance: Disturbance) -> None:
+    async def _start(self, *, is_verifier: bool) -> None:
         labels = {"framework": "harbor", "task": self.environment_name, "trial": self.session_id}
         ttl, fsync = self.options.ttl, self.options.fsync
-        session = await DisposableSession.start(self._wanted, labels, ttl, disturbance, fsync)
+        session = await DisposableSession.start(
+            self._wanted, labels, ttl, self._disturbance, fsync, is_verifier=is_verifier
+        )
         self._started = Branch(session)
-        self._is_running, self._checked_users = True, set[str | int | None]()
+        self._is_running = True
         await self._check_storage()
         await self._running.require("/bin/sh", "-c", UPLOAD_TRIAL, user=0, cwd="/")
         if workdir := self.task_env_config.workdir:
             await self._running.require("mkdir", "-p", "--", workdir, user=0, cwd="/")
-        await self._check_user()
+        await self._running.require("bash", "-c", ":", user=self.default_user, cwd="/")
         await self._upload_environment_dir_after_start()
         made = await self.ensure_dirs(self._mount_targets(writable_only=True))
         if made is not None and made.return_code != 0:
             raise CannotStart(f"cannot make the directories for logs: {made.stderr}")
 
-    @contextlib.asynccontextmanager
-    async def _untouched(self) -> AsyncIterator[Self]:
-        """Another environment of this trial, as this one was at its start."""
-        other, disturbance = copy.copy(self), self._running.disturbance
-        other._is_running, other._trial, other._mirrors = False, None, {}
-        try:
-            with self._reporting(), disturbance.watching():
-                await other._start(disturbance)
-            await other.run_healthcheck()
-            yield other
-        finally:
-            await other.stop(delete=True)
-
     async def stop(self, delete: bool) -> None:
-        """A disturbance goes into the trial's record, since Harbor would average earlier steps.
-
-        Raising it is not enough. Harbor drops what a separate verifier raises if its step already
-        has an exception, such as the agent's timeout.
-        """
         was_running, self._is_running = self._is_running, False
-        try:
-            with self._reporting():
-                if was_running and self._started is not None:
-                    await self._started.end(keep=not delete)
-        except (RuntimeRequestError, SandboxBuildFailedError) as failure:
-            if self._trial is not None:
-                self._trial._record_exception(failure)
-            raise
+        with self._reporting():
+            if was_running and self._started is not None:
+                if (seconds := self._started.session.save_seconds) > 0:
+                    self.logger.debug(f"Its commands waited {seconds:.1f} s for saves, as in fsync")
+                await self._started.end(keep=not delete)
 
     @contextlib.contextmanager
     def with_default_user(self, user: str | int | None) -> Generator[None]:
@@ -274,8 +247,7 @@ class ForklogEnvironment(BaseEnvironment):
             try:
                 yield
             except TimeoutError:
-                if self._disturbance is not None:
-                    self._disturbance.time_ran_out()
+                self._disturbance.time_ran_out()
                 raise
             finally:
                 self._are_mounts_checked = False
@@ -301,15 +273,18 @@ class ForklogEnvironment(BaseEnvironment):
         try:
             yield
         except Exception:
-            self._raise_if_disturbed()
+            raise_if_void(self._disturbance)
             raise
-        self._raise_if_disturbed()
+        raise_if_void(self._disturbance)
 
-    def _raise_if_disturbed(self) -> None:
-        if self._disturbance is not None and (cause := self._disturbance.failure) is not None:
-            if isinstance(cause, BuildFailed):
-                raise SandboxBuildFailedError(str(cause)) from cause
-            raise RuntimeRequestError(f"{type(cause).__name__}: {cause}") from cause
+    async def empty_dirs(
+        self, dirs: Sequence[str | PurePath], *, chmod: bool = True
+    ) -> ExecResult | None:
+        """Harbor sets no limit on this between phases, so an agent could keep it from ending."""
+        if not dirs:
+            return None
+        command, user = self._empty_dirs_command(dirs, chmod=chmod), self._reset_dirs_user()
+        return await self.exec(command, user=user, timeout_sec=math.ceil(_chores.TIME_LIMIT))
 
     async def exec(
         self,
@@ -322,7 +297,6 @@ class ForklogEnvironment(BaseEnvironment):
         user = self._resolve_user(user)
         try:
             with self._reporting():
-                await self._check_user()
                 await self._restore_mounts()
                 done = await self._running.exec(
                     *("bash", "-c", command),
@@ -330,6 +304,8 @@ class ForklogEnvironment(BaseEnvironment):
                     env={**self._wanted.env, **(self._merge_env(env) or {})},
                     user=self._wanted.user if user is None else user,
                     patience=timeout_sec or None,
+                    # Compose gives a command a pipe even if there is no input.
+                    stdin=b"",
                     output_limit=OUTPUT_BYTES_MAX,
                 )
         except TimedOut as cause:
@@ -372,10 +348,16 @@ class ForklogEnvironment(BaseEnvironment):
                 source_dir=source_dir, target_dir=target_dir, **filters
             )
 
-    def _mirroring(self, source: str, copy: Path) -> contextlib.AbstractAsyncContextManager[None]:
-        if source not in self._mount_targets():
-            return contextlib.nullcontext()
-        return self._mirrors.setdefault((source, copy), _copies.Mirror(copy)).downloading()
+    @contextlib.asynccontextmanager
+    async def _mirroring(self, source: str, copy: Path) -> AsyncIterator[None]:
+        async with contextlib.AsyncExitStack() as stack:
+            if source in self._mount_targets():
+                # Under Docker the reward needs no download, so that is not the verifier's time.
+                if self._oversight is not None and self._oversight.is_verifying:
+                    stack.enter_context(self._disturbance.clock.stopped())
+                mirror = self._mirrors.setdefault((source, copy), _copies.Mirror(copy))
+                await stack.enter_async_context(mirror.downloading())
+            yield
 
     async def download_dir_with_exclusions(
         self, *, source_dir: str, target_dir: Path | str, exclude: list[str]
@@ -412,31 +394,19 @@ class ForklogEnvironment(BaseEnvironment):
                 message = f"the task asks for {wanted} MiB of storage, and its host gives {room}"
                 raise CannotStart(f"{message}: raise the host's --quota-mib")
 
-    async def _check_user(self) -> None:
-        """Harbor names the agent's user and the verifier's only as their turns come.
-
-        An agent can remove the verifier's, so that one is checked only in a control run.
-        """
-        results = (
-            [self._trial.result, *(self._trial.result.step_results or ())] if self._trial else []
-        )
-        is_verifying = any(it.verifier and not it.verifier.finished_at for it in results)
-        if (user := self.default_user) not in self._checked_users and not is_verifying:
-            await self._running.require("bash", "-c", ":", user=user, cwd="/")
-            self._checked_users.add(user)
-
-
-def _calling_trial() -> Trial | None:
-    """Harbor gives an environment no way to its trial, except that the trial calls it."""
-    callers = (frame.f_locals.get("self") for frame, _ in traceback.walk_stack(None))
-    return next((it for it in callers if isinstance(it, Trial)), None)
+    async def _check_first_user(self, _: object) -> None:
+        """An agent can remove the users of later phases, so only its first is the task's fault."""
+        assert self._oversight is not None
+        trial = self._oversight.trial
+        if len(trial.result.step_results or ()) <= 1:
+            task = trial.task.config
+            users = (it.agent.user for it in (task.steps or ())[:1] if it.agent.user is not None)
+            if (user := next(users, task.agent.user)) is not None:
+                with self._reporting(), self._disturbance.watching(is_start=True):
+                    await self._running.require("bash", "-c", ":", user=user, cwd="/")
 
 
 def _extract(archive: IO[bytes], target: Path | str) -> None:
     archive.seek(0)
     with tarfile.open(fileobj=archive, mode="r:gz") as members:
         members.extractall(target, filter=transfer_tar_filter)
-
-
-# An agent and its separate verifiers have environments of their own, and share one of these.
-_DISTURBANCES = weakref.WeakValueDictionary[UUID, Disturbance]()

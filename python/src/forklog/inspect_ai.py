@@ -4,6 +4,7 @@ Each sample is a session of its image. Files move through commands, and not thro
 because Inspect wants them read and written with one user's permissions.
 """
 
+import contextvars
 import errno
 import functools
 import json
@@ -15,6 +16,7 @@ from pathlib import Path, PurePosixPath
 from typing import Literal, Self, Unpack, overload
 
 import yaml
+from inspect_ai._util.working import report_sample_waiting_time
 from inspect_ai.event import Event, SampleLimitEvent, ScoreEvent
 from inspect_ai.log import transcript
 from inspect_ai.log._samples import sample_active
@@ -32,6 +34,7 @@ from inspect_ai.util import (
     is_dockerfile,
     sandboxenv,
 )
+from inspect_ai.util._limit import _TimeLimit, time_limit_tree
 from inspect_ai.util._sandbox.docker.config import COMPOSE_DOCKERFILE_YAML, COMPOSE_GENERIC_YAML
 
 from . import _compose
@@ -67,11 +70,33 @@ FILE_ERRORS = {
 }
 
 
+class _Limits:
+    """A sample's time limits, which are put off while forklog keeps its commands waiting."""
+
+    def __init__(self) -> None:
+        self._open, self._context = set[_TimeLimit](), contextvars.copy_context()
+
+    def note_callers(self) -> None:
+        """Inspect shows its limits only to the code that runs under them."""
+        self._open = {it for it in self._open if it._end_time is None}
+        self._context, limit = contextvars.copy_context(), time_limit_tree.get()
+        while limit is not None:
+            self._open.add(limit)
+            limit = limit.parent
+
+    def put_off(self, seconds: float) -> None:
+        self._context.run(report_sample_waiting_time, seconds)
+        for limit in self._open:
+            if limit._start_time is not None and limit._end_time is None:
+                limit._start_time += min(seconds, limit.usage)
+                limit._refresh_deadline()
+
+
 @sandboxenv(name="forklog")
 class ForklogSandbox(SandboxEnvironment):
-    def __init__(self, branch: Branch, container: Container) -> None:
+    def __init__(self, branch: Branch, container: Container, limits: _Limits) -> None:
         super().__init__()
-        self._branch, self._container = branch, container
+        self._branch, self._container, self._limits = branch, container, limits
 
     @property
     def workspace(self) -> AsyncWorkspace:
@@ -91,7 +116,7 @@ class ForklogSandbox(SandboxEnvironment):
         If the task has an entrypoint, `entrypoint` must say whether it runs again in each.
         """
         branches = await self._branch.fork(count, entrypoint)
-        return [type(self)(branch, self._container) for branch in branches]
+        return [type(self)(branch, self._container, self._limits) for branch in branches]
 
     async def restore(self, checkpoint: Checkpoint, *, entrypoint: bool | None = None) -> None:
         """Ends every process and takes the checkpoint's files, which a scorer then sees."""
@@ -119,7 +144,9 @@ class ForklogSandbox(SandboxEnvironment):
             # This ends the sample with the error, even if its solver catches that.
             session.disturbance.on_failure = sample.sentinel_failed
             transcript()._subscribe(functools.partial(_check_score, session.disturbance))
-        return {name: cls(Branch(session), container)}
+        limits = _Limits()
+        session.disturbance.clock.on_excuse = limits.put_off
+        return {name: cls(Branch(session), container, limits)}
 
     @classmethod
     async def sample_cleanup(
@@ -242,6 +269,7 @@ class ForklogSandbox(SandboxEnvironment):
         options["env"] = {**own.env, **(options.get("env") or {})}
         options["user"] = options.get("user") or own.user
         options["cwd"] = PurePosixPath(own.workdir, cwd or "") if own.workdir else cwd
+        self._limits.note_callers()
         return await self._session.exec(*words, **options)
 
 

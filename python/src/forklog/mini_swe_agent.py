@@ -8,12 +8,13 @@ import atexit
 import concurrent.futures
 import io
 import os
+import re
 from typing import Any
 
 from minisweagent.environments.docker import DockerEnvironment, DockerEnvironmentConfig
 
-from ._disposable import CannotStart, Container, DisposableSession
-from .blocking import _Facade
+from ._disposable import NO_HEALTHCHECK, CannotStart, Container, DisposableSession
+from .blocking import CLEAN_UP_WAIT, _Facade
 from .client import LimitOptions
 from .errors import Invalid, TimedOut
 
@@ -43,7 +44,9 @@ class ForklogEnvironment(DockerEnvironment):
         if refused := [it for it in config.run_args if it != "--rm"]:
             raise CannotStart(f"forklog cannot follow {refused}: set `cpus`, `memory` or `network`")
         limits = LimitOptions(cpus=config.cpus, memory=config.memory, network=config.network)
-        wanted = Container(config.image, limits, workdir=config.cwd, written=config.cwd)
+        wanted = Container(
+            config.image, limits, workdir=config.cwd, written=config.cwd, healthcheck=NO_HEALTHCHECK
+        )
         starting = DisposableSession.start(wanted, {"framework": "mini-swe-agent"})
         self._session = self._runner._run(starting)
         _UNDELETED[self._session] = self._runner
@@ -56,10 +59,13 @@ class ForklogEnvironment(DockerEnvironment):
             raise RuntimeError("the environment is not running")
         config, seconds = self.config, timeout or self.config.timeout
         passed = {name: os.environ[name] for name in config.forward_env if name in os.environ}
+        env = passed | config.env
         running = self._session.exec(
-            *(*JOINING_STREAMS, *config.interpreter, action.get("command", "")),
+            *JOINING_STREAMS,
+            *_restoring([*self._session.image.env, *map("=".join, env.items())]),
+            *(*config.interpreter, action.get("command", "")),
             cwd=cwd or config.cwd,
-            env=passed | config.env,
+            env=env,
             time_limit=seconds,
             spares_daemons=True,
             output_limit=OUTPUT_BYTES_MAX,
@@ -78,10 +84,18 @@ class ForklogEnvironment(DockerEnvironment):
         return result
 
     def cleanup(self) -> None:
-        """It does not wait, since the garbage collector may call it on the client's own thread."""
         session, self._session = self._session, None
-        if session is not None and self._runner._pid == os.getpid():
-            asyncio.run_coroutine_threadsafe(_end(session), self._runner._loop)
+        if session in _UNDELETED and self._runner._pid == os.getpid():
+            ending = asyncio.run_coroutine_threadsafe(_end(session), self._runner._loop)
+            # The garbage collector may call this on the client's own thread.
+            if asyncio._get_running_loop() is not self._runner._loop:
+                concurrent.futures.wait([ending], CLEAN_UP_WAIT)
+
+
+def _restoring(variables: list[str]) -> list[str]:
+    """The words that give a command those variables again whose names a shell may drop."""
+    dropped = [it for it in variables if not re.match(r"[A-Za-z_]\w*=", it, re.ASCII) and "=" in it]
+    return ["env", "--", *dropped] if dropped else []
 
 
 def _text(output: bytes) -> str:

@@ -4,19 +4,20 @@ It runs SWE-ReX's own server in a session of `image`, and reaches it through a f
 """
 
 import asyncio
+import contextlib
 import logging
 import secrets
-from collections.abc import Coroutine, Mapping
+from collections.abc import AsyncIterator, Coroutine, Mapping
 from typing import Any, TypeVar, Unpack
 
 import aiohttp
 from swerex.deployment.abstract import AbstractDeployment
 from swerex.deployment.hooks.abstract import CombinedDeploymentHook, DeploymentHook
 from swerex.exceptions import DeploymentNotStartedError
-from swerex.runtime.abstract import IsAliveResponse
+from swerex.runtime.abstract import IsAliveResponse, UploadRequest, UploadResponse
 from swerex.runtime.remote import RemoteRuntime
 
-from ._disposable import Container, DisposableSession
+from ._disposable import NO_HEALTHCHECK, Container, DisposableSession
 from ._ports import AsyncForward
 from .blocking import _Facade
 from .client import LimitOptions
@@ -47,7 +48,9 @@ class ForklogDeployment(AbstractDeployment):
         self._token, self._port, self._startup_timeout = secrets.token_hex(), port, startup_timeout
         command = ["/bin/sh", "-c", SERVER, "sh", f"--auth-token={self._token}", f"--port={port}"]
         limits.setdefault("network", "out")
-        self._wanted = Container(image, limits, command=command, env=env or {})
+        self._wanted = Container(
+            image, limits, command=command, env=env or {}, healthcheck=NO_HEALTHCHECK
+        )
 
     def add_hook(self, hook: DeploymentHook) -> None:
         self._hooks.add_hook(hook)
@@ -67,10 +70,12 @@ class ForklogDeployment(AbstractDeployment):
             await _apart(self._start())
 
     async def stop(self) -> None:
-        """Deletes the session."""
+        """Deletes the session, and then raises a failure of forklog's that no call has raised."""
         runtime, self._runtime = self._runtime, None
         if runtime is not None:
             await _apart(_end(runtime.session, runtime.forward))
+            if not runtime.has_told:
+                runtime.session.disturbance.check()
 
     async def _start(self) -> None:
         session = await DisposableSession.start(self._wanted, {"framework": "swe-rex"})
@@ -97,20 +102,38 @@ class _Runtime(RemoteRuntime):
             host=host, port=port, auth_token=token, timeout=ANSWER_TIMEOUT, logger=logger
         )
         self.session, self.forward = session, forward
+        self.has_told = False
 
     async def _request(self, *arguments: Any, **options: Any) -> Any:
-        """A failure of forklog's takes the place of any answer or error, so no model sees it."""
-        try:
+        async with self._reporting():
             return await super()._request(*arguments, **options)
-        except aiohttp.ClientError:
-            await _apart(self._look_at_lease())
-            raise
-        finally:
-            self.session.disturbance.check()
 
-    async def _look_at_lease(self) -> None:
-        with self.session.watching():
-            await self.session.workspace.services()
+    async def upload(self, request: UploadRequest) -> UploadResponse:
+        async with self._reporting():
+            return await super().upload(request)
+
+    @contextlib.asynccontextmanager
+    async def _reporting(self) -> AsyncIterator[None]:
+        """A failure of forklog's takes the place of any answer or error, so no model sees it."""
+        earlier = self.forward.last_error
+        try:
+            yield
+        except Exception as failure:
+            reset = self.forward.last_error
+            if isinstance(failure, aiohttp.ClientError) and reset and reset is not earlier:
+                self.session._record(reset)
+            await _apart(self._check())
+            raise
+        await _apart(self._check())
+
+    async def _check(self) -> None:
+        """An answer can come before the probe has heard of the outage that spoiled it."""
+        try:
+            with self.session.watching():
+                await self.session.probe.ask_host()
+        except Exception:
+            self.has_told = True
+            raise
 
 
 async def _apart(work: Coroutine[Any, Any, T]) -> T:

@@ -6,8 +6,8 @@ import asyncio
 import contextlib
 import os
 import shutil
-from collections.abc import Iterator, Mapping, Sequence
-from copy import deepcopy
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal, Self, TypedDict, Unpack
 
@@ -17,8 +17,10 @@ from ._exec import AsyncProcess, ExecOptions, StartOptions
 from ._files import Owner
 from ._output import OUTPUT_BYTES_MAX, CompletedCommand
 from ._ports import AsyncForward
+from ._queue import GIVEN_UP, Wait
+from ._replays import Replays
 from ._startup import StartupOptions
-from .errors import ForklogError, Invalid, NotFound, Trimmed, Unavailable
+from .errors import Fenced, ForklogError, Invalid, NotFound, Unavailable
 from .models import Point, Resumed, ServiceList
 
 if TYPE_CHECKING:
@@ -100,12 +102,15 @@ class _Pausing:
     async def pause(self) -> object:
         raise NotImplementedError
 
+    async def _leave(self) -> None:
+        await self.pause()
+
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, kind: object, error: BaseException | None, trace: object) -> None:
         # Under anyio every `await` is cancelled until its scope is left, so one shield is too few.
-        pausing, cancelled = asyncio.create_task(self.pause()), None
+        pausing, cancelled = asyncio.create_task(self._leave()), None
         while not pausing.done():
             try:
                 await asyncio.wait([pausing])
@@ -235,6 +240,16 @@ class AsyncWorkspace(Mount, _Pausing):
         return await self._client.pause(self.lease)
 
 
+@dataclass
+class _RollBack:
+    """What a `roll_back` has settled so far, so that a repeat finds its session and its mount."""
+
+    labels: Mapping[str, str] | None
+    key: str = field(default_factory=lambda: key_or_fresh(None))
+    session: str | None = None
+    lost_mounts: int = 0
+
+
 class AsyncWorkspaces(_Pausing):
     """The children of one `spawn`, in order."""
 
@@ -245,17 +260,21 @@ class AsyncWorkspaces(_Pausing):
         children: list[AsyncWorkspace],
         labels: Mapping[str, str] | None = None,
         limits: SessionOptions | None = None,
+        wait: bool | Wait = False,
     ) -> None:
         self.parent = parent
         self._client = client
         self._children = children
-        self._labels = dict(labels or {})
-        self._limits: SessionOptions = deepcopy(limits) or {}
-        self._abandoned: list[AsyncWorkspace] = []
-        # Where each checkpoint's files are in the session that last carried on from it.
-        self._copies: dict[Point, Point] = {}
-        # The key of each `roll_back` whose outcome is unknown, so that a repeat finds its mount.
-        self._keys: dict[tuple[str, Point, str | None], str] = {}
+        sessions = (it.session for it in children)
+        self._replays = Replays(client, parent, sessions, labels or {}, limits or {})
+        if not isinstance(wait, Wait):
+            wait = Wait(timeout=None if wait else client._servers.timeout)
+        self._wait = Wait(timeout=wait.timeout, for_running_trial=True)
+        # The children that were replaced, and whose leases may still be held.
+        self._abandoned: set[AsyncWorkspace] = set()
+        self._unfinished: dict[tuple[str, Point, str | None], _RollBack] = {}
+        self._under_way: set[asyncio.Event] = set()
+        self._has_left = asyncio.Event()
 
     def __len__(self) -> int:
         return len(self._children)
@@ -271,88 +290,103 @@ class AsyncWorkspaces(_Pausing):
     ) -> AsyncWorkspace:
         """Replaces a preempted child with a new session at `checkpoint`, as its `sync` returned it.
 
-        The new session starts where the child did, so its `diff` has the earlier steps too. The
-        child's old session is left for the caller to delete. After `Unavailable`, make the same
-        call again.
+        The new session has the child's labels and starts where it did, so its `diff` has the
+        earlier steps too. The child's old session is paused, and left for the caller to delete.
+        After `Unavailable`, make the same call again.
         """
-        lost = self._children[index]
-        try:
-            fork = await self._carry_on(lost, checkpoint, host)
-        except NotFound:
-            if checkpoint not in self._copies:
+        async with self._replacing():
+            lost = self._children[index]
+            request = (lost.lease, checkpoint, host)
+            if (attempt := self._unfinished.get(request)) is None:
+                labels = await self._replays.labels_for(lost.session, checkpoint)
+                attempt = self._unfinished.setdefault(request, _RollBack(labels))
+            try:
+                fork = await self._carry_on(attempt, lost, checkpoint, host)
+            except ForklogError as failure:
+                if not isinstance(failure, Unavailable):
+                    await self._discard(request)
                 raise
-            fork = await self._carry_on(lost, self._copies[checkpoint], host)
-        self._copies[checkpoint] = Point(session=fork.session, position=fork.position)
-        self._children[index] = fork
-        self._abandoned.append(lost)
+            self._unfinished.pop(request, None)
+            self._replays.note_copy(checkpoint, Point(session=fork.session, position=fork.position))
+            self._children[index] = fork
         return fork
 
     async def _carry_on(
-        self, lost: AsyncWorkspace, checkpoint: Point, host: str | None
+        self, attempt: _RollBack, lost: AsyncWorkspace, checkpoint: Point, host: str | None
     ) -> AsyncWorkspace:
-        request = (lost.lease, checkpoint, host)
-        key = key_or_fresh(self._keys.pop(request, None))
+        if attempt.session is None:
+            making = self._replays.make(lost.session, checkpoint, attempt.labels, attempt.key)
+            attempt.session = await making
+        elif (holder := (await self._client.show(attempt.session)).holder) and not holder.live:
+            # The old key would wait for that host for ever.
+            attempt.lost_mounts += 1
+        # Its place may be the only one. To pause it first would wait for a host that is frozen.
+        self._client._renewals.stop(lost.lease)
+        self._abandoned.add(lost)
+        self._client._servers.cancel_at_close(asyncio.create_task(self._release(lost)))
         try:
-            return await self._mount_copy(lost, checkpoint, host, key)
-        except (Unavailable, asyncio.CancelledError):
-            self._keys[request] = key
-            raise
+            key = f"{attempt.key}/resume/{attempt.lost_mounts}"
+            return await self._mount(attempt.session, lost, host or "any", key=key)
+        except Fenced as cause:
+            attempt.lost_mounts += 1
+            message = f"the new mount was lost too: {cause.message}"
+            raise Unavailable(message, "make the same call again") from cause
 
-    async def _mount_copy(
-        self, lost: AsyncWorkspace, checkpoint: Point, host: str | None, key: str
+    async def _mount(
+        self,
+        session: str,
+        like: AsyncWorkspace,
+        host: str | None,
+        *,
+        key: str | None = None,
+        takeover: bool = False,
     ) -> AsyncWorkspace:
-        if session := await self._replay(checkpoint, key):
-            return await self._client.resume(
-                session,
-                host=host or "any",
-                owner=lost.owner,
-                fsync=lost.fsync,
-                ttl=lost.ttl,
-                key=f"{key}/resume",
-            )
-        (fork,) = await self._client.spawn(
-            checkpoint,
-            1,
-            hosts=[host] if host else [],
-            owner=lost.owner,
-            fsync=lost.fsync,
-            ttl=lost.ttl,
-            labels=self._labels,
+        return await self._client.resume(
+            session,
+            host=host,
+            takeover=takeover,
+            wait=self._wait,
+            owner=like.owner,
+            fsync=like.fsync,
+            ttl=like.ttl,
             key=key,
-            **self._limits,
         )
-        return fork
 
-    async def _replay(self, checkpoint: Point, key: str) -> str | None:
-        """Forks a child's start and fast-forwards that to `checkpoint`, if there are steps between.
+    async def _release(self, lost: AsyncWorkspace) -> None:
+        """Nothing depends on what it saves. If this fails, `pause` tries again."""
+        with contextlib.suppress(ForklogError):
+            with contextlib.suppress(Fenced, NotFound):
+                await lost.pause()
+            self._abandoned.discard(lost)
 
-        A fast-forward keeps every time and inode number, so the files are those of a plain fork.
-        """
-        if all(it.session != checkpoint.session for it in self._children + self._abandoned):
-            return None
-        parent = (await self._client.show(checkpoint.session)).parent
-        if parent is None or parent.position == checkpoint.position:
-            return None
-        start = Point(session=checkpoint.session, position=parent.position)
+    async def _discard(self, request: tuple[str, Point, str | None]) -> None:
+        """No caller has been given the session of a `roll_back` that did not finish."""
+        attempt = self._unfinished.pop(request, None)
+        if attempt is not None and attempt.session is not None:
+            with contextlib.suppress(ForklogError):
+                await self._client.delete(attempt.session, force=True)
+
+    @contextlib.asynccontextmanager
+    async def _replacing(self) -> AsyncIterator[None]:
+        """The end of the block takes this out of the queue, and waits to pause what it mounts."""
+        is_over, outer = asyncio.Event(), GIVEN_UP.set(self._has_left)
+        self._under_way.add(is_over)
         try:
-            return await self._fast_forward(start, checkpoint, f"{key}/start")
-        except Trimmed:
-            pass
-        # The session that the child was forked from may still have the files of its start.
-        with contextlib.suppress(NotFound, Trimmed):
-            session = await self._fast_forward(self.parent, checkpoint, f"{key}/parent")
-            if await anext(self._client.diff(session, since=checkpoint), None) is None:
-                return session
-            await self._client.delete(session)
-        message = f"the start of {checkpoint.session} is gone, so its diff would lack steps"
-        raise Trimmed(message, f"`spawn` {checkpoint} instead")
+            self._check_not_left()
+            yield
+        except asyncio.CancelledError:
+            if (task := asyncio.current_task()) and not task.cancelling():
+                self._check_not_left()
+            raise
+        finally:
+            self._under_way.remove(is_over)
+            is_over.set()
+            GIVEN_UP.reset(outer)
+        self._check_not_left()
 
-    async def _fast_forward(self, start: Point, checkpoint: Point, key: str) -> str:
-        forked = await self._client.fork(start, labels=self._labels, key=key, **self._limits)
-        (session,) = forked.children
-        if not (await self._client.merge(checkpoint, session, key=f"{key}/merge")).applied:
-            raise Invalid(f"{checkpoint} conflicts with its own start", "`spawn` it instead")
-        return session
+    def _check_not_left(self) -> None:
+        if self._has_left.is_set():
+            raise Invalid("the block of these forks has ended", "`spawn` or `resume` instead")
 
     async def take_over(self, index: int, *, host: str | None = None) -> AsyncWorkspace:
         """Replaces a preempted child with a new mount of what it last saved.
@@ -360,27 +394,27 @@ class AsyncWorkspaces(_Pausing):
         A save can fall in the middle of a command, so `roll_back` is usually what a trainer wants.
         With no `host`, it mounts on this machine if that runs one, and otherwise on any.
         """
-        lost = self._children[index]
-        try:
-            moved = await self._client.resume(
-                lost.session,
-                host=host,
-                takeover=True,
-                owner=lost.owner,
-                fsync=lost.fsync,
-                ttl=lost.ttl,
-            )
-        except NotFound:
-            if host is not None:
-                raise
-            return await self.take_over(index, host="any")
-        self._children[index] = moved
+        async with self._replacing():
+            lost = self._children[index]
+            try:
+                moved = await self._mount(lost.session, lost, host, takeover=True)
+            except NotFound:
+                if host is not None:
+                    raise
+                moved = await self._mount(lost.session, lost, "any", takeover=True)
+            self._children[index] = moved
         return moved
 
     async def pause(self) -> list[Point]:
         """Pauses every child that it can, and only then raises the first failure."""
         pauses = [asyncio.ensure_future(child.pause()) for child in self._children]
-        # Nothing depends on what an abandoned child saves, but its lease may still be held.
-        releases = [child.pause() for child in self._abandoned]
-        await asyncio.gather(*pauses, *releases, return_exceptions=True)
+        await asyncio.gather(*pauses, *map(self._release, self._abandoned), return_exceptions=True)
         return [pause.result() for pause in pauses]
+
+    async def _leave(self) -> None:
+        self._has_left.set()
+        await asyncio.gather(*(it.wait() for it in self._under_way))
+        try:
+            await self.pause()
+        finally:
+            await asyncio.gather(*map(self._discard, self._unfinished))
