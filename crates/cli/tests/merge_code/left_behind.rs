@@ -75,9 +75,9 @@ fn in_an_image_the_target_wins_conflicts_in_logs_and_caches() {
     let replace = "rm -r tmp/d; echo 2 > tmp/d";
     for (source, target, expected) in [
         (add, remove, "f:0"),
-        (remove, add, "d/e/new:1 f:0"),
+        (remove, add, "d/e/new:1 d/e/old:0 f:0"),
         (add, replace, "d:2 f:0"),
-        (replace, add, "d/e/new:1 f:0"),
+        (replace, add, "d/e/new:1 d/e/old:0 f:0"),
         ("mv tmp/f tmp/g", "echo 3 > tmp/f", "d/e/old:0 f:3 g:0"),
     ] {
         let merged = pair(&cluster, used, source, target, CODE).unwrap();

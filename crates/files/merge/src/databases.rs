@@ -7,13 +7,13 @@
 use std::collections::BTreeSet;
 
 use forklog_core::Result;
-use forklog_protocol::api::ConflictKind;
+use forklog_tree::Kind;
 
-use crate::file::Version;
+use crate::Policy;
+use crate::git::Git;
 use crate::path::Path;
-use crate::row::{Outcome, Row, Rows, Side};
-use crate::table::Table;
-use crate::{Ancestry, Policy, in_batches};
+use crate::row::{Row, Rows, Side};
+use crate::verdict::Sides;
 
 /// What SQLite, DuckDB and their like add to a database's name for its log.
 const LOG_ENDINGS: [&[u8]; 3] = [b"-wal", b".wal", b"-journal"];
@@ -21,24 +21,96 @@ const LOG_ENDINGS: [&[u8]; 3] = [b"-wal", b".wal", b"-journal"];
 /// others, and is no reason for a conflict.
 const INDEX_ENDING: &[u8] = b"-shm";
 
-/// Gives each database that would be mixed to the side that the caller's globs choose, or else makes
-/// a conflict of its files. It returns those of the conflicts that no later pass may settle.
-pub async fn keep_whole(table: &mut Table<'_, impl Ancestry>) -> Result<Vec<Path>> {
-    let databases = changed_databases(table).await?;
-    let mut present = BTreeSet::new();
-    for path in databases.iter().flat_map(|name| files_of(name)) {
-        if !matches!(table.sides.versions(&path).await?, (None, None)) {
-            present.insert(path);
+/// The names of the files that have a log on either side.
+pub struct Databases(BTreeSet<Path>);
+
+/// The files on either side that may have to merge as one with this file. It can be both a database
+/// and a log.
+pub async fn beside(path: &[u8], sides: &Sides) -> Result<Vec<Path>> {
+    let mut found = existing(Vec::from(logs_of(path)), sides).await?;
+    let index = (!found.is_empty()).then(|| [path, INDEX_ENDING].concat());
+    let others = Vec::from_iter(database_of(path).into_iter().flat_map(files_of).chain(index));
+    found.extend(existing(others, sides).await?);
+    Ok(found)
+}
+
+async fn existing(paths: Vec<Path>, sides: &Sides) -> Result<Vec<Path>> {
+    let mut found = Vec::new();
+    for path in paths {
+        for side in Side::BOTH {
+            if sides.of(side).resolve(&path).await?.is_some_and(|it| it.kind == Kind::File) {
+                found.push(path);
+                break;
+            }
         }
     }
-    table.add(present).await?;
-    let mut refused = Vec::new();
-    for name in databases {
-        if is_mixed(&table.rows, &name) {
-            refused.extend(settle(&mut table.rows, &name, table.policy));
+    Ok(found)
+}
+
+impl Databases {
+    /// Git's own files are none, although one branch may be named like another's log.
+    pub async fn among(rows: &Rows, git: &Git) -> Result<Self> {
+        let mut names = BTreeSet::new();
+        for (path, row) in rows {
+            if let Some(name) = database_of(path)
+                && has_bytes(row)
+                && rows.get(name).is_some_and(Row::has_a_file)
+                && !git.has_rule_for(name).await?
+            {
+                names.insert(name.to_vec());
+            }
+        }
+        Ok(Self(names))
+    }
+
+    /// Lets a glob that matches one file of a database stand for all of them, if the source changed
+    /// any. Otherwise `--take-source` would come to remove an ignored log that it does not name.
+    pub fn share_globs(&self, rows: &mut Rows, policy: &Policy) {
+        for name in &self.0 {
+            if files_among(rows, name).iter().any(|path| rows[path].is_changed_in_source()) {
+                share_globs(rows, name, policy);
+            }
         }
     }
-    Ok(refused)
+
+    /// Gives each database that would be mixed to the side that the caller's globs choose.
+    pub fn settle(&self, rows: &mut Rows, policy: &Policy) {
+        for name in &self.0 {
+            let winner = share_globs(rows, name, policy);
+            let Some(side) = winner.filter(|_| is_mixed(rows, name)) else { continue };
+            for path in files_among(rows, name) {
+                let row = rows.get_mut(&path).expect("it is a row");
+                if !row.is_excluded && row.differs {
+                    row.follow_unit(side);
+                }
+            }
+        }
+    }
+
+    /// The files that differ between the sides, of each database that would be neither side's.
+    pub fn mixed(&self, rows: &Rows) -> Vec<Path> {
+        let mixed = self.0.iter().filter(|name| is_mixed(rows, name));
+        let is_merged = |row: &Row| row.differs && !row.is_excluded && !row.is_left_behind;
+        mixed.flat_map(|name| files_among(rows, name)).filter(|it| is_merged(&rows[it])).collect()
+    }
+}
+
+/// Returns the side that wins all of the files.
+fn share_globs(rows: &mut Rows, name: &[u8], policy: &Policy) -> Option<Side> {
+    let files = files_among(rows, name);
+    let winner = policy.preferred_for(|globs| files.iter().any(|it| globs.matches(it, false)));
+    for path in &files {
+        let row = rows.get_mut(path).expect("it is a row");
+        if !row.is_excluded && !row.is_left_behind {
+            row.winner = winner;
+        }
+    }
+    winner
+}
+
+fn database_of(log: &[u8]) -> Option<&[u8]> {
+    let name = LOG_ENDINGS.iter().find_map(|ending| log.strip_suffix(*ending))?;
+    (!name.is_empty() && !name.ends_with(b"/")).then_some(name)
 }
 
 fn logs_of(name: &[u8]) -> [Path; 3] {
@@ -49,57 +121,21 @@ fn files_of(name: &[u8]) -> impl Iterator<Item = Path> + use<> {
     [name.to_vec(), [name, INDEX_ENDING].concat()].into_iter().chain(logs_of(name))
 }
 
-/// The files that have a log, where the source has changed either.
-async fn changed_databases(table: &Table<'_, impl Ancestry>) -> Result<BTreeSet<Path>> {
-    let is_changed = |row: &Row| row.differs && (row.is_changed_in_source() || row.rule.is_some());
-    let changed = table.rows.iter().filter(|(_, row)| is_changed(row) && has_a_file(row));
-    let changed = Vec::from_iter(changed.map(|(path, _)| path));
-    let database_of = async |path: &&Path| {
-        if let Some(name) = LOG_ENDINGS.iter().find_map(|ending| path.strip_suffix(*ending)) {
-            return Ok((!name.is_empty() && !name.ends_with(b"/")).then(|| name.to_vec()));
-        }
-        // A log that has no row stays as the target has it, so only the target's can be foreign.
-        for log in logs_of(path) {
-            if table.rows.contains_key(&log) || table.sides.target.resolve(&log).await?.is_some() {
-                return Ok(Some(path.to_vec()));
-            }
-        }
-        Ok(None)
-    };
-    Ok(in_batches(&changed, database_of).await?.into_iter().flatten().collect())
+fn files_among(rows: &Rows, name: &[u8]) -> Vec<Path> {
+    files_of(name).filter(|path| rows.get(path).is_some_and(Row::has_a_file)).collect()
 }
 
-fn has_a_file(row: &Row) -> bool {
-    row.source.iter().chain(&row.target).any(|file| file.is_regular())
+/// An empty log, which a mere reader leaves, is as none.
+fn has_bytes(row: &Row) -> bool {
+    row.source.iter().chain(&row.target).any(|file| file.is_regular() && file.inode.size > 0)
 }
 
-/// Whether the result would be neither side's. An empty log, which a mere reader leaves, is as none.
+/// Whether the result would be neither side's. One that is excluded must be the target's, or the
+/// source's commits would come in by its log.
 fn is_mixed(rows: &Rows, name: &[u8]) -> bool {
-    let Some(database) = rows.get(name).filter(|row| has_a_file(row)) else { return false };
-    let has_bytes =
-        |it: &Version| it.as_ref().is_some_and(|it| it.is_regular() && it.inode.size > 0);
+    let database = &rows[name];
     let logs = logs_of(name).into_iter().filter_map(|log| rows.get(&log));
-    let logs = Vec::from_iter(logs.filter(|row| has_bytes(&row.source) || has_bytes(&row.target)));
+    let logs = Vec::from_iter(logs.filter(|row| has_bytes(row)));
     let ends_as = |side| database.ends_as(side) && logs.iter().all(|log| log.ends_as(side));
-    !logs.is_empty() && !Side::BOTH.into_iter().any(ends_as)
-}
-
-/// Returns the paths, if the caller's globs ask for parts of both sides.
-fn settle(rows: &mut Rows, name: &[u8], policy: &Policy) -> Vec<Path> {
-    let differs = |path: &Path| rows.get(path).is_some_and(|row| row.differs && has_a_file(row));
-    let paths = Vec::from_iter(files_of(name).filter(differs));
-    let is_named = |side| paths.iter().any(|path| policy.preferred(path, false) == Some(side));
-    let is_excluded = |path: &Path| rows[path].is_excluded && !rows[path].is_left_behind;
-    let is_split =
-        is_named(Side::Source) && (is_named(Side::Target) || paths.iter().any(is_excluded));
-    let winner = Side::BOTH.into_iter().find(|side| !is_split && is_named(*side));
-    for path in &paths {
-        let row = rows.get_mut(path).expect("it is a row");
-        match winner {
-            Some(side) => row.overrule(side),
-            None if row.is_conflict() || row.is_excluded => {}
-            None => row.outcome = Outcome::conflict(ConflictKind::EditEdit),
-        }
-    }
-    if is_split { paths } else { Vec::new() }
+    !ends_as(Side::Target) && (database.is_excluded || !ends_as(Side::Source))
 }

@@ -47,42 +47,47 @@ impl Origins {
     }
 }
 
-/// Adds the rows that stay as the target has them to `kept`.
 pub async fn take_from_one_side(
     table: &mut Table<'_, impl Ancestry>,
     git: &Git,
-    kept: &mut BTreeSet<Path>,
 ) -> Result<Origins> {
-    let (contested, from_source) = changed_by_source(table, git).await?;
+    let (groups, from_source) = changed_by_source(table, git).await?;
     let mut asked_for = BTreeSet::new();
-    for path in contested.into_values().flatten() {
-        let is_taken = table.is_asked_for(&path);
-        let row = table.rows.get_mut(&path).expect("groups are made of rows");
-        if is_taken {
-            row.overrule(Side::Source);
-            asked_for.insert(path);
-        } else if !row.is_excluded {
-            row.leave_behind();
-            kept.insert(path);
+    for (top, paths) in groups {
+        for path in paths {
+            let row = table.rows.get_mut(&path).expect("groups are made of rows");
+            if row.is_excluded {
+                continue;
+            } else if from_source.contains(&top) {
+                row.unit_side = Some(Side::Source);
+            } else if row.is_asked_for() {
+                row.follow_unit(Side::Source);
+                asked_for.insert(path);
+            } else {
+                row.leave_behind();
+            }
         }
     }
+    Ok(Origins { from_source, asked_for })
+}
 
-    // An ignored file is no reason to refuse the other side's removal of its directory.
+/// An ignored file is no reason to refuse the other side's removal of its directory.
+pub async fn settle_orphans(table: &mut Table<'_, impl Ancestry>, git: &Git) -> Result<()> {
     let orphans = Vec::from_iter(orphans(&table.rows).into_iter().cloned());
     let found = in_batches(&orphans, |path| git.status(path, table.rows[path].is_dir_on_a_side()));
     for (path, status) in orphans.iter().zip(found.await?) {
-        let is_taken = table.is_asked_for(path);
         let row = table.rows.get_mut(path).expect("an orphan has a row");
-        if status != Status::Ignored || row.rule.is_some() || is_taken {
+        if status != Status::Ignored || row.rule.is_some() {
             continue;
+        } else if row.is_asked_for() {
+            row.follow_unit(Side::Source);
         } else if row.target.is_some() {
             row.award(Side::Target);
         } else {
             row.leave_behind();
-            kept.insert(path.clone());
         }
     }
-    Ok(Origins { from_source, asked_for })
+    Ok(())
 }
 
 /// The outermost ignored paths that the merge removes. Git could not bring them back.
@@ -119,8 +124,8 @@ async fn group_rows(table: &Table<'_, impl Ancestry>, git: &Git) -> Result<Group
     Ok(groups)
 }
 
-/// Of the groups that the source changed, it gives those that the target changed too, and the tops
-/// of the others. It adds rows for the target's changes that `--take-source` is about to undo.
+/// Gives the groups that the source changed, and the tops of those of them that the target did not
+/// change. It adds rows for the target's changes that `--take-source` is about to undo.
 async fn changed_by_source(
     table: &mut Table<'_, impl Ancestry>,
     git: &Git,
@@ -132,7 +137,8 @@ async fn changed_by_source(
     // The target is the side of such a group, although the source may have linked its files anew.
     for (_, paths) in Vec::from_iter(groups.extract_if(.., brings_nothing)) {
         for path in paths {
-            table.rows.get_mut(&path).expect("groups are made of rows").is_left_behind = true;
+            table.rows.get_mut(&path).expect("groups are made of rows").unit_side =
+                Some(Side::Target);
         }
     }
 
@@ -147,7 +153,7 @@ async fn changed_by_source(
                 break;
             }
         }
-        if !contested.contains(group) || paths.iter().any(|path| table.is_asked_for(path)) {
+        if !contested.contains(group) || paths.iter().any(|path| table.rows[path].is_asked_for()) {
             to_list.insert(group.clone(), paths.clone());
         }
     }
@@ -161,12 +167,13 @@ async fn changed_by_source(
             undone.insert(path);
         }
     }
-    let from_source = groups.keys().filter(|top| !contested.contains(*top)).cloned().collect();
+    let from_source =
+        BTreeSet::from_iter(groups.keys().filter(|it| !contested.contains(*it)).cloned());
     if !undone.is_empty() {
         table.add(undone).await?;
         groups = group_rows(table, git).await?;
     }
-    groups.retain(|group, _| contested.contains(group));
+    groups.retain(|group, _| contested.contains(group) || from_source.contains(group));
     Ok((groups, from_source))
 }
 

@@ -7,11 +7,13 @@
 use std::collections::{BTreeSet, HashSet};
 
 use forklog_core::{Error, Result};
-use forklog_protocol::api::{FilePath, steers_terminal};
+use forklog_protocol::api::{FilePath, Rule, steers_terminal};
+use forklog_tree::Tree;
 
 use crate::globs::quote;
 use crate::path::{Path, parents, split};
 use crate::row::Rows;
+use crate::typed_globs;
 
 /// Past this many paths, files are named by their endings, as a build in the source tree needs.
 const PATHS_NAMED_MAX: usize = 64;
@@ -31,13 +33,20 @@ pub struct LeftBehind {
     pub globs: Vec<String>,
     /// The ignored files that the target loses.
     pub lost: Vec<Path>,
+    /// What a caller would type to name the shallowest of `paths`.
+    suggestion: Option<String>,
 }
 
 impl LeftBehind {
-    /// `kept` has the rows that stay as the target has them, whether the source changed them or not.
-    pub(crate) fn new(rows: &Rows, kept: &BTreeSet<Path>, lost: Vec<Path>) -> Result<Self> {
-        let (paths, globs) = globs_for(rows, kept)?;
-        Ok(Self { paths, globs, lost })
+    /// The rows must be final.
+    pub(crate) async fn new(rows: &Rows, lost: Vec<Path>, base: &Tree) -> Result<Self> {
+        let (paths, globs) = globs_for(rows)?;
+        let first = shallowest(&paths, 1).next();
+        let suggestion = match first {
+            Some(path) => Some(typed_globs::naming(path, base).await?),
+            None => None,
+        };
+        Ok(Self { paths, globs, lost, suggestion })
     }
 
     /// The first of the lost paths, as the record names them.
@@ -47,12 +56,12 @@ impl LeftBehind {
 
     /// A line for a person about each list that is not empty.
     pub fn notes(&self) -> Vec<String> {
-        let stays = shallowest(&self.paths, 1).map(|first| {
+        let stays = self.suggestion.iter().map(|glob| {
             format!(
                 "the source's changes to {} stay behind, as outputs or caches; to bring one, merge \
                  again with --take-source {} (or '*' for all, in place of the target's)",
                 named(&self.paths),
-                as_argument(first)
+                as_argument(glob)
             )
         });
         let loses = shallowest(&self.lost, 1).map(|_| {
@@ -82,25 +91,25 @@ fn named(paths: &[Path]) -> String {
 }
 
 /// An agent chose the name, and a person may paste this into a shell.
-fn as_argument(path: &[u8]) -> String {
-    let glob = quote(path);
+fn as_argument(glob: &str) -> String {
     match glob.contains(steers_terminal) {
         true => "and a glob for it".to_owned(),
-        false => format!("'/{}'", glob.replace('\'', r"'\''")),
+        false => format!("'{}'", glob.replace('\'', r"'\''")),
     }
 }
 
 /// The outermost paths that stay behind whole, and their globs.
-fn globs_for(rows: &Rows, kept: &BTreeSet<Path>) -> Result<(Vec<Path>, Vec<String>)> {
+fn globs_for(rows: &Rows) -> Result<(Vec<Path>, Vec<String>)> {
     let (mut merged, mut whole) = (BTreeSet::new(), BTreeSet::new());
     for (path, row) in rows.iter().rev() {
         let dir = parents(path).next();
-        if merged.contains(&path[..]) || !kept.contains(path) && !row.is_excluded {
+        let stays = row.is_left_behind && !row.changes_target();
+        if merged.contains(&path[..]) || !stays && !row.is_excluded {
             merged.insert(&path[..]);
             merged.extend(dir);
-        } else if kept.contains(path) && (row.rule.is_some() || whole.contains(&path[..])) {
+        } else if stays && (row.rule == Some(Rule::Exclude) || whole.contains(&path[..])) {
             whole.insert(&path[..]);
-            whole.extend(dir.filter(|dir| kept.contains(*dir)));
+            whole.extend(dir.filter(|dir| rows[*dir].is_left_behind));
         }
     }
     let whole = &whole - &merged;

@@ -3,9 +3,9 @@
 //! A merge is a table with one row for each path that may change, and passes over that table:
 //!
 //! 1. `table` finds the rows, and `verdict` decides each by itself, strictly.
-//! 2. `git` decides the insides of repositories, and `scratch`, `ignored` and `resolve` apply the
-//!    policy. `databases` keeps any of that from parting a database from its log.
-//! 3. `structure` makes sure that every path lies in a directory.
+//! 2. `git` decides the insides of repositories, and `units` applies the policy.
+//! 3. `structure` makes sure that every path lies in a directory, and `units` that nothing which
+//!    must stay whole has been split.
 //! 4. `dates` chooses the files' times.
 //! 5. `inodes` gathers paths into inodes, and `write` turns those into edits of the target.
 //!
@@ -36,6 +36,7 @@ mod stamp;
 mod structure;
 mod table;
 mod typed_globs;
+mod units;
 mod verdict;
 mod write;
 
@@ -62,10 +63,10 @@ use crate::batches::in_batches;
 use crate::dates::Dates;
 use crate::files::Files;
 use crate::git::Git;
-use crate::ignored::Origins;
 use crate::lineage::Lineage;
 use crate::row::{Outcome, Row, Rows, Side};
 use crate::table::Table;
+use crate::units::Units;
 
 pub struct Inputs<'a, A> {
     pub chunks: &'a Chunks,
@@ -181,47 +182,41 @@ async fn run_passes(inputs: &Inputs<'_, impl Ancestry>) -> Result<Plan> {
     futures::try_join!(git.read_ahead(), table.add_changes())?;
     git.find_repositories(&table).await?;
     git.compare_indexes(&mut table).await?;
-    let mut kept = BTreeSet::new();
+    let base = Tree::open(chunks.clone(), inputs.base);
     if policy.is_for_code() {
         git.leave_locks(&mut table.rows).await?;
     }
     let ends_as_source = |row: &Row| row.rule.is_none() && row.ends_as(Side::Source);
     if target_is_ancestor
         && table.rows.values().all(ends_as_source)
+        && Box::pin(Units::default().split(&table, &git)).await?.is_empty()
         && !(policy.is_for_code() && git.is_in_mid_command(&table).await?)
     {
-        let left_behind = left_behind(&table, &git, &kept).await?;
+        let left_behind = left_behind(&table, &git, &base).await?;
         return Ok(Plan { left_behind, ..fast_forward });
     }
 
-    let (mut refused, mut origins) = (Vec::new(), Origins::default());
+    let mut refused = Vec::new();
     if policy.is_for_code() {
         refused = git.merge_repositories(&mut table, source_session).await?;
-        origins = ignored::take_from_one_side(&mut table, &git, &mut kept).await?;
     }
-    if policy.merges_lines() {
-        lines::merge_texts(&mut table.rows, &git, job).await?;
-    }
-    refused.extend(Box::pin(databases::keep_whole(&mut table)).await?);
-    if policy.is_for_code() {
-        scratch::settle(&mut table, &git, &mut kept).await?;
-    }
-    resolve::prefer_sides(&mut table.rows, policy);
+    let units = Box::pin(Units::decide(&mut table, &git, job)).await?;
     refused.extend(git.hidden_edits(&mut table).await?);
-    structure::attach_orphans(&mut table.rows, policy);
+    structure::attach_orphans(&mut table.rows);
     if policy.is_for_code() {
         refused.extend(git.restore_removed(&mut table).await?);
     }
-    structure::list_additions_below_conflicts(&mut table.rows, policy);
+    structure::list_additions_below_conflicts(&mut table.rows);
+    refused.extend(Box::pin(units.split(&table, &git)).await?);
     resolve::refuse(&mut table.rows, &refused);
 
     let (conflicts, decided) = report(&table.rows);
     if !conflicts.is_empty() {
         return Ok(Plan::new(Action::Refuse(conflicts), decided));
     }
-    let left_behind = left_behind(&table, &git, &kept).await?;
-    let base = Files::new(Tree::open(chunks.clone(), inputs.base), job.clone());
-    let dates = Dates::choose(&mut table, &git, &origins, &base).await?;
+    let left_behind = left_behind(&table, &git, &base).await?;
+    let base = Files::new(base, job.clone());
+    let dates = Dates::choose(&mut table, &git, &units.origins, &base).await?;
     let ancestor = table.usual_states()[0].snapshot.clone();
     let rewrite = Rewrite::new(&table.sides.target, table.rows, dates, ancestor).await?;
     Ok(Plan { action: Action::Rewrite(Box::new(rewrite)), decided, left_behind, basis })
@@ -230,10 +225,10 @@ async fn run_passes(inputs: &Inputs<'_, impl Ancestry>) -> Result<Plan> {
 async fn left_behind(
     table: &Table<'_, impl Ancestry>,
     git: &Git,
-    kept: &BTreeSet<path::Path>,
+    base: &Tree,
 ) -> Result<LeftBehind> {
     match table.policy.is_for_code() {
-        true => LeftBehind::new(&table.rows, kept, ignored::lost(table, git).await?),
+        true => LeftBehind::new(&table.rows, ignored::lost(table, git).await?, base).await,
         false => Ok(LeftBehind::default()),
     }
 }

@@ -15,9 +15,9 @@ use tokio::sync::Semaphore;
 use crate::file::{File, Version};
 use crate::files::Memo;
 use crate::git::Git;
-use crate::in_batches;
 use crate::row::{Outcome, Row, Rows};
 use crate::verdict::address;
+use crate::{Policy, in_batches};
 
 /// Bounds the memory and time that one file can take on a server.
 const TEXT_BYTES_MAX: u64 = 8 << 20;
@@ -42,13 +42,23 @@ pub fn merge_lines(ancestor: &[u8], source: &[u8], target: &[u8]) -> Option<Vec<
 }
 
 /// Merges the conflicting files that git would take for text.
-pub(crate) async fn merge_texts(rows: &mut Rows, git: &Git, job: &Reservation) -> Result<()> {
+pub(crate) async fn merge_texts(
+    rows: &mut Rows,
+    git: &Git,
+    policy: &Policy,
+    job: &Reservation,
+) -> Result<()> {
     let is_text_sized = |version: &Version| version.as_deref().is_some_and(is_text_sized);
     let is_candidate =
         |row: &Row| row.is_conflict() && is_text_sized(&row.source) && is_text_sized(&row.target);
     let mut candidates = Vec::from_iter(rows.iter_mut().filter(|(_, row)| is_candidate(row)));
-    let merger =
-        Merger { git, job, room: Semaphore::new(TEXT_BYTES_MAX as usize), linked: Memo::default() };
+    let merger = Merger {
+        git,
+        policy,
+        job,
+        room: Semaphore::new(TEXT_BYTES_MAX as usize),
+        linked: Memo::default(),
+    };
     let merged = in_batches(&candidates, |(path, row)| merger.merge_row(path, row)).await?;
     for ((_, row), file) in candidates.iter_mut().zip(merged) {
         if let Some(file) = file {
@@ -60,6 +70,7 @@ pub(crate) async fn merge_texts(rows: &mut Rows, git: &Git, job: &Reservation) -
 
 struct Merger<'a> {
     git: &'a Git,
+    policy: &'a Policy,
     job: &'a Reservation,
     /// A permit for each byte of the largest of three versions, so that large files merge in turn.
     room: Semaphore,
@@ -71,7 +82,9 @@ impl Merger<'_> {
     /// The file that every ancestor of the row gives, if they all give the same one.
     async fn merge_row(&self, path: &[u8], row: &Row) -> Result<Version> {
         let (Some(source), Some(target)) = (&row.source, &row.target) else { return Ok(None) };
-        if !self.git.merges_as_text(path).await? {
+        let is_wanted = self.policy.merges_lines_outside_repositories()
+            || self.git.repository_at(path, false).await?.is_some();
+        if !is_wanted || !self.git.merges_as_text(path).await? {
             return Ok(None);
         }
         let mut results = Vec::new();

@@ -5,7 +5,7 @@ use forklog_protocol::api::{MergePolicy, Preset};
 use forklog_tree::Tree;
 
 use crate::globs::{Globs, Matcher};
-use crate::row::{Row, Side};
+use crate::row::Side;
 use crate::{Exclusion, LeftBehind, scratch, typed_globs};
 
 /// A policy is stored with its merge, and matched against the paths of later ones.
@@ -86,17 +86,14 @@ impl Policy {
         self.as_read.lines || self.is_for_code()
     }
 
-    pub(crate) fn is_for_code(&self) -> bool {
-        self.as_read.preset == Some(Preset::Code)
+    /// Outside its repositories an image has the state of programs, such as a list of installed
+    /// packages, whose lines depend on each other. Only an image has scratch directories.
+    pub(crate) fn merges_lines_outside_repositories(&self) -> bool {
+        self.as_read.lines || self.scratch.is_empty()
     }
 
-    /// The side that wins a conflict in this row.
-    pub(crate) fn winner_of(&self, path: &[u8], row: &Row) -> Option<Side> {
-        let is_dir = row.is_dir_on_a_side();
-        match row.is_excluded && self.exclude.matches(path, is_dir) {
-            true => Some(Side::Target),
-            false => self.preferred(path, is_dir),
-        }
+    pub(crate) fn is_for_code(&self) -> bool {
+        self.as_read.preset == Some(Preset::Code)
     }
 
     /// The side that wins a conflict at a path that lies in no git directory.
@@ -109,7 +106,12 @@ impl Policy {
 
     /// The winner, if the path is not excluded. Globs that contradict each other decide nothing.
     pub(crate) fn preferred(&self, path: &[u8], is_dir: bool) -> Option<Side> {
-        match (self.keep_target.matches(path, is_dir), self.take_source.matches(path, is_dir)) {
+        self.preferred_for(|globs| globs.matches(path, is_dir))
+    }
+
+    /// As [`preferred`](Self::preferred), for something that has several paths.
+    pub(crate) fn preferred_for(&self, is_matched: impl Fn(&Matcher) -> bool) -> Option<Side> {
+        match (is_matched(&self.keep_target), is_matched(&self.take_source)) {
             (true, false) => Some(Side::Target),
             (false, true) => Some(Side::Source),
             _ => None,

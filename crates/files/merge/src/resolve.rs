@@ -2,7 +2,6 @@
 
 use forklog_protocol::api::{ConflictKind, Rule};
 
-use crate::Policy;
 use crate::file::is_dir;
 use crate::path::{Path, is_near_limit};
 use crate::row::{Outcome, Row, Rows, Side};
@@ -16,13 +15,12 @@ pub fn exclude(path: &[u8], row: &mut Row) {
     }
 }
 
-pub fn prefer_sides(rows: &mut Rows, policy: &Policy) {
+pub fn prefer_sides(rows: &mut Rows) {
     let conflicts = rows.iter().filter(|(_, row)| row.is_conflict());
-    let winners: Vec<(Path, Side)> = conflicts
-        .filter_map(|(path, row)| Some((path.clone(), policy.winner_of(path, row)?)))
-        .collect();
+    let winners: Vec<(Path, Side)> =
+        conflicts.filter_map(|(path, row)| Some((path.clone(), row.winner?))).collect();
     for (path, side) in winners {
-        settle(rows, &path, side, policy);
+        settle(rows, &path, side);
     }
 }
 
@@ -37,14 +35,14 @@ pub fn refuse(rows: &mut Rows, paths: &[Path]) {
 }
 
 /// Gives a path to one side. If the other had renamed the file, its new names go too.
-fn settle(rows: &mut Rows, path: &[u8], winner: Side, policy: &Policy) {
+fn settle(rows: &mut Rows, path: &[u8], winner: Side) {
     let row = rows.get_mut(path).expect("a contested path has a row");
     let outcome = row.outcome.clone();
     row.award(winner);
     let Outcome::Conflict(clash) = outcome else { return };
     for name in clash.new_names(winner.other()) {
         let row = rows.get_mut(name).expect("a conflict's new names have rows");
-        let is_spoken_for = policy.winner_of(name, row) == Some(winner.other());
+        let is_spoken_for = [row.winner, row.unit_side].contains(&Some(winner.other()));
         if !row.is_conflict() && row.rule.is_none() && !is_spoken_for {
             row.overrule(winner);
         }

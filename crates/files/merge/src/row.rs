@@ -10,8 +10,9 @@ use crate::file::{File, Version, is_dir};
 use crate::files::Files;
 use crate::path::{Path, split};
 
-/// With each row come the rows of the directories above it, of the other names of its files, and
-/// of all that the target has below it where the source has no directory.
+/// With each row come the rows of the directories above it, of the other names of its files, of
+/// all that the target has below it where the source has no directory, and, if the sides differ on
+/// it, of the [other files of its database](crate::databases::beside).
 pub type Rows = BTreeMap<Path, Row>;
 
 pub struct Row {
@@ -21,8 +22,12 @@ pub struct Row {
     pub differs: bool,
     /// Whether the policy excludes it, changed or not.
     pub is_excluded: bool,
-    /// Whether the preset keeps it wholly as the target has it, with its links and its time.
+    /// Whether the preset keeps the target's, as if the caller had excluded the path.
     pub is_left_behind: bool,
+    /// The side that wins a conflict here, by the caller's globs or as its unit demands.
+    pub winner: Option<Side>,
+    /// The side that its [unit](crate::units) comes from, once that is decided.
+    pub unit_side: Option<Side>,
     /// The trees that this path is merged against.
     pub ancestors: Arc<[Files]>,
     /// What the path named in those of them that have it. Only files need this.
@@ -171,6 +176,15 @@ impl Row {
         is_dir(&self.source) || is_dir(&self.target)
     }
 
+    pub fn has_a_file(&self) -> bool {
+        self.source.iter().chain(&self.target).any(|file| file.is_regular())
+    }
+
+    /// Whether `--take-source` matches it, a directory above it or another file of its database.
+    pub fn is_asked_for(&self) -> bool {
+        self.winner == Some(Side::Source)
+    }
+
     /// Whether the source has a change here that the target lacks, and that no policy has dropped.
     pub fn is_changed_in_source(&self) -> bool {
         self.outcome != Outcome::Take(Side::Target)
@@ -178,10 +192,18 @@ impl Row {
 
     /// Keeps the target's, as if the caller had excluded the path.
     pub fn leave_behind(&mut self) {
-        (self.is_excluded, self.is_left_behind) = (true, true);
+        self.is_left_behind = true;
+        (self.winner, self.unit_side) = (Some(Side::Target), Some(Side::Target));
         if self.is_changed_in_source() {
             (self.outcome, self.rule) = (Outcome::Take(Side::Target), Some(Rule::Exclude));
         }
+    }
+
+    /// Takes the path from the side that its whole unit comes from.
+    pub fn follow_unit(&mut self, side: Side) {
+        self.overrule(side);
+        self.is_left_behind &= side == Side::Target;
+        self.unit_side = Some(side);
     }
 
     /// Gives the path to `side`, as the policy's doing.

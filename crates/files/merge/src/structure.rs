@@ -4,7 +4,6 @@ use std::collections::{BTreeSet, HashSet};
 
 use forklog_protocol::api::ConflictKind;
 
-use crate::Policy;
 use crate::path::{Path, parents, split};
 use crate::row::{Outcome, Row, Rows, Side};
 
@@ -15,13 +14,13 @@ pub fn orphans(rows: &Rows) -> Vec<&Path> {
 }
 
 /// Afterwards, unless there is a conflict, every path of the result lies in a directory.
-pub fn attach_orphans(rows: &mut Rows, policy: &Policy) {
+pub fn attach_orphans(rows: &mut Rows) {
     let orphans = Vec::from_iter(orphans(rows).into_iter().cloned());
     let under_files = below_any(rows, |row| row.result().is_some_and(|it| !it.is_dir()));
     let under_files = Vec::from_iter(orphans.iter().map(|it| under_files.contains(it)));
     for (path, is_under_a_file) in orphans.iter().zip(under_files) {
         let row = row_mut(rows, path);
-        match policy.winner_of(path, row) {
+        match row.winner {
             _ if row.rule.is_some() => {}
             Some(side) => row.award(side),
             None if is_under_a_file => row.outcome = Outcome::conflict(ConflictKind::FileDirectory),
@@ -47,9 +46,7 @@ pub fn attach_orphans(rows: &mut Rows, policy: &Policy) {
             }
             let is_file = row.result().is_some();
             match side {
-                Some(side) if !is_file || policy.winner_of(dir, row) == Some(side) => {
-                    row.award(side)
-                }
+                Some(side) if !is_file || row.winner == Some(side) => row.award(side),
                 _ if is_file => row.outcome = Outcome::conflict(ConflictKind::FileDirectory),
                 _ => {}
             }
@@ -59,19 +56,19 @@ pub fn attach_orphans(rows: &mut Rows, policy: &Policy) {
 
 /// A directory in conflict refuses the merge by itself, but the answer also lists what one side
 /// added below it, if the other deleted it.
-pub fn list_additions_below_conflicts(rows: &mut Rows, policy: &Policy) {
+pub fn list_additions_below_conflicts(rows: &mut Rows) {
     let is_deleted =
         |row: &Row| row.is_conflict() && (row.source.is_none() || row.target.is_none());
     let added = below_any(rows, is_deleted).into_iter().filter(|path| {
         let row = &rows[*path];
-        row.result().is_some() && row.rule.is_none() && policy.winner_of(path, row).is_none()
+        row.result().is_some() && row.rule.is_none() && row.winner.is_none()
     });
     for path in Vec::from_iter(added.cloned()) {
         row_mut(rows, &path).outcome = Outcome::conflict(ConflictKind::AddDeleteDirectory);
     }
 }
 
-pub fn is_missing(row: &Row) -> bool {
+fn is_missing(row: &Row) -> bool {
     !row.is_conflict() && row.result().is_none_or(|it| !it.is_dir())
 }
 

@@ -16,7 +16,7 @@ use crate::lineage::Lineage;
 use crate::path::{Path, check_count, parents, split};
 use crate::row::{Outcome, Row, Rows, Side};
 use crate::verdict::Sides;
-use crate::{Ancestry, Policy, State, exclusion, in_batches, resolve};
+use crate::{Ancestry, Policy, State, databases, exclusion, in_batches, resolve};
 
 const ROWS_AT_ONCE: usize = 512;
 /// What a path costs until the merge is stored: its row, its files and the edits of its keys.
@@ -92,11 +92,6 @@ impl<'a, A: Ancestry> Table<'a, A> {
         let asked = self.policy.exclusion();
         Ok(!asked.is_empty()
             && Box::pin(exclusion::excludes(asked, path, is_dir, &self.work_trees)).await?)
-    }
-
-    /// Whether `--take-source` matches this row or a directory above it.
-    pub fn is_asked_for(&self, path: &[u8]) -> bool {
-        self.policy.winner_of(path, &self.rows[path]) == Some(Side::Source)
     }
 
     /// Whether the target has other at `path` than one of that path's ancestors. Times are no change.
@@ -210,6 +205,10 @@ impl<'a, A: Ancestry> Table<'a, A> {
             let mut row =
                 self.sides.decide(path, (source.clone(), target.clone()), ancestors).await?;
             row.is_excluded = self.is_excluded(path, is_dir).await?;
+            row.winner = match row.is_excluded {
+                true => Some(Side::Target),
+                false => self.policy.preferred(path, is_dir),
+            };
             resolve::exclude(path, &mut row);
             Ok(row)
         };
@@ -235,6 +234,10 @@ impl<'a, A: Ancestry> Table<'a, A> {
         let sides = &self.sides;
         let names = in_batches(&inodes, |(side, ino)| sides.of(*side).paths_of(*ino)).await?;
         related.extend(names.into_iter().flatten());
+        let files = paths.iter().zip(rows).filter(|(_, row)| row.differs && row.has_a_file());
+        let files = Vec::from_iter(files.map(|(path, _)| path));
+        let beside = in_batches(&files, |path| databases::beside(path, sides)).await?;
+        related.extend(beside.into_iter().flatten());
         related.extend(
             all_below(&sides.target, dirs, &mut self.listed, self.policy.exclusion()).await?,
         );

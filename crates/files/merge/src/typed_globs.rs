@@ -23,12 +23,19 @@ pub fn read_list(typed: &[String]) -> Result<Vec<String>> {
     }
 }
 
-/// Takes the start off a glob that names files as programs see them: under the fixed path, or in a
-/// lease's mount. It stays as it is if the base has such a directory of its own, as an image may.
-pub async fn within_workspace(glob: &str, base: &Tree) -> Result<String> {
-    let (sign, body) = glob.split_at(usize::from(glob.starts_with('!')));
+/// What a caller must type to name just this path, although [`within_workspace`] will read it.
+pub async fn naming(path: &[u8], base: &Tree) -> Result<String> {
+    // A backslash changes nothing that a glob matches, but the name is then no lease's.
+    let name = |it: &str| format!("/{}{it}", if it.parse::<LeaseId>().is_ok() { "\\" } else { "" });
+    let glob = String::from_iter(quote(path).split('/').map(name));
+    Ok(format!("{}{glob}", workspace_in(&glob, base).await?.unwrap_or_default()))
+}
+
+/// The start of a glob that names files as programs see them: under the fixed path, or in a lease's
+/// mount. There is none if the base has such a directory of its own, as an image may.
+async fn workspace_in<'a>(body: &'a str, base: &Tree) -> Result<Option<&'a str>> {
     if !body.starts_with('/') {
-        return Ok(glob.to_owned());
+        return Ok(None);
     }
     let (fixed, ends) = (base.fixed_path().await?, body.match_indices('/').map(|it| it.0));
     let mut starts = ends.skip(1).chain([body.len()]).map(|end| &body[..end]);
@@ -38,12 +45,17 @@ pub async fn within_workspace(glob: &str, base: &Tree) -> Result<String> {
     let is_fixed =
         |start: &str| start == fixed.as_str() || start == quote(fixed.as_str().as_bytes());
     let Some(start) = starts.find(|start| is_mount(start) || is_fixed(start)) else {
-        return Ok(glob.to_owned());
+        return Ok(None);
     };
     let is_image_root = is_fixed(start) && base.image().await?.is_some();
-    if is_image_root || base.resolve(&start.as_bytes()[1..]).await?.is_some() {
-        return Ok(glob.to_owned());
-    }
+    let is_own = is_image_root || base.resolve(&start.as_bytes()[1..]).await?.is_some();
+    Ok((!is_own).then_some(start))
+}
+
+/// Takes [that start](workspace_in) off a glob.
+pub async fn within_workspace(glob: &str, base: &Tree) -> Result<String> {
+    let (sign, body) = glob.split_at(usize::from(glob.starts_with('!')));
+    let Some(start) = workspace_in(body, base).await? else { return Ok(glob.to_owned()) };
     match &body[start.len()..] {
         "" | "/" => Err(Error::invalid(format!("the glob {glob:?} names the workspace itself"))
             .with_hint("globs start at the workspace's root, and `*` matches all that is in it")),

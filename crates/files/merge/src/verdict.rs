@@ -51,6 +51,8 @@ impl Sides {
             differs,
             is_excluded: false,
             is_left_behind: false,
+            winner: None,
+            unit_side: None,
             ancestors: ancestors.clone(),
             ancestor_inos: Vec::new(),
             outcome: Outcome::Take(Side::Target),

@@ -127,6 +127,12 @@ impl Git {
         Ok(self.source.merges_as_text(path).await? && self.target.merges_as_text(path).await?)
     }
 
+    /// Whether it is a ref, an object or another file that git keeps by rules of its own. Other
+    /// tools keep their files in a git directory too.
+    pub async fn has_rule_for(&self, path: &[u8]) -> Result<bool> {
+        Ok(self.internal_name(path).await?.is_some_and(|name| Part::of(name) != Part::Other))
+    }
+
     pub fn is_index(&self, path: &[u8]) -> bool {
         split(path).is_some_and(|(dir, name)| name == layout::INDEX && self.dirs.contains(dir))
     }

@@ -42,7 +42,7 @@ impl Git {
                 let row = table.rows.get_mut(&path).expect("it was just added");
                 match side {
                     Side::Source if self.is_lock(&path).await? => {}
-                    Side::Source if row.is_excluded => refused.push(path),
+                    Side::Source if row.is_excluded || row.is_left_behind => refused.push(path),
                     _ => row.overrule(side),
                 }
             }
