@@ -32,6 +32,7 @@ use crate::sessions::{Labelled, Session};
 use crate::startup::RecordedStartup;
 use crate::unrenewed::{Unrenewed, Watch};
 use crate::uploads::{Mention, Upload};
+use crate::uptime::Uptime;
 
 pub const FAMILY_COUNTER: &[u8] = b"cf";
 pub const PROXY_COUNTER: &[u8] = b"cp";
@@ -234,6 +235,7 @@ rows! {
     Namespace: |name: NamespaceName| Key::new(NAMESPACES).bytes(name.to_string().as_bytes());
     Watch: |_: ()| Key::new(WATCH);
     QuotaRow: |namespace: Namespace| Key::new(QUOTAS).number(namespace.0);
+    Uptime: |_: ()| Key::new(COUNTERS).tag(b't');
     Repaired: |_: ()| Key::new(COUNTERS).tag(b'r');
     Heard: |name: Name| match name {
         Name::Host(name) => Key::new(HOSTS).bytes(name.as_bytes()),

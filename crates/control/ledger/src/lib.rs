@@ -30,5 +30,6 @@ pub mod stored;
 mod table;
 pub mod unrenewed;
 pub mod uploads;
+pub mod uptime;
 
 pub use table::{Reader, Row, Writer, begin, begin_on, finish, lock};

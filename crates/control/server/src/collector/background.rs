@@ -4,18 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::{FamilyId, Namespace, Result};
+use forklog_core::{FamilyId, Result};
 use forklog_gc::Effort;
 use forklog_ledger::families::Family;
-use forklog_ledger::sessions::{self, Session};
-use forklog_ledger::{Reader, Writer, answers, families};
-use forklog_protocol::api::Labels;
+use forklog_ledger::{Reader, answers, families};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::pass::{dirty_families, sweep_family, sweep_sessions};
-use super::{Collection, PAGE_ROWS, PASSES_AT_ONCE};
+use super::{Collection, PASSES_AT_ONCE, retention};
 use crate::ShardLeader;
 use crate::handlers::NO_FAMILY_LOCK;
 
@@ -29,14 +27,12 @@ const SMALL_FAMILY_SESSIONS: u64 = 1024;
 const SESSIONS_PER_CHANGE: u64 = 8;
 /// Late packs are rare and a survey lists the whole shard: by default, one an hour.
 const DELAYS_PER_SURVEY: u32 = 120;
-/// Looking for forgotten sessions reads them all, so it is done this often per retention period.
-const EXPIRY_CHECKS: u32 = 10;
 
 pub async fn run(leader: Arc<ShardLeader>, settings: Collection) {
     let survey_interval = settings.delay * DELAYS_PER_SURVEY;
     let expiry = async {
         if let Some(retention) = settings.retention {
-            every(&leader, retention / EXPIRY_CHECKS, || expire(&leader, retention)).await;
+            retention::run(&leader, retention).await;
         }
     };
     let surveys = every(&leader, survey_interval, || survey(&leader));
@@ -54,7 +50,7 @@ pub async fn run(leader: Arc<ShardLeader>, settings: Collection) {
 }
 
 /// The first turn comes at a random time, so that short terms get their share of turns.
-async fn every<F: Future<Output = Result<()>>>(
+pub(super) async fn every<F: Future<Output = Result<()>>>(
     leader: &ShardLeader,
     interval: Duration,
     job: impl Fn() -> F,
@@ -158,43 +154,4 @@ async fn survey(leader: &ShardLeader) -> Result<()> {
         txn.commit().await?;
     }
     Ok(())
-}
-
-/// Deletes the sessions that nobody has held or touched for `retention`.
-///
-/// A session that is mounted is in use, written or not, so it is touched twice in that time while
-/// its host is heard from. One whose host stays silent loses only its lease at first.
-async fn expire(leader: &ShardLeader, retention: Duration) -> Result<()> {
-    let (now, retention) = (leader.node.env.now().seconds, retention.as_secs() as i64);
-    let age = |it: &Session| now.saturating_sub(it.touched);
-    let is_due = |it: &Session| age(it) > retention / if it.holder.is_some() { 2 } else { 1 };
-    let mut after = None;
-    loop {
-        let (page, next) =
-            sessions::list(&leader.shard, Namespace::ROOT, &Labels::new(), after, PAGE_ROWS)
-                .await?;
-        for id in page.into_iter().filter(is_due).map(|session| session.id) {
-            let mut txn = leader.begin_on(id).await?;
-            let Some(mut session) = txn.row::<Session>(id).await?.filter(is_due) else { continue };
-            match &session.holder {
-                None => {
-                    leader.delete(&mut txn, session).await?;
-                    tracing::info!(session = %id, "deleting a session past its retention");
-                }
-                Some(holder) if !leader.has_lapsed(session.lease(), &holder.host).await => {
-                    txn.set(id, &Session { touched: now, ..session });
-                }
-                Some(_) if age(&session) > retention => {
-                    leader.end_lease(&mut txn, &mut session).await?;
-                }
-                Some(_) => continue,
-            }
-            drop(txn.stage()?);
-        }
-        leader.shard.settled().await?;
-        match next {
-            Some(_) => after = next,
-            None => return Ok(()),
-        }
-    }
 }

@@ -4,6 +4,7 @@ mod at_once;
 mod background;
 pub(crate) mod bounded_store;
 mod pass;
+mod retention;
 
 use std::time::Duration;
 

@@ -268,6 +268,24 @@ async fn retention_deletes_only_what_is_neither_used_nor_held() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn retention_counts_only_the_time_in_which_a_server_ran() {
+    let retention = Some(60 * MINUTE);
+    let rig = Rig::collecting(Collection { retention, ..Collection::default() }).await;
+    let session = rig.session().await;
+    for _ in 0..2 {
+        sleep(25 * MINUTE).await;
+        rig.stop_server();
+        sleep(90 * MINUTE).await;
+        rig.restart_server().await;
+    }
+    sleep(8 * MINUTE).await;
+    rig.ok(Show { session }).await;
+    // No run was as long as the retention, so this shows that they add up.
+    sleep(22 * MINUTE).await;
+    assert_eq!(rig.refused(Show { session }).await, NotFound);
+}
+
+#[tokio::test(start_paused = true)]
 async fn retention_keeps_the_target_of_a_merge_that_brought_nothing() {
     let retention = Some(60 * MINUTE);
     let rig = Rig::collecting(Collection { retention, ..Collection::default() }).await;

@@ -132,10 +132,14 @@ impl Rig {
     }
 
     /// Like a crash, and a start with empty caches.
-    pub async fn restart_server(&self) {
+    pub fn stop_server(&self) {
         drop(self.server.lock().take());
         self.wires.server.lock().take();
         self.wires.crashed.notify_waiters();
+    }
+
+    pub async fn restart_server(&self) {
+        self.stop_server();
         let config = Config {
             default_limits: Default::default(),
             log_bucket: None,
