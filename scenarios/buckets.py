@@ -43,10 +43,10 @@ class Bucket:
     def delete(self, key: str) -> None:
         self._request("DELETE", key)
 
-    def copy(self, old: str, new: str) -> None:
+    def copy(self, old: str, new: str, to: "Bucket | None" = None) -> None:
         for key in self.keys(f"{old}/"):
             with suppress(FileNotFoundError):
-                self.put(new + key.removeprefix(old), self.get(key))
+                (to or self).put(new + key.removeprefix(old), self.get(key))
 
     def _request(self, method: str, key: str, body: bytes = b"", query: str = "") -> bytes:
         host, now = urlsplit(self.store.url).netloc, time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())

@@ -20,4 +20,4 @@
 
 **The fix in 0.6.** That argument shows that the difference must come from outside, so the option that was first rejected was built. Only `forklog init` makes a cluster, and a server on an empty prefix exits with `invalid` and writes nothing. It is a command and no flag of the server's, because a flag would stay in the configuration and protect nothing. For the same reason `cluster up` runs it only for a new directory, and the job for Kubernetes is in a file of its own. Existing clusters need no step. A new one checks its store once more. The test is `test_a_server_on_a_wrong_prefix_denies_no_session` in `scenarios/stores/test_unseen_mistakes.py`.
 
-**What is left.** A prefix that holds another real cluster, or a copy, is no mistake that a server can see: it is also how a backup is restored. Recording the authority's keys in the roster was considered and not built. It would not tell a copy apart, it would have to follow each rotation of the keys, and a local cluster that is reopened from a new directory has new keys. The first fix still covers that case, so it stays.
+**What is left.** A prefix that holds another real cluster, or a copy, is no mistake that a server can see: it is also how a backup is restored. Recording the authority's keys in the roster was considered and not built. It would not tell a copy apart, it would have to follow each rotation of the keys, and a local cluster that is reopened from a new directory has new keys. The first fix still covers that case, so it stays. A copy was [later told apart by its address](server-on-a-copy-confirms-imports.md).

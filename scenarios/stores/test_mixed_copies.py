@@ -41,5 +41,5 @@ def test_check_finds_a_mirror_that_its_base_does_not_know(scene: Scene, older: i
             bucket.delete(key)
     for part in [f"log/{older}", "cluster"] if TRIGGER else []:
         bucket.copy(f"early/{part}", f"late/{part}")
-    checked = bucket.up("late", shards=2).run("check")
+    checked = bucket.up("late", "--adopt", shards=2).run("check")
     promise(("does not know of that" in checked.out + checked.err) == TRIGGER, checked)

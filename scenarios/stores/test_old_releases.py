@@ -15,7 +15,7 @@ def test_the_first_releases_files_have_small_inode_numbers(scene: Scene) -> None
     objects = REPOSITORY / "crates/cli/tests/stores/0.1.0-merges/objects"
     for path in (it for it in objects.rglob("*") if it.is_file()):
         bucket.put(f"old/{path.relative_to(objects)}", path.read_bytes())
-    cluster = bucket.up("old", shards=2)
+    cluster = bucket.up("old", "--adopt", shards=2)
     (main,) = cluster.call("list", "--label=role=main")["sessions"]
     mount = cluster.resume(cluster.call("fork", f"{main['session']}@saved")["children"][0])
     promise((mount.path / "picky").stat().st_ino < 1 << 32)

@@ -44,6 +44,7 @@ def test_a_server_on_a_copy_of_the_bucket_leaves_the_original_alone(scene: Scene
     base = cluster.base()
     idle, mounts = [cluster.create(base) for _ in range(12)], [cluster.resume() for _ in range(4)]
     bucket.copy("live", "backup")
+    cluster.call("init", "--adopt", f"--store={bucket.url('backup')}")
     drill = Node.server(cluster, "drill", bucket.url("backup"))
     eventually(drill.is_ready)
     if TRIGGER:
@@ -179,6 +180,7 @@ def test_a_host_that_was_left_behind_silences_no_server(scene: Scene) -> None:
     session, address = cluster.create(), cluster.address("server-0")
     cluster.call("cluster", "kill", "server-0")
     bucket.copy("old", "new")
+    cluster.call("init", "--adopt", f"--store={bucket.url('new')}")
     server = Node.server(cluster, "server-0", bucket.url("new"), address)
     eventually(lambda: "on another store" in Path("server-0.log").read_text())
     promise(within(60, server.is_ready))

@@ -29,7 +29,7 @@ def test_a_copy_of_a_stopped_bucket_is_a_whole_cluster(scene: Scene) -> None:
     sessions = [save(old, old.create(), text).session for text in texts]
     old.call("cluster", "down")
     bucket.copy("old", "new")
-    new = bucket.up("new", servers=2, shards=4)
+    new = bucket.up("new", "--adopt", servers=2, shards=4)
     new.call("check")
     new.call("gc")
     promise([(new.resume(it).path / "file").read_text() for it in sessions] == texts)
@@ -49,6 +49,7 @@ def test_a_copy_whose_log_is_older_than_its_packs_is_refused(scene: Scene) -> No
     up = [
         "cluster",
         "up",
+        "--adopt",
         "--servers=1",
         "--hosts=1",
         "--shards=1",
@@ -77,7 +78,7 @@ def test_check_finds_a_base_that_is_not_kept_for_its_session(scene: Scene) -> No
     live.call("cluster", "down")
     for folder in ["log/1", "packs"] if TRIGGER else ["cluster", "log", "packs"]:
         bucket.copy(f"live/{folder}", f"copy/{folder}")
-    checked = bucket.up("copy", shards=2).run("check")
+    checked = bucket.up("copy", "--adopt", shards=2).run("check")
     promise(("does not keep" in checked.out) == TRIGGER, checked)
 
 

@@ -111,5 +111,7 @@ def test_a_new_route_to_the_main_bucket_needs_a_server_or_an_operator(scene: Sce
     cluster.call("cluster", "down")
     promise(serves(first))
     promise(not serves(second))
-    cluster.call("init", "--adopt", f"--store={second}", f"--log-store={bucket.url('log')}")
+    adopt = ["init", "--adopt", f"--store={second}", f"--log-store={bucket.url('log')}"]
+    promise(cluster.run(*adopt).code == 2)
+    cluster.call(*adopt, "--original-is-retired")
     promise(serves(second))

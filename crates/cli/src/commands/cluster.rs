@@ -88,8 +88,8 @@ pub struct UpArgs {
     /// A real bucket to use instead of the stand-in, with keys from the AWS_* variables
     #[arg(long, value_name = "URL")]
     store: Option<String>,
-    /// Let this directory use its --store although it is a copy, as when it was restored from a
-    /// backup. The original must be gone for good
+    /// Serve a --store that is a copy, or has moved. Also let a copy of a cluster's directory use
+    /// its --store, for which the original directory must be gone for good
     #[arg(long)]
     adopt: bool,
     /// Start even where `syncfs` and `sync -f` would return 0 and save nothing, as for any user

@@ -26,6 +26,7 @@ use crate::report::Report;
 use crate::signals::Signals;
 
 pub use self::live_upgrade::{is_heir, pin_offered_settings};
+pub use buckets::InitArgs;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -63,7 +64,10 @@ impl Command {
         match self {
             Self::Init(args) => {
                 let stopped = || Err(Error::unavailable("it was stopped, and is safe to repeat"));
-                return signals.unless_stopped(args.run()).await.unwrap_or_else(stopped);
+                return signals
+                    .unless_stopped(args.run(&cx.endpoint))
+                    .await
+                    .unwrap_or_else(stopped);
             }
             Self::Server(node) => node.prepare()?.run(&mut signals).await?,
             // The configuration can say `check` too, and a successor that exited would end every mount.

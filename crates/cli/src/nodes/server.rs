@@ -84,6 +84,7 @@ impl ServerArgs {
             cache_bytes: mebibytes(self.cache_memory_mib),
             work_bytes: mebibytes(self.work_memory_mib),
             log_bucket,
+            store_address: Some(self.buckets.address()?),
             default_limits: Limits {
                 cpus: self.default_cpus,
                 memory: self.default_memory,
@@ -105,9 +106,11 @@ impl ServerArgs {
             router.on_work(async |call| describe_plan(&call));
         };
         let starting = Server::start_with(config, Env::real(), store, net, more_calls);
-        let Some(server) = signals.unless_stopped(starting).await.transpose()? else {
-            return Ok(());
-        };
+        let started = signals.unless_stopped(starting).await.transpose();
+        if started.is_err() {
+            same_store.tidy().await;
+        }
+        let Some(server) = started? else { return Ok(()) };
 
         let node = server.node().clone();
         let on_delay = move |call: &str| node.note_delayed(call);

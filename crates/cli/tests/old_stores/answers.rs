@@ -35,7 +35,7 @@ pub fn check_answers(kept: &Path, objects: impl IntoIterator<Item = (String, Byt
 
     let rig = Rig::new();
     rig.upload(objects);
-    rig.up();
+    rig.adopt();
     for (question, then) in questions.into_iter().zip(answers) {
         let now = rig.shell.sh(&format!("{ids}\n{files}\n{question}"));
         assert!(includes(&value(&now), &value(&then)), "{question}\nthen: {then}\nnow: {now}");
@@ -54,7 +54,7 @@ fn a_store_of_format_2_gives_the_answers_that_its_writer_did() {
 fn git_does_not_use_a_cache_of_untracked_files_that_the_hook_of_format_2_left() {
     let (kept, rig) = (Path::new(KEPT).join("format-2"), Rig::new());
     rig.upload(packed_objects(&kept));
-    rig.up();
+    rig.adopt();
     let look = "ls -lR .git >/dev/null; grep -c UNTR .git/index
         for top in . inner; do GIT_TRACE2_PERF=1 git -C $top status 2>&1 | grep -c opendir; done";
     let run = format!(". {}/ids.sh; forklog run $primed -- sh -c '{look}; true'", kept.display());

@@ -12,7 +12,7 @@ const STORE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/old_stores/built
 fn what_0_6_built_is_named_by_check_and_mended_by_a_build() {
     let rig = Rig::new();
     rig.upload(objects_in(Path::new(STORE)));
-    rig.up();
+    rig.adopt();
     let shell = &rig.shell;
     let numbers_of_six_files = |base: &str| {
         let list = "sh -c 'touch new; stat -c %i app app/data app/data/a app/b app/c new'";

@@ -68,6 +68,11 @@ impl Rig {
         self.shell.sh(&self.up_command());
     }
 
+    /// Opens a store that was made at another address.
+    fn adopt(&self) {
+        self.shell.sh(&format!("{} --adopt", self.up_command()));
+    }
+
     fn up_command(&self) -> String {
         let args = self.stand_in.store_args();
         let keys = args.store_credentials.unwrap();
@@ -143,7 +148,7 @@ fn write_store(dir: &Path) {
 fn check_store(dir: &Path) {
     let rig = Rig::new();
     rig.upload(objects_in(dir));
-    rig.up();
+    rig.adopt();
     let (shell, parent, child) = (&rig.shell, rig.labelled("parent"), rig.labelled("child"));
     assert_eq!(rig.contents(), fs::read_to_string(dir.join("contents.txt")).unwrap());
 
@@ -194,7 +199,7 @@ fn an_old_store_that_has_lost_objects_is_refused_by_name() {
         let rig = Rig::new();
         let objects = objects_in(&Path::new(KEPT).join("0.1.0"));
         rig.upload(objects.into_iter().filter(|(key, _)| !key.starts_with(lost)));
-        let output = rig.shell.try_sh(&rig.up_command());
+        let output = rig.shell.try_sh(&format!("{} --adopt", rig.up_command()));
         assert!(output.code == 1 && output.stderr.contains(lost), "{output}");
     }
 }

@@ -42,6 +42,20 @@ call!(ConfirmStranger => (), "host/confirm-stranger", Binary, Host);
 pub struct Greet {}
 call!(Greet => (), "host/greet", Binary, Host);
 
+/// Asks a server in which of its two buckets it finds the objects that `init --adopt` has just written.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindProofs {
+    /// Names the objects.
+    pub nonce: u64,
+}
+call!(FindProofs => FoundProofs, "server/find-proofs", Binary, Admin);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FoundProofs {
+    pub in_main: bool,
+    pub in_log: bool,
+}
+
 /// The nodes that have lately failed the proof with this server.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListStrangers {}

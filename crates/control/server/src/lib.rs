@@ -19,7 +19,7 @@ mod soft_state;
 
 pub use cluster::log_bucket::LogBucket;
 pub use cluster::store_check::require_sound_store;
-pub use cluster::{ROSTER_KEY, adopt, init};
+pub use cluster::{Adoption, ROSTER_KEY, StoreAddress, adopt, init};
 pub use collector::{Collection, Limits};
 pub use handlers::bases::builds::{BaseDraft, BaseFiles, BuildBases, StepName};
 pub use node::Node;

@@ -10,7 +10,7 @@ use forklog_tree::Chunks;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::cluster::{self, Cluster, WatchedStore};
+use crate::cluster::{self, Cluster, StoreAddress, WatchedStore};
 use crate::soft_state::Hosts;
 use crate::{
     Collection, LogBucket, Node, Routes, collector, handlers, host_calls, inspect, sharing,
@@ -30,6 +30,8 @@ pub struct Config {
     pub work_bytes: u64,
     pub collection: Collection,
     pub log_bucket: Option<LogBucket>,
+    /// `None` for a store within this process, which has no address.
+    pub store_address: Option<StoreAddress>,
     /// For new families. Whatever it leaves out is as the commonest kind of host has it.
     pub default_limits: Limits,
 }
@@ -49,6 +51,7 @@ impl Config {
             work_bytes: WorkBudget::DEFAULT_BYTES,
             collection: Collection::default(),
             log_bucket: None,
+            store_address: None,
             default_limits: Limits::default(),
         }
     }
@@ -78,14 +81,8 @@ impl Server {
     ) -> Result<Self> {
         let store = config.log_bucket.as_ref().map_or(store.clone(), |log| log.beside(store));
         let store = WatchedStore::new(store);
-        if let Some(bucket) = &config.log_bucket {
-            bucket.require_route(&*store, &net).await?;
-        }
         cluster::earlier_servers::require_none(&*store, &net, &config.address).await?;
-        let cluster = Cluster::open(&config, &env, store.clone()).await?;
-        if let Some(bucket) = &config.log_bucket {
-            bucket.record_route().await?;
-        }
+        let cluster = Cluster::open(&config, &env, store.clone(), &net).await?;
         let store: Arc<dyn Store> = store;
         let packs = Arc::new(StorePacks::new(store.clone()));
         let node = Arc::new(Node {

@@ -10,7 +10,7 @@ use forklog_core::{Condition, Env, Error, ErrorKind, Listed, Result, ShardId, St
 use forklog_log::envelope::Envelope;
 use forklog_log::{Backend, Shard};
 use forklog_protocol::{Address, Net, Transport};
-use forklog_server::{Collection, Config, LogBucket, Server, adopt, init};
+use forklog_server::{Adoption, Collection, Config, LogBucket, Server, StoreAddress, adopt, init};
 use tokio::time::sleep;
 
 const PACK: &str = "packs/0/1/p-0-1-1-0";
@@ -32,14 +32,23 @@ async fn run(store: &Arc<MemoryStore>) -> Result<Vec<u16>> {
 /// It makes the cluster first if the store is empty.
 async fn run_with(store: &Arc<MemoryStore>, log_bucket: Option<LogBucket>) -> Result<Vec<u16>> {
     if !store.has_any("").await? {
-        init(store.clone(), log_bucket.as_ref(), 2, &Env::real()).await?;
+        init(store.clone(), log_bucket.as_ref(), None, 2, &Env::real()).await?;
     }
     serve(store, log_bucket).await
 }
 
 async fn serve(store: &Arc<MemoryStore>, log_bucket: Option<LogBucket>) -> Result<Vec<u16>> {
+    serve_at(None, store, log_bucket).await
+}
+
+async fn serve_at(
+    store_address: Option<StoreAddress>,
+    store: &Arc<MemoryStore>,
+    log_bucket: Option<LogBucket>,
+) -> Result<Vec<u16>> {
     let config = Config {
         log_bucket,
+        store_address,
         collection: Collection { delay: Duration::from_secs(1), ..Collection::default() },
         ..Config::new("server".into(), Address("server".into()))
     };
@@ -109,7 +118,7 @@ async fn a_server_does_not_start_without_the_roster_or_the_log() {
         let store = used_store(version).await;
         let left = lose(&store, lost).await;
         assert_eq!(run(&store).await.map_err(|it| it.kind), Err(ErrorKind::Corrupt), "{lost:?}");
-        let made = init(store.clone(), None, 2, &Env::real()).await;
+        let made = init(store.clone(), None, None, 2, &Env::real()).await;
         let expected = if lost[0] == "cluster/" { Err(ErrorKind::Corrupt) } else { Ok(false) };
         assert_eq!(made.map_err(|it| it.kind), expected, "{lost:?}");
         assert_eq!(store.list("").await.unwrap(), left, "{lost:?}");
@@ -264,7 +273,7 @@ async fn a_copy_of_the_main_bucket_cannot_take_the_originals_log() {
         route: Default::default(),
         store: log.clone(),
     };
-    init(main.clone(), Some(&bucket("live")), 2, &Env::real()).await.unwrap();
+    init(main.clone(), Some(&bucket("live")), None, 2, &Env::real()).await.unwrap();
     let start = async |owner: &str| {
         let config = Config {
             log_bucket: Some(bucket(owner)),
@@ -282,27 +291,83 @@ async fn a_copy_of_the_main_bucket_cannot_take_the_originals_log() {
 async fn only_init_makes_a_cluster_and_a_repeat_changes_nothing() {
     let store = Arc::<MemoryStore>::default();
     assert_eq!(serve(&store, None).await.unwrap_err().kind, ErrorKind::Invalid);
-    assert_eq!(adopt(store.clone(), None).await.unwrap_err().kind, ErrorKind::Invalid);
+    let address = StoreAddress { main: "main".into(), log: None };
+    let adoption = Adoption { address, net: None, is_original_retired: true };
+    let adopted = adopt(store.clone(), None, &adoption, &Env::real()).await;
+    assert_eq!(adopted.unwrap_err().kind, ErrorKind::Invalid);
     assert_eq!(store.list("").await.unwrap(), []);
-    assert_eq!(init(store.clone(), None, 3, &Env::real()).await, Ok(true));
-    assert_eq!(init(store.clone(), None, 5, &Env::real()).await, Ok(false));
+    assert_eq!(init(store.clone(), None, None, 3, &Env::real()).await, Ok(true));
+    assert_eq!(init(store.clone(), None, None, 5, &Env::real()).await, Ok(false));
     assert_eq!(serve(&store, None).await, Ok(vec![0, 1, 2]));
+}
+
+/// A cluster's two buckets, which are reached by a route: the log's address and the main one's.
+#[derive(Default)]
+struct Pair {
+    main: Arc<MemoryStore>,
+    log: Arc<MemoryStore>,
+}
+
+impl Pair {
+    async fn init(route: [&str; 2]) -> Self {
+        let pair = Self::default();
+        let (address, log) = pair.by(route);
+        init(pair.main.clone(), Some(&log), Some(&address), 2, &Env::real()).await.unwrap();
+        assert_eq!(pair.serve(route).await, Ok(vec![0, 1]));
+        pair
+    }
+
+    fn by(&self, route: [&str; 2]) -> (StoreAddress, LogBucket) {
+        let address = StoreAddress { main: route[1].into(), log: Some(route[0].into()) };
+        let (route, store) = (route.map(String::from), self.log.clone());
+        (address, LogBucket { name: "fast".into(), owner: "main".into(), route, store })
+    }
+
+    async fn serve(&self, route: [&str; 2]) -> Result<Vec<u16>, ErrorKind> {
+        let (address, log) = self.by(route);
+        serve_at(Some(address), &self.main, Some(log)).await.map_err(|error| error.kind)
+    }
+
+    async fn adopt(&self, route: [&str; 2], is_original_retired: bool) -> Result<(), ErrorKind> {
+        let (address, log) = self.by(route);
+        let adoption = Adoption { address, net: Some(Net(Arc::new(Alone))), is_original_retired };
+        adopt(self.main.clone(), Some(&log), &adoption, &Env::real()).await.map_err(|it| it.kind)
+    }
+
+    async fn objects(&self) -> [Vec<Listed>; 2] {
+        [self.main.list("").await.unwrap(), self.log.list("").await.unwrap()]
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn every_new_pair_of_addresses_has_to_be_adopted() {
-    let [main, log] = [(); 2].map(|()| Arc::<MemoryStore>::default());
-    let by = |route: [&str; 2]| {
-        let route = route.map(String::from);
-        Some(LogBucket { name: "fast".into(), owner: "main".into(), route, store: log.clone() })
-    };
-    assert_eq!(run_with(&main, by(["old", "old"])).await, Ok(vec![0, 1]));
+    let mut last = ["old", "old"];
+    let pair = Pair::init(last).await;
     for route in [["new", "new"], ["other", "old"], ["old", "new"]] {
-        let before = log.list("").await.unwrap();
-        assert_eq!(serve(&main, by(route)).await.unwrap_err().kind, ErrorKind::Invalid);
-        assert_eq!(log.list("").await.unwrap(), before);
-        adopt(main.clone(), by(route).as_ref()).await.unwrap();
-        assert_eq!(serve(&main, by(route)).await, Ok(vec![0, 1]));
+        let before = pair.objects().await;
+        assert_eq!(pair.serve(route).await, Err(ErrorKind::Invalid));
+        assert_eq!(pair.objects().await, before);
+        pair.adopt(route, false).await.unwrap();
+        assert_eq!(pair.serve(route).await, Ok(vec![0, 1]));
+        assert_eq!(pair.serve(last).await, Err(ErrorKind::Invalid));
+        last = route;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_routes_of_an_earlier_release_start_no_server_and_still_guard_their_pair() {
+    for (route, is_retired) in [(["a", "b"], false), (["a", "c"], true), (["c", "b"], true)] {
+        let pair = Pair::init(["a", "b"]).await;
+        for store in [&pair.main, &pair.log] {
+            lose(store, &["cluster/addresses"]).await;
+        }
+        pair.log.put("log/routes/to-a/from-b", Bytes::new(), Condition::Absent).await.unwrap();
+        assert_eq!(pair.serve(route).await, Err(ErrorKind::Invalid));
+        if is_retired {
+            assert_eq!(pair.adopt(route, false).await, Err(ErrorKind::Invalid));
+        }
+        pair.adopt(route, is_retired).await.unwrap();
+        assert_eq!(pair.serve(route).await, Ok(vec![0, 1]));
     }
 }
 

@@ -85,7 +85,7 @@ impl LocalCluster {
         };
         let here = Home::of(self.dir())?;
         let hint =
-            "copy the bucket too, and start a cluster in a new directory with that as its --store";
+            "copy the bucket too, and give that to `cluster up --adopt --store` in a new directory";
         let original = home.path.display();
         if self.has_twin_at(&home.path, &here)? {
             let message = format!("the cluster in {original} also keeps its data in {store}");

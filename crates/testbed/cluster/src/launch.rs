@@ -94,7 +94,9 @@ impl LocalCluster {
     pub(crate) async fn prepare_store(&self, preparation: Preparation) -> Result<()> {
         let mut command = self.bare_command()?;
         command.args(["init", "--json", "--shards", &self.layout.shards.to_string()]);
-        command.args((preparation == Preparation::Adopt).then_some("--adopt"));
+        if preparation == Preparation::Adopt {
+            command.args(["--adopt", "--credentials"]).arg(self.credentials_of(Node::Server(0)));
+        }
         command.args(self.express_log_flag()).args(bucket_flags(&self.layout.server_args));
         self.name_store(&mut command);
         let output = command.stdin(Stdio::null()).kill_on_drop(true).output();

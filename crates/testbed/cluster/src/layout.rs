@@ -134,6 +134,9 @@ pub struct Layout {
     /// It is saved, so that an `up` that was killed can be repeated.
     #[serde(default)]
     pub preparation: Option<Preparation>,
+    /// It is false if an older release saved the layout, and so the store may not know its address.
+    #[serde(default)]
+    pub is_address_recorded: bool,
 }
 
 impl Layout {
@@ -153,16 +156,13 @@ impl Layout {
             mounts,
             home: None,
             preparation: Some(Preparation::Create),
+            is_address_recorded: true,
         }
     }
 
     /// Gives it another address, and this place for its mounts.
     pub fn relocate(&mut self, mounts: PathBuf) {
         (self.ip, self.mounts) = (random_loopback(), mounts);
-        // Both buckets lie in the directory, so they have come to the new address together.
-        if self.has_express_log {
-            self.preparation.get_or_insert(Preparation::Adopt);
-        }
     }
 
     pub fn decode(json: &[u8]) -> Result<Self> {

@@ -13,7 +13,7 @@ use rustix::process::Signal;
 
 use crate::copies::Home;
 use crate::files::{self, Lock};
-use crate::layout::{Layout, is_free};
+use crate::layout::{Layout, Preparation, is_free};
 use crate::{Faults, LAYOUT, LocalCluster, NODES, Node, Options, SECRETS};
 
 /// For servers and the stand-in, which have nothing to save.
@@ -69,10 +69,8 @@ impl LocalCluster {
         self.save()?;
         self.make_secrets()?;
         for tier in self.layout.nodes().chunk_by(Node::is_like) {
-            if let (Node::Server(_), Some(preparation)) = (tier[0], self.layout.preparation) {
-                self.prepare_store(preparation).await?;
-                self.layout.preparation = None;
-                self.save()?;
+            if let Node::Server(_) = tier[0] {
+                self.prepare_for_servers(before).await?;
             }
             for &node in tier {
                 match self.process(node) {
@@ -90,6 +88,23 @@ impl LocalCluster {
             }
         }
         retry(self.timeout, || self.is_settled()).await
+    }
+
+    async fn prepare_for_servers(&mut self, before: &Self) -> Result<()> {
+        let earlier = before.layout.servers();
+        let was_stopped =
+            !earlier.is_empty() && earlier.iter().all(|it| self.process(*it).is_none());
+        // The stand-in lies in the directory, so it is this cluster's at whatever address. An older
+        // layout vouches for its bucket as the record would, since its `store` never changes.
+        let is_own = self.layout.store.is_none() && was_stopped || !self.layout.is_address_recorded;
+        let mut steps = Vec::from_iter(self.layout.preparation);
+        steps.extend(is_own.then_some(Preparation::Adopt));
+        steps.dedup();
+        for step in steps {
+            self.prepare_store(step).await?;
+        }
+        (self.layout.preparation, self.layout.is_address_recorded) = (None, true);
+        self.save()
     }
 
     /// Each node is ready on its own before the servers have all met and shared out the shards.

@@ -189,6 +189,7 @@ impl Fleet {
         let config = forklog_server::Config {
             default_limits: Default::default(),
             log_bucket: None,
+            store_address: None,
             name: name.clone(),
             address,
             cache_bytes,
@@ -198,7 +199,7 @@ impl Fleet {
         };
         // An operator does this beforehand, so it meets no fault and draws no random number.
         let env = Env::seeded(0, Arc::new(Default::default));
-        let made = forklog_server::init(self.world.bucket.clone(), None, shards, &env).await;
+        let made = forklog_server::init(self.world.bucket.clone(), None, None, shards, &env).await;
         made.expect("the bucket is sound");
         let start = || Server::start(config.clone(), process.env(), process.store(), process.net());
         let server = tokio::select! {

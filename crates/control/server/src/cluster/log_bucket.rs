@@ -13,14 +13,10 @@ use forklog_core::retry::retry;
 use forklog_core::{Condition, Error, Listed, Object, PutOutcome, Result, Store};
 use forklog_log::envelope::Envelope;
 use forklog_log::read_object;
-use forklog_protocol::Net;
-use forklog_protocol::same_store::Greet;
-use futures::StreamExt;
 use futures::future::try_join;
-use futures::stream::FuturesUnordered;
 
-use super::roster::{self, Member, Roster};
-use super::{START_TIMEOUT, STORE_TIMEOUT};
+use super::START_TIMEOUT;
+use super::addresses::StoreAddress;
 
 /// Every shard's head and slots lie under it.
 pub const LOG_PREFIX: &str = "log/";
@@ -30,7 +26,7 @@ const OWNER: Envelope = Envelope { noun: "owner of the log", magic: *b"FLow", ve
 /// Names an object that the last server to start had just made in the main bucket.
 const MARK_KEY: &str = "log/mark";
 const MARK: Envelope = Envelope { noun: "mark of the log", magic: *b"FLmk", version: 1 };
-/// Has an empty object for each pair of addresses at which the two buckets have been used.
+/// Has an empty object for each pair of addresses at which 0.5 or 0.6 used the two buckets.
 const ROUTES_PREFIX: &str = "log/routes/";
 
 #[derive(Clone)]
@@ -40,7 +36,7 @@ pub struct LogBucket {
     /// The same for the main bucket. The log records it, so that no other cluster uses this log.
     pub owner: String,
     pub store: Arc<dyn Store>,
-    /// Hashes of the addresses at which this server reaches the log and the main bucket.
+    /// Hashes of the endpoints of the log and the main bucket, as 0.5 and 0.6 recorded them.
     pub route: [String; 2],
 }
 
@@ -85,46 +81,14 @@ impl LogBucket {
             )))
     }
 
-    /// Until the original starts again, only its address tells it from a copy with the same name. So any
-    /// new pair of addresses needs a running server's proof, or to be [adopted](super::adopt).
-    pub(crate) async fn require_route(&self, main: &dyn Store, net: &Net) -> Result<()> {
-        let own = self.route_key();
-        let known = retry(START_TIMEOUT, || self.store.list(ROUTES_PREFIX)).await?;
-        if known.is_empty() || known.iter().any(|it| it.key == own) {
-            return Ok(());
-        }
-        let roster = read_object(main, roster::KEY, START_TIMEOUT, Roster::decode).await?;
-        let members = roster.iter().flat_map(|(roster, _)| roster.members.values());
-        let greet = |it: &Member| {
-            let (net, address) = (net.clone(), it.address.clone());
-            async move { retry(STORE_TIMEOUT, || net.call(&address, &Greet {})).await }
-        };
-        let mut answers = FuturesUnordered::from_iter(members.map(greet));
-        while let Some(answer) = answers.next().await {
-            if answer.is_ok() {
-                return Ok(());
-            }
-        }
-        let Self { name, owner, .. } = self;
-        let message = format!(
-            "the log in {name} has been used with {owner} at other addresses, so one of them may be another copy"
-        );
-        Err(Error::invalid(message).with_hint(
-            "give a copy its own --log-store. If these two buckets do belong together, start beside \
-             a running server, or run `forklog init --adopt` once with these settings",
-        ))
-    }
-
-    pub(crate) async fn record_route(&self) -> Result<()> {
-        let own = self.route_key();
-        retry(START_TIMEOUT, || self.store.put(&own, Bytes::new(), Condition::Always))
-            .await
-            .map(drop)
-    }
-
-    fn route_key(&self) -> String {
-        let [log, main] = &self.route;
-        format!("{ROUTES_PREFIX}to-{log}/from-{main}")
+    /// This pair of addresses and those that earlier releases recorded, all in their form.
+    pub(super) async fn earlier_routes(&self) -> Result<(StoreAddress, Vec<StoreAddress>)> {
+        let pair =
+            |(log, main): (&str, &str)| StoreAddress { main: main.into(), log: Some(log.into()) };
+        let listed = retry(START_TIMEOUT, || self.store.list(ROUTES_PREFIX)).await?;
+        let routes =
+            listed.iter().filter_map(|it| it.key.split_once("/to-")?.1.split_once("/from-"));
+        Ok((pair((&self.route[0], &self.route[1])), routes.map(pair).collect()))
     }
 
     /// No marked object is ever deleted, so a write that arrives late names one that is there.

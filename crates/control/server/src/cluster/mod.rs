@@ -3,6 +3,8 @@
 //! All of this is advice. The log's fences keep a shard safe even when two servers both believe
 //! that it is theirs, so this module only has to make that brief and rare.
 
+mod addresses;
+mod adoption;
 mod departures;
 pub(crate) mod earlier_servers;
 mod failure_detector;
@@ -23,15 +25,18 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+pub use addresses::StoreAddress;
+pub use adoption::{Adoption, adopt};
 use departures::Departures;
 use failure_detector::FailureDetector;
 use forklog_core::retry::{FOREVER, retry};
 use forklog_core::{Condition, Env, Error, ErrorKind, PutOutcome, Result, ShardId, Store, Version};
 use forklog_log::read_object;
+use forklog_protocol::Net;
 pub use leadership::lead_assigned_shards;
 pub use log_health::WatchedStore;
 pub use membership::{keep_membership, leave};
-pub use opening::{adopt, init};
+pub use opening::init;
 pub use outsiders::tell_members;
 use parking_lot::Mutex;
 pub use roster::KEY as ROSTER_KEY;
@@ -77,11 +82,17 @@ pub struct Cluster {
 
 pub fn register(routes: &mut Routes) {
     routes.on_any(membership::answer_ping).on_any(status::status).on_any(status::add_shards);
+    routes.on_any(adoption::find_proofs);
 }
 
 impl Cluster {
     /// Reads the roster, and takes the place of an earlier run.
-    pub async fn open(config: &Config, env: &Env, store: Arc<WatchedStore>) -> Result<Self> {
+    pub async fn open(
+        config: &Config,
+        env: &Env,
+        store: Arc<WatchedStore>,
+        net: &Net,
+    ) -> Result<Self> {
         let me = Member { address: config.address.clone(), run: env.random() };
         // It only carries the log's bucket until the stored roster has been read.
         let mut first_roster = Roster::new(1)?;
@@ -105,6 +116,7 @@ impl Cluster {
         };
         // Reading first means that a damaged store, or one in a newer format, is not written to.
         retry(START_TIMEOUT, || cluster.inspect_store()).await?;
+        cluster.require_address(config, net).await?;
         store_check::require_sound_store(&*cluster.store, env).await?;
         if let Some(bucket) = &config.log_bucket {
             store_check::require_sound_store(&*bucket.store, env).await?;

@@ -9,13 +9,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use forklog_core::retry::retry;
 use forklog_core::{Condition, Env, Error, ErrorKind, PutOutcome, Result, Store};
 use forklog_log::{lost, read_object, require_head};
+use forklog_protocol::Net;
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::addresses::{Buckets, StoreAddress};
 use super::log_bucket::{LOG_PREFIX, LogBucket};
 use super::roster::{self, Roster};
 use super::store_check::require_sound_store;
 use super::{Cluster, START_TIMEOUT, STORE_TIMEOUT};
+use crate::Config;
 
 const HEADS_AT_ONCE: usize = 32;
 
@@ -23,6 +26,7 @@ const HEADS_AT_ONCE: usize = 32;
 pub async fn init(
     main: Arc<dyn Store>,
     log_bucket: Option<&LogBucket>,
+    address: Option<&StoreAddress>,
     shards: u16,
     env: &Env,
 ) -> Result<bool> {
@@ -35,6 +39,10 @@ pub async fn init(
     require_sound_store(&*store, env).await?;
     if let Some(bucket) = log_bucket {
         require_sound_store(&*bucket.store, env).await?;
+    }
+    // It goes before the roster, since a repeat that finds a roster could not tell it from a copy's.
+    if let Some(address) = address {
+        Buckets { address, main: &*store, log: log_bucket }.add_address().await?;
     }
     let is_in_doubt = AtomicBool::new(false);
     let create = || async {
@@ -51,20 +59,8 @@ pub async fn init(
     retry(START_TIMEOUT, create).await
 }
 
-/// Takes an operator's word that these addresses lead to the two buckets of one cluster.
-pub async fn adopt(main: Arc<dyn Store>, log_bucket: Option<&LogBucket>) -> Result<()> {
-    let store = log_bucket.map_or(main.clone(), |log| log.beside(main));
-    if retry(START_TIMEOUT, || stored_roster(&*store, log_bucket)).await?.is_none() {
-        return Err(no_cluster());
-    }
-    let Some(bucket) = log_bucket else { return Ok(()) };
-    bucket.require_owner().await?;
-    bucket.require_mark(&*store).await?;
-    bucket.record_route().await
-}
-
 /// `Corrupt` if the store has a cluster's data but not its roster.
-async fn stored_roster(
+pub(super) async fn stored_roster(
     store: &dyn Store,
     log_bucket: Option<&LogBucket>,
 ) -> Result<Option<Roster>> {
@@ -95,12 +91,22 @@ fn lost_roster() -> Error {
     lost(format_args!("it has data but no {}", roster::KEY))
 }
 
-fn no_cluster() -> Error {
+pub(super) fn no_cluster() -> Error {
     Error::invalid("the store has no cluster under this prefix")
         .with_hint("correct --store; or, to make a new cluster there, run `forklog init` once")
 }
 
 impl Cluster {
+    /// The roster must have been read.
+    pub(super) async fn require_address(&self, config: &Config, net: &Net) -> Result<()> {
+        let Some(address) = &config.store_address else { return Ok(()) };
+        let mut members =
+            Vec::from_iter(self.roster().members.values().map(|it| it.address.clone()));
+        members.retain(|it| *it != self.me.address);
+        let buckets = Buckets { address, main: &*self.store, log: config.log_bucket.as_ref() };
+        buckets.require_vouched_for(members, net).await
+    }
+
     /// Makes one attempt to read the roster, and refuses a store that has lost it or the whole log.
     /// A single damaged shard is refused when it is opened, so that the others can still serve.
     pub(super) async fn inspect_store(&self) -> Result<()> {

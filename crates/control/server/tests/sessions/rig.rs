@@ -119,7 +119,7 @@ impl Rig {
             };
             rig.wires.hosts.lock().insert(name.into(), host);
         }
-        forklog_server::init(rig.store.clone(), None, SHARDS, &Env::real()).await.unwrap();
+        forklog_server::init(rig.store.clone(), None, None, SHARDS, &Env::real()).await.unwrap();
         rig.restart_server().await;
         let wires = rig.wires.clone();
         tokio::spawn(async move {
@@ -143,6 +143,7 @@ impl Rig {
         let config = Config {
             default_limits: Default::default(),
             log_bucket: None,
+            store_address: None,
             name: "server".into(),
             address: Address("server".into()),
             siblings_per_host: Config::DEFAULT_SIBLINGS_PER_HOST,
