@@ -1,10 +1,25 @@
+import signal
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
 pytest.register_assert_rewrite("harness")
 
 from harness import Cluster, Scene  # noqa: E402
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    # Another suite's `cluster` would replace this one, and tests would then write into the clone.
+    paths = (Path(it.partition("::")[0]).resolve() for it in config.args)
+    if not all(it.is_relative_to(Path(__file__).resolve().parent) for it in paths):
+        raise pytest.UsageError("run the scenarios apart from other tests")
+
+    # A shell's `&` and `nohup` leave these ignored, and no child shell could then trap them.
+    # A handler that does nothing shields this process as well, and is not inherited.
+    for number in (signal.SIGHUP, signal.SIGINT, signal.SIGQUIT):
+        if signal.getsignal(number) == signal.SIG_IGN:
+            signal.signal(number, lambda *_: None)
 
 
 @pytest.fixture
