@@ -35,4 +35,4 @@ The wait of a `sync` just after the split heals, over seeds 0 to 149 of that sim
 
 Reading the head once for all three steps would save two requests and no time. It would tie the checks to the driver, and `forklog check` uses one of them alone.
 
-`concurrent_commits_share_puts_and_an_idle_shard_is_silent` allows five writes. Over 100 seeds there are four in 4, five in 89 and six in 7, both before and after. So it can still fail after a change in the number of requests that the `log` crate makes for an empty shard, and after no other.
+`concurrent_commits_share_puts_and_an_idle_shard_is_silent` allows five writes. Over 100 seeds there are four in 4, five in 89 and six in 7, both before and after. The test was [mended later](bugs/count-of-shared-puts-rests-on-its-seed.md).

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use forklog_core::{ErrorKind, Result, ShardId};
+use forklog_core::{ErrorKind, Result, ShardId, Store};
 use forklog_log::{Backend, Shard};
 use forklog_sim::world::{Life, Link, Process, World};
 use futures::future::join_all;
@@ -32,20 +32,28 @@ async fn increment(shard: &Shard) -> Result<u64> {
     txn.commit().await.map(|()| count)
 }
 
+/// A late write is rightly sent again, so only a steady store fixes the number of requests.
 #[test]
 fn concurrent_commits_share_puts_and_an_idle_shard_is_silent() {
-    World::run(0, async |world| {
-        let shard = lead(&Process::new(&world, "a")).await;
-        let before = world.store_counts.lock().writes;
-        let commits = join_all((0..5000).map(|lock| write(&shard, lock, 100))).await;
-        assert!(commits.iter().all(Result::is_ok));
-        assert!(world.store_counts.lock().writes - before <= 4 + 1, "with one spare");
+    for (seed, is_steady) in (0..40).zip([true, false].into_iter().cycle()) {
+        World::run(seed, async |world| {
+            world.store_weather.lock().has_steady_writes = is_steady;
+            let shard = lead(&Process::new(&world, "a")).await;
+            let slots = async || world.bucket.list("log/0/slots/").await.unwrap().len();
+            let slots_before = slots().await;
+            let before = world.store_counts.lock().writes;
+            let commits = join_all((0..5000).map(|lock| write(&shard, lock, 100))).await;
+            assert!(commits.iter().all(Result::is_ok));
+            let writes = world.store_counts.lock().writes - before;
+            assert!(!is_steady || writes <= 4 + 1, "seed {seed}: {writes} writes");
+            assert!(slots().await - slots_before <= 2, "seed {seed}");
 
-        sleep(SECOND).await;
-        let settled = *world.store_counts.lock();
-        sleep(3600 * SECOND).await;
-        assert_eq!(*world.store_counts.lock(), settled);
-    });
+            sleep(SECOND).await;
+            let settled = *world.store_counts.lock();
+            sleep(3600 * SECOND).await;
+            assert_eq!(*world.store_counts.lock(), settled, "seed {seed}");
+        });
+    }
 }
 
 #[test]
