@@ -39,9 +39,10 @@ fn simulated_hosts_keep_every_save_through_a_restart_of_all_servers() {
 
 #[test]
 fn simulated_hosts_keep_every_save_through_one_fault_after_another() {
-    let report = bench("recovery --share 500 --faults restart,flood,outage,hosts");
+    let report = bench("recovery --share 500");
     assert_eq!(report["sessions_read_back"], 240);
     assert_eq!(report["hosts: takeovers"], 80);
+    assert!(report["zone: takeovers"].as_u64().unwrap() >= 80, "{report}");
 }
 
 #[test]

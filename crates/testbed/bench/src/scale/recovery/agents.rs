@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_client::{Client, plain_spawn};
-use forklog_core::{BaseId, LeaseId, Result, UploadId};
+use forklog_core::{BaseId, Error, LeaseId, Result, SessionId, UploadId};
 use forklog_protocol::api::Spawn;
 use forklog_tree::Ino;
 use forklog_workspace::{NewFile, Workspace};
@@ -124,8 +124,7 @@ impl Agents {
                 let (saved, old) = (agent.last_saved().await?, &agent.resident);
                 let mount = client.take_over(old.session, Some("any")).await?;
                 let new = old.moved_to(mount.lease, fleet.workspace(mount.lease)?).await?;
-                let is_whole = (saved..=old.turn().await).contains(&new.turn().await);
-                check(is_whole, format_args!("{} has lost a save in a takeover", old.session))?;
+                require_turn(old.session, new.turn().await, saved..=old.turn().await)?;
                 Box::pin(new.write_and_sync()).await?;
                 let mut agent = Agent::new(new, mount.host, agent.steady_bytes);
                 agent.start(saves, seed);
@@ -149,8 +148,7 @@ impl Agents {
                 let hosts = vec![fleet.names[number % fleet.names.len()].clone()];
                 let spawn = Spawn { hosts, ..plain_spawn(resident.session, 1) };
                 let fork = fleet.workspace(client.call(&spawn).await?.children[0].lease)?;
-                let is_whole = resident.turn_in(&fork).await? == saved;
-                check(is_whole, format_args!("{} has lost a save", resident.session))
+                require_turn(resident.session, resident.turn_in(&fork).await?, saved..=saved)
             }
         };
         Ok(in_parallel(SET_UP_IN_FLIGHT, all.into_iter().enumerate().map(read_back)).await?.len())
@@ -192,8 +190,19 @@ impl Agent {
     /// An error if any save failed, as one does whose live host has lost its lease.
     async fn last_saved(&mut self) -> Result<u64> {
         let task = self.task.take().expect("it has been started");
-        timeout(PATIENCE, task).await.doing("waiting for the last save")?.doing("saving")?
+        let late = |_| Error::unavailable(format!("{} is still saving", self.resident.lease));
+        timeout(PATIENCE, task).await.map_err(late)?.doing("saving")?
     }
+}
+
+/// `allowed` runs from the last turn whose save was acknowledged to the last that was written.
+fn require_turn(session: SessionId, shown: u64, allowed: RangeInclusive<u64>) -> Result<()> {
+    let (saved, written) = allowed.into_inner();
+    check(
+        shown >= saved,
+        format_args!("a save was lost: {session} shows turn {shown} of {saved}"),
+    )?;
+    check(shown <= written, format_args!("{session} shows turn {shown} of only {written}"))
 }
 
 pub async fn new_file(workspace: &Workspace, name: &str) -> Result<u64> {

@@ -4,13 +4,14 @@ mod agents;
 mod faults;
 mod saves;
 
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
 use clap::ValueEnum;
 use forklog_cluster::{Faults, Options};
 use forklog_core::retry::retry;
-use forklog_core::{Condition, PackId, Result};
+use forklog_core::{Condition, Error, ErrorKind, PackId, Result};
 use forklog_net::{ListenArgs, Listener, Role};
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -97,10 +98,23 @@ async fn measure(args: &Args, common: &Common, rig: &Rig) -> Result<Report> {
     let scale = common.scale;
     let lab = Lab { rig, fleet, agents, base, calm_store, calm_p99, window, scale, share };
     for fault in if args.faults.is_empty() { Fault::value_variants() } else { &args.faults } {
-        lab.suffer(*fault, &mut report).await?;
+        lab.suffer(*fault, &mut report).await.map_err(failed_in(format!("the fault {fault:?}")))?;
     }
-    report.figure("sessions_read_back", lab.agents.stop_and_read_back().await?);
+    let read_back = lab.agents.stop_and_read_back().await.map_err(failed_in("the reading back"))?;
+    report.figure("sessions_read_back", read_back);
     Ok(report)
+}
+
+/// Tells a cluster that was only slow from one that lost a save, whose error says so itself.
+fn failed_in(step: impl Display) -> impl FnOnce(Error) -> Error {
+    move |error| {
+        let verdict = match error.kind {
+            ErrorKind::Unavailable => "a wait ran out: ",
+            ErrorKind::Fenced => "a sound host lost its lease: ",
+            _ => "",
+        };
+        Error { message: format!("in {step}: {verdict}{}", error.message), ..error }
+    }
 }
 
 async fn start_fleet(rig: &Rig, hosts: usize) -> Result<Fleet> {
