@@ -10,4 +10,4 @@
 
 **Test.** `scenarios/clients/test_command_handles.py`.
 
-**Cost.** One more call for each `write` of a started command. Handles that write at the same moment still need their own lock.
+**Cost.** One more call for each `write` of a started command. Handles that write at the same moment still needed their own lock, until [each got its own count](handles-lose-input.md).

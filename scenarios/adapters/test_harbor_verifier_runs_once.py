@@ -94,3 +94,18 @@ def test_an_agent_that_ends_its_entrypoint_gets_the_lowest_reward(cluster: Clust
     solution = "touch /tmp/end; until [ -e /tmp/ended ]; do sleep 0.1; done; sleep 8"
     promise(rewards_of(cluster, {"ended": ("", solution, "true")}) == {"ended": None})
     promise(to_train_on(cluster) == {"ended": 0})
+
+
+def test_a_trial_ends_although_every_new_process_is_stopped(cluster: Cluster) -> None:
+    cluster.image(f"{TOOLS}touch in-a-container", "--name=task")
+    hurry = "import forklog._chores as it; it.TIME_LIMIT, it.LATER_TIME_LIMIT = 5, 0.3"
+    Path("sitecustomize.py").write_text(hurry)
+    loop = "[ -e /in-a-container ] && sleep 1 && while :; do kill -STOP -1; done"
+    limits = "[agent]\ntimeout_sec = 5\n[verifier]\ntimeout_sec = 3\n"
+    task = (
+        f'{limits}[[steps]]\nname = "one"\n',
+        f"({loop}) &> /dev/null & sleep 99",
+        "sleep 1; false",
+    )
+    rewards_of(cluster, {"stopped": task})
+    promise(to_train_on(cluster) == {"stopped": 0})

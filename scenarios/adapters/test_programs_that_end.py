@@ -1,8 +1,11 @@
 """mini-swe-agent, SWE-ReX and the blocking client, in threads, in workers and under faults."""
 
 import os
+import shlex
+import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -10,8 +13,9 @@ import pytest
 
 from adapters.test_mini_swe_agent import AGENT
 from adapters.test_swe_rex import INSTALL, SERVER
-from harness import Cluster, promise
+from harness import Cluster, Reply, Request, Scene, eventually, promise
 from harness.labs import PYTHON, in_lab, with_programs
+from harness.processes import Marked, line_to_shim
 
 UNHEALTHY = {"Test": ["CMD", "false"], "Interval": 10**8, "Retries": 1}
 
@@ -77,17 +81,21 @@ def test_a_get_that_waits_for_a_pipes_reader_stops_no_other_call(cluster: Cluste
     promise(not was_held_up)
 
 
+def add_swe_rex(cluster: Cluster, more: str = "") -> None:
+    Path("install.py").write_text(INSTALL)
+    script = with_programs("bash") + SERVER.format(
+        python=PYTHON, install=Path("install.py").absolute()
+    )
+    cluster.image(f"{script}\n{more}", "--name=task", Env=["PATH=/bin", "PYTHONHOME=/"])
+
+
 @pytest.mark.parametrize(
     "fault",
     ["freeze host-0; sleep 5; $0 cluster thaw host-0", "restart server-0"],
     ids=["host", "server"],
 )
 def test_swe_rex_raises_a_fault_under_a_command(cluster: Cluster, fault: str) -> None:
-    Path("install.py").write_text(INSTALL)
-    script = with_programs("bash") + SERVER.format(
-        python=PYTHON, install=Path("install.py").absolute()
-    )
-    cluster.image(script, "--name=task", Env=["PATH=/bin", "PYTHONHOME=/"])
+    add_swe_rex(cluster)
     program = f"""
         import asyncio, forklog, forklog._probes, os, subprocess
         from forklog.swe_rex import ForklogDeployment
@@ -110,3 +118,62 @@ def test_swe_rex_raises_a_fault_under_a_command(cluster: Cluster, fault: str) ->
             return isinstance(outcome, forklog.ForklogError) or repr(outcome)
         answer = asyncio.run(main())"""
     promise((answer := in_lab(cluster, program)) is True, answer)
+
+
+DEPLOYED = """
+import asyncio, forklog
+from forklog.swe_rex import ForklogDeployment
+from swerex.runtime.abstract import Command
+asyncio.set_event_loop(loop := asyncio.new_event_loop())
+loop.run_until_complete((deployment := ForklogDeployment("task", network="none")).start())
+def outcome(script):
+    try:
+        command = Command(command=script, shell=True)
+        return loop.run_until_complete(deployment.runtime.execute(command)).exit_code
+    except forklog.ForklogError as failure:
+        return type(failure).__name__
+"""
+
+
+def test_swe_rex_raises_damage_in_the_store(scene: Scene) -> None:
+    cluster, proxy = scene.up_behind_proxy("--runtime=runc")
+    mark = os.urandom(64)
+    Path("data").write_bytes(os.urandom(4 << 20) + mark + os.urandom(4 << 20))
+    add_swe_rex(cluster, f"cp {scene.directory}/data .")
+
+    def damage(request: Request) -> Reply:
+        reply = request.forward()
+        reply.body = reply.body.replace(mark, bytes(len(mark)))
+        return reply
+
+    proxy.rule = damage
+    program = 'answer = outcome("cat /data > /dev/null"); asyncio.run(deployment.stop())'
+    promise((answer := in_lab(cluster, DEPLOYED, program)) == "Interrupted", answer)
+
+
+def test_swe_rex_raises_the_death_of_its_shim(cluster: Cluster) -> None:
+    add_swe_rex(cluster)
+    daemon = Marked("sleep 999; :")
+    program = f"""
+        import os, time
+        assert outcome({shlex.join(daemon.words[1:])!r} + " > /dev/null 2>&1 &") == 0
+        open("started", "w").close()
+        while not os.path.exists("killed"):
+            time.sleep(0.1)
+        answer = outcome("pidof sleep")
+        asyncio.run(deployment.stop())"""
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(in_lab, cluster, DEPLOYED, program)
+        eventually(lambda: answer.done() or (Path("started").exists() and daemon.pids()))
+        os.kill(line_to_shim(daemon.pids()[0])[-1], signal.SIGKILL)
+        eventually(lambda: not daemon.pids())
+        Path("killed").touch()
+    promise(answer.result() == "Interrupted", answer.result())
+
+
+def test_a_program_that_does_not_stop_its_deployment_exits_and_leaves_no_session(
+    cluster: Cluster,
+) -> None:
+    add_swe_rex(cluster)
+    in_lab(cluster, DEPLOYED, "import signal; answer = signal.alarm(60)")
+    promise(not cluster.call("list")["sessions"])

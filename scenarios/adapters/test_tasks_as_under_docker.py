@@ -6,7 +6,7 @@ import pytest
 
 from adapters.test_harbor_zeroes import SEPARATE, TASK, TOOLS, rewards_of
 from builds.test_built_tasks import write_task
-from harness import Cluster, Scene, known_issue, promise
+from harness import TRIGGER, Cluster, Reply, Request, Scene, known_issue, promise
 from harness.labs import INSPECT, harbor_job, in_lab, reward_of, verifier
 from registry import log_in, serving
 
@@ -106,7 +106,7 @@ IS_NOT_PROCESS_1 = known_issue(
 def test_a_signal_to_the_idle_command_hangs_up_no_service(cluster: Cluster, signal: str) -> None:
     start = ["sh", "-c", f'({SERVICE}) & echo $$ > /tmp/pid; exec "$@"', "sh"]
     cluster.image("", "--name=task", Entrypoint=start)
-    scripts = f"kill -{signal} $(cat /tmp/pid); sleep 2", ASK
+    scripts = f"kill -{signal if TRIGGER else 0} $(cat /tmp/pid); sleep 2", ASK
     promise(under_inspect(cluster, "tty: true, command: sleep infinity", *scripts) is True)
 
 
@@ -117,8 +117,35 @@ def test_an_idle_command_is_the_one_that_the_task_names(cluster: Cluster) -> Non
 
 
 def test_a_health_check_gets_as_long_as_under_docker(cluster: Cluster) -> None:
-    """Docker would begin its second probe after 12 s, when the service has just become ready."""
+    """Three probes hang, for 12 s in all. Docker would give up after 16 s, and not after 8."""
     cluster.image("", "--name=task")
     probe = "echo >> /tmp/tries; test $$(wc -l < /tmp/tries) -gt 3 || sleep 99"
     check = f'{{test: "{probe}", interval: 4s, timeout: 4s, retries: 2}}'
     promise(under_inspect(cluster, f"command: sleep infinity, healthcheck: {check}", ":") is True)
+
+
+def test_inspect_runs_a_command_with_a_timeout_as_the_program_timeout_does(
+    cluster: Cluster,
+) -> None:
+    cluster.image("echo 'echo $1' > script; chmod +x script", "--name=task")
+    program = """
+        answer = []
+        async def work(state):
+            for timeout in (60, 0):
+                answer.append((await sandbox().exec(["/script", "a b"], timeout=timeout)).stdout)
+        evaluate("task", work)"""
+    promise((answer := in_lab(cluster, INSPECT, program)) == ["a b\n"] * 2, answer)
+
+
+def test_the_limit_on_a_leases_commands_is_not_scored(scene: Scene, cluster: Cluster) -> None:
+    """To reach that limit takes minutes, so a proxy gives the host's answer."""
+    cluster.image("", "--name=task")
+    error = b'{"error": {"kind": "invalid", "code": "too_many_commands", "message": "too many"}}'
+
+    def refuse(request: Request) -> Reply | None:
+        return Reply(400, error) if b"the-last" in request.body else None
+
+    (balancer := scene.proxy(cluster.url)).rule = refuse
+    cluster.environment |= {"FORKLOG_URL": balancer.url, "FORKLOG_TOKEN": cluster.admin_token}
+    answer = under_inspect(cluster, "command: sleep infinity", ": the-last")
+    promise(answer == "too many", answer)

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from adapters.test_harbor_scores import agent
 from adapters.test_harbor_zeroes import SEPARATE, TASK, TOOLS, rewards_of
-from harness import Cluster, Request, Scene, promise, sh
+from harness import TRIGGER, Cluster, Request, Scene, known_issue, promise, sh
 from harness.labs import INSPECT, harbor_trial, in_lab, reward_of, verifier
 
 SAVE = "dd if=/dev/urandom of=/tmp/f bs=200k count=1 conv=fsync 2> /dev/null"
@@ -107,3 +107,39 @@ def test_trials_queue_for_longer_than_their_starts_may_take(scene: Scene) -> Non
     tasks = dict.fromkeys("abcd", (SEPARATE, "sleep 6", "true"))
     rewards = rewards_of(cluster, tasks, "--environment-build-timeout-multiplier=0.025")
     promise(rewards == dict.fromkeys(tasks, 1), rewards)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A Harbor agent that downloads a directory spends its own time on a save of the whole"
+    " workspace, and so can time out where it would not under Docker.",
+)
+def test_the_download_of_a_directory_is_not_charged_for_a_save(cluster: Cluster) -> None:
+    cluster.image(TOOLS, "--name=task")
+    sh(f"mkdir task; cd task; {verifier('test -e /tmp/done')}", Path())
+    body = f"""
+        sync = environment.workspace.sync
+        async def slow_sync():
+            environment.workspace.sync = sync
+            await asyncio.sleep({999 * TRIGGER})
+            return await sync()
+        environment.workspace.sync = slow_sync
+        try:
+            await environment.download_dir("/work", "copy")
+        finally:
+            environment.workspace.sync = sync
+        await environment.exec("touch /tmp/done")"""
+    trial = harbor_trial(cluster, f"{TASK}[agent]\ntimeout_sec = 5\n", "", agent(body))
+    assert trial["agent_execution"], trial
+    promise(reward_of(trial) == 1, trial["exception_info"])
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A time limit inside a task, such as `timeout 8`, counts the store's latency in each"
+    " `fsync`, so a right solution can get 0 unless the trial has `fsync=background`.",
+)
+def test_a_tasks_own_limit_is_not_charged_for_fsync(scene: Scene) -> None:
+    cluster = with_slow_uploads(scene, 0.7 * TRIGGER)
+    task = "", "", f"timeout 8 sh -c '{SAVES}'"
+    promise(rewards_of(cluster, {"own": task}) == {"own": 1})

@@ -330,6 +330,12 @@ class DisposableSession:
             raise CannotStart(f"the container cannot run {words[0]}: {_describe(done)}")
         return done.stdout
 
+    async def hear_of_losses(self) -> None:
+        """A host tells only the next command of damaged data, or of a service that it failed."""
+        with contextlib.suppress(Invalid, TimedOut):
+            options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT, no_services=True)
+            await self.workspace.exec("/bin/sh", "-c", ":", **options)
+
     def _record(self, failure: Exception) -> None:
         if not self.has_ended:
             self.disturbance.record(_mend_hint(failure))
@@ -349,6 +355,11 @@ class DisposableSession:
                 done = await self.workspace.exec(*words, **options)
             except TimedOut as timeout:
                 self._note_waits(timeout)
+                raise
+            except Invalid as refusal:
+                # Docker has no such limit, so this must not pass for the command's own failure.
+                if refusal.code == "too_many_commands":
+                    raise Interrupted(refusal.message, "do not score it") from refusal
                 raise
             self._note_waits(done)
             return done
@@ -459,10 +470,7 @@ class DisposableSession:
                 message = f"its first command, {service.command}, {how}"
                 if self._is_fork or not self._is_running:
                     raise CannotStart(message)
-                # If the machine has failed a service, the host tells that to the next command.
-                with contextlib.suppress(Invalid, TimedOut):
-                    options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT, no_services=True)
-                    await self.workspace.exec("/bin/sh", "-c", ":", **options)
+                await self.hear_of_losses()
                 raise EntrypointEnded(message)
         except Exception as failure:
             if not (self._is_fork and isinstance(failure, CannotStart | Invalid)):

@@ -14,8 +14,8 @@ from typing import Any, Literal, NamedTuple, Self, TypedDict
 
 from ._config import StrPath, check_keywords, key_or_fresh
 from ._output import OUTPUT_BYTES_MAX, CompletedCommand, Output, check_limits, conclude, gap
-from ._servers import PIECE_BYTES_MAX, Series, Servers, encoded, new_series
-from .errors import ForklogError, Interrupted, Invalid
+from ._servers import BACKOFF_MAX, PIECE_BYTES_MAX, Series, Servers, encoded, new_series
+from .errors import ForklogError, Interrupted, Invalid, Unavailable
 
 Stream = Literal["stdout", "stderr"]
 STREAMS: tuple[Stream, Stream] = ("stdout", "stderr")
@@ -87,7 +87,9 @@ class AsyncProcess:
         self._polling: asyncio.Task[Any] | None = None
         self._reading, self._writing = asyncio.Lock(), asyncio.Lock()
         self._unsent, self._sent = bytearray(), 0
-        self._is_closed = self._has_killed = self._is_shared = False
+        self._is_closed = self._has_killed = False
+        # A repeated `exec` sends its input again, so only a handle counts its own bytes apart.
+        self._writer: dict[str, str] = {}
 
     @property
     def ended(self) -> bool:
@@ -110,9 +112,6 @@ class AsyncProcess:
     async def write(self, data: bytes, *, close: bool = False) -> None:
         """Returns once it has taken `data`, or can no longer read. `close` then ends its input."""
         async with self._writing:
-            if self._is_shared and not self._unsent:
-                # Another handle may have written, and the host would take as much for a repeat.
-                self._sent = (await self._call("exec/write", {"offset": 0}))["offset"]
             if data and self._is_closed:
                 raise Invalid("the command's input is closed")
             self._unsent += data
@@ -122,7 +121,7 @@ class AsyncProcess:
                 piece = b"" if is_full else bytes(self._unsent[:PIECE_BYTES_MAX])
                 is_last = self._is_closed and len(piece) == len(self._unsent)
                 body = {"offset": self._sent, "data_base64": encoded(piece), "close": is_last}
-                written = await self._call("exec/write", body)
+                written = await self._call("exec/write", body | self._writer)
                 is_full = written.get("full", False)
                 taken = min(written["offset"] - self._sent, len(self._unsent))
                 del self._unsent[:taken]
@@ -156,10 +155,15 @@ class AsyncProcess:
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, *_: object) -> None:
+    async def __aexit__(self, kind: object, error: BaseException | None, trace: object) -> None:
         self._stop_polling()
-        if not self.ended:
-            await self._servers.finish(self._kill_if_possible())
+        try:
+            if not self.ended:
+                await self._servers.finish(self._kill_for_good())
+        except Unavailable as failure:
+            if error is None:
+                raise
+            error.add_note(f"the command may still be running: {failure}")
 
     async def _start(self, options: StartOptions, stdin: bytes | None) -> None:
         """`stdin` is all of its input, or `None` if that comes later."""
@@ -181,8 +185,8 @@ class AsyncProcess:
             yield
         except ForklogError:
             raise
-        except BaseException:
-            await self.__aexit__()
+        except BaseException as error:
+            await self.__aexit__(None, error, None)
             raise
 
     async def _poll(self) -> Any:
@@ -215,9 +219,24 @@ class AsyncProcess:
         self._outcome = progress["outcome"]
         return Printed(*parts)
 
-    async def _kill_if_possible(self) -> None:
-        with contextlib.suppress(ForklogError):
+    async def _kill_for_good(self) -> None:
+        """A kill that is not confirmed is sent again for as long as the client is open."""
+
+        async def insist() -> None:
+            with contextlib.suppress(ForklogError):
+                while True:
+                    await asyncio.sleep(BACKOFF_MAX)
+                    with contextlib.suppress(Unavailable):
+                        await self._servers.call_unnoticed("exec/kill", self._names)
+                        return
+
+        try:
             await self.kill()
+        except Unavailable:
+            self._servers.cancel_at_close(asyncio.create_task(insist()))
+            raise
+        except ForklogError:
+            pass  # Its lease has ended, or the caller has just had the same refusal.
 
     async def _call(self, name: str, body: Mapping[str, Any], series: Series | None = None) -> Any:
         return await self._servers.call(name, {**self._names, **body}, long=True, series=series)
@@ -230,7 +249,7 @@ async def start(
     process = AsyncProcess(servers, lease, words, options)
     async with process._killed_if_abandoned():
         await process._start(options, None)
-    process._is_shared = True
+    process._writer = {"writer": key_or_fresh(None)}
     return process
 
 

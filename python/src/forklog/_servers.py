@@ -30,7 +30,8 @@ SILENCE_MAX = 3.0
 # Leaves room under the usual limit of 1,024 open files.
 CALLS_AT_ONCE = 512
 # These do not queue behind the others, which may all be waiting for commands' output.
-URGENT = ("/v1/renew", "/v1/renew-many", "/v1/exec/kill", "/v1/exec/control")
+# Nor do renewals queue behind kills, which may all be waiting for one frozen host.
+RENEWING, SIGNALLING = ("/v1/renew", "/v1/renew-many"), ("/v1/exec/kill", "/v1/exec/control")
 URGENT_CALLS_AT_ONCE = 64
 # Each of these may wait for seconds. Past this many, they share HTTP/2 connections, so that they
 # take neither a descriptor each nor every turn.
@@ -86,7 +87,9 @@ class Servers:
         self._urls = _chance.sample(endpoint.urls, len(endpoint.urls))
         self._pool: _Pool | None = None
         self._turns = asyncio.Semaphore(CALLS_AT_ONCE)
-        self._urgent_turns = asyncio.Semaphore(URGENT_CALLS_AT_ONCE)
+        self._urgent_turns = {
+            it: asyncio.Semaphore(URGENT_CALLS_AT_ONCE) for it in (RENEWING, SIGNALLING)
+        }
         self._waiting_apart = 0
         self._multiplexer: Multiplexer | None = None
         # By server: the attempts that it has kept waiting, and the task that watches it for them.
@@ -107,10 +110,11 @@ class Servers:
         await asyncio.shield(task)
 
     async def close(self) -> None:
-        for task in self._background:
-            task.cancel()
-        await asyncio.gather(*self._background, return_exceptions=True)
-        await asyncio.gather(*self._finishing, return_exceptions=True)
+        # Either kind of task can leave one of the other.
+        while tasks := [it for it in self._background | self._finishing if not it.done()]:
+            for task in self._background:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
         for probe in self._probes.values():
             probe.cancel()
         await asyncio.gather(*self._probes.values(), return_exceptions=True)
@@ -188,7 +192,8 @@ class Servers:
 
     async def _send(self, url: str, name: str, body: Mapping[str, Any]) -> Any:
         content, waits = json.dumps(body).encode(), name in WAITING
-        if waits and self._waiting_apart >= WAITING_CALLS_APART:
+        # A command whose output waits for a turn would be charged for a slow caller.
+        if waits and (self._waiting_apart >= WAITING_CALLS_APART or self._turns.locked()):
             status, reply = await self._multiplexed().post(url, f"/v1/{name}", content)
             if status != 200:
                 raise _error_of(f"{url}/v1/{name}", status, reply)
@@ -212,9 +217,10 @@ class Servers:
     async def post(self, url: str, **request: Any) -> AsyncIterator[aiohttp.ClientResponse]:
         """Makes one attempt, and gives a successful response that is still to be read."""
         headers = {"authorization": f"Bearer {self._endpoint.token.current()}"}
+        urgent = (turns for paths, turns in self._urgent_turns.items() if url.endswith(paths))
         try:
             async with (
-                self._urgent_turns if url.endswith(URGENT) else self._turns,
+                next(urgent, self._turns),
                 self._session() as session,
                 session.post(url, headers=headers, allow_redirects=False, **request) as response,
             ):

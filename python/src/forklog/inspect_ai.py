@@ -54,7 +54,8 @@ COMMAND_JSON_BYTES_MAX = 512 << 10
 FILE_TIME_LIMIT = 600
 CANNOT_RUN = 126
 # All that a command prints if its own program may not be run. A shell has other words for a script.
-NOT_ALLOWED = re.compile(r"error: cannot run .*: Permission denied \(os error 13\)\n")
+NOT_ALLOWED = re.compile(rb"error: cannot run .*: Permission denied \(os error 13\)\n")
+NO_PROGRAM = re.compile(rb"error: cannot run .*: Exec format error \(os error 8\)\n")
 # Inspect looks for these beside a task.
 CONFIG_FILES = [
     "compose.yaml",
@@ -181,19 +182,22 @@ class ForklogSandbox(SandboxEnvironment):
         if len(json.dumps(cmd)) > COMMAND_JSON_BYTES_MAX:
             cmd = await self._as_script(cmd, user)
         limit = SandboxEnvironmentLimits.MAX_EXEC_OUTPUT_SIZE
+        options = ExecOptions(
+            stdin=_as_bytes(input or b""),
+            cwd=cwd,
+            env=env,
+            user=user,
+            time_limit=timeout or None,
+            # Docker's provider runs the command under `timeout`, which ends a process group.
+            spares_daemons=bool(timeout),
+            # Half of it is for the start of a stream, and half for the end.
+            output_limit=2 * limit,
+        )
         try:
-            done = await self._exec(
-                *cmd,
-                stdin=_as_bytes(input or b""),
-                cwd=cwd,
-                env=env,
-                user=user,
-                time_limit=timeout,
-                # Docker's provider runs the command under `timeout`, which ends a process group.
-                spares_daemons=timeout is not None,
-                # Half of it is for the start of a stream, and half for the end.
-                output_limit=2 * limit,
-            )
+            done = await self._exec(*cmd, **options)
+            # That program also gives a script with no `#!` to the shell. Nothing has run so far.
+            if timeout is not None and _was_refused(done, NO_PROGRAM):
+                done = await self._exec("/bin/sh", "-c", 'exec "$@"', "sh", *cmd, **options)
         except Invalid as refusal:
             # The sandbox ran a command at its start, so the fault is in these arguments.
             return ExecResult(False, CANNOT_RUN, "", str(refusal))
@@ -203,7 +207,7 @@ class ForklogSandbox(SandboxEnvironment):
             raise SandboxTimeoutError(message, so_far, reason="command") from cause
         # Docker's provider keeps the end too. To raise instead would let an agent fail its scorer.
         stdout, stderr = (_last_text(it, limit) for it in (done.stdout, done.stderr))
-        if done.returncode == CANNOT_RUN and not stdout and NOT_ALLOWED.fullmatch(stderr):
+        if _was_refused(done, NOT_ALLOWED):
             raise PermissionError(errno.EACCES, stderr.strip(), cmd[0])
         return ExecResult(done.returncode == 0, done.returncode, stdout, stderr)
 
@@ -316,6 +320,10 @@ def _as_written(base: str) -> str:
         return base
     places = (it for it in path.parents if it == Path.cwd() or any(it.glob("*.py")))
     return str(path.relative_to(next(places, path.parent)))
+
+
+def _was_refused(done: CompletedCommand, why: re.Pattern[bytes]) -> bool:
+    return done.returncode == CANNOT_RUN and not done.stdout and bool(why.fullmatch(done.stderr))
 
 
 def _last_text(output: bytes, limit: int) -> str:

@@ -4,7 +4,6 @@ It takes the settings of the Docker environment, and runs each command in a sess
 """
 
 import asyncio
-import atexit
 import concurrent.futures
 import io
 import os
@@ -13,6 +12,7 @@ from typing import Any
 
 from minisweagent.environments.docker import DockerEnvironment, DockerEnvironmentConfig
 
+from . import _at_exit
 from ._disposable import NO_HEALTHCHECK, CannotStart, Container, DisposableSession
 from .blocking import CLEAN_UP_WAIT, _Facade
 from .client import LimitOptions
@@ -49,7 +49,7 @@ class ForklogEnvironment(DockerEnvironment):
         )
         starting = DisposableSession.start(wanted, {"framework": "mini-swe-agent"})
         self._session = self._runner._run(starting)
-        _UNDELETED[self._session] = self._runner
+        _at_exit.note(self._session)
 
     def execute(
         self, action: dict[str, Any], cwd: str = "", *, timeout: int | None = None
@@ -85,8 +85,8 @@ class ForklogEnvironment(DockerEnvironment):
 
     def cleanup(self) -> None:
         session, self._session = self._session, None
-        if session in _UNDELETED and self._runner._pid == os.getpid():
-            ending = asyncio.run_coroutine_threadsafe(_end(session), self._runner._loop)
+        if session is not None and _at_exit.is_left(session):
+            ending = asyncio.run_coroutine_threadsafe(_at_exit.end(session), self._runner._loop)
             # The garbage collector may call this on the client's own thread.
             if asyncio._get_running_loop() is not self._runner._loop:
                 concurrent.futures.wait([ending], CLEAN_UP_WAIT)
@@ -101,21 +101,3 @@ def _restoring(variables: list[str]) -> list[str]:
 def _text(output: bytes) -> str:
     """The Docker environment reads in text mode, which also translates line ends."""
     return io.TextIOWrapper(io.BytesIO(output), encoding="utf-8", errors="replace").read()
-
-
-async def _end(session: DisposableSession) -> None:
-    try:
-        await session.end()
-    finally:
-        _UNDELETED.pop(session, None)
-
-
-@atexit.register
-def _end_all() -> None:
-    """No runner calls `cleanup`, and the client's thread would not outlast the program."""
-    own = [(it, runner) for it, runner in _UNDELETED.copy().items() if runner._pid == os.getpid()]
-    ends = [asyncio.run_coroutine_threadsafe(_end(it), runner._loop) for it, runner in own]
-    concurrent.futures.wait(ends)
-
-
-_UNDELETED: dict[DisposableSession, _Facade[None]] = {}

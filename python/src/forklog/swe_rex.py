@@ -17,6 +17,7 @@ from swerex.exceptions import DeploymentNotStartedError
 from swerex.runtime.abstract import IsAliveResponse, UploadRequest, UploadResponse
 from swerex.runtime.remote import RemoteRuntime
 
+from . import _at_exit
 from ._disposable import NO_HEALTHCHECK, Container, DisposableSession
 from ._ports import AsyncForward
 from .blocking import _Facade
@@ -72,13 +73,14 @@ class ForklogDeployment(AbstractDeployment):
     async def stop(self) -> None:
         """Deletes the session, and then raises a failure of forklog's that no call has raised."""
         runtime, self._runtime = self._runtime, None
-        if runtime is not None:
+        if runtime is not None and _at_exit.is_left(runtime.session):
             await _apart(_end(runtime.session, runtime.forward))
             if not runtime.has_told:
                 runtime.session.disturbance.check()
 
     async def _start(self) -> None:
         session = await DisposableSession.start(self._wanted, {"framework": "swe-rex"})
+        _at_exit.note(session)
         forward = None
         try:
             forward = await session.workspace.forward(self._port)
@@ -131,6 +133,7 @@ class _Runtime(RemoteRuntime):
         try:
             with self.session.watching():
                 await self.session.probe.ask_host()
+                await self.session.hear_of_losses()
         except Exception:
             self.has_told = True
             raise
@@ -146,4 +149,4 @@ async def _end(session: DisposableSession, forward: AsyncForward | None) -> None
         if forward is not None:
             await forward.close()
     finally:
-        await session.end()
+        await _at_exit.end(session)

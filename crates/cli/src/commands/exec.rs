@@ -1,6 +1,6 @@
 //! `exec`: a command in a container on a lease's host, from any machine.
 
-use std::io;
+use std::io::{self, IsTerminal};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -214,6 +214,8 @@ impl Remote<'_> {
 
     async fn send_input(&self) -> Result<(), Stop> {
         let (mut pieces, mut offset) = (read_input(), 0);
+        // A repeat sends a file again from its start, but what is typed is always new.
+        let writer = io::stdin().is_terminal().then(fresh_key);
         loop {
             let piece = pieces.recv().await.transpose().map_err(|cause| broken("read", &cause))?;
             let (start, close, data) = (offset, piece.is_none(), piece.unwrap_or_default());
@@ -221,8 +223,14 @@ impl Remote<'_> {
             loop {
                 let rest = if is_full { &[] } else { &data[(offset - start) as usize..] };
                 let (lease, key) = (self.call.lease, self.call.key.clone());
-                let write =
-                    WriteInput { lease, key, offset, data_base64: Base64::new(rest), close };
+                let write = WriteInput {
+                    lease,
+                    key,
+                    offset,
+                    data_base64: Base64::new(rest),
+                    close,
+                    writer: writer.clone(),
+                };
                 let written = self.client.call_long(&write).await?;
                 (offset, is_full) = (written.offset.clamp(offset, end), written.full);
                 if offset == end {

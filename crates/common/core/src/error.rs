@@ -58,6 +58,8 @@ pub enum ErrorCode {
     NoRoom,
     /// The namespace has as many leases as it may.
     OverQuota,
+    /// The lease has run as many commands as one may.
+    TooManyCommands,
     /// The session exists, but lacks a label that the `delete` named.
     OtherLabels,
 }

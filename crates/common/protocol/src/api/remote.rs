@@ -189,6 +189,9 @@ pub struct WriteInput {
     /// Ends the input after these bytes.
     #[serde(default)]
     pub close: bool,
+    /// With a name that is its own, the offsets count only this caller's bytes, so several can write.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub writer: Option<String>,
 }
 call!(WriteInput => InputWritten, "exec/write", Json, Write, |c| [c.lease.session.family]);
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use blake3::Hash;
 use forklog_core::retry::FOREVER;
-use forklog_core::{Error, ErrorKind, Result};
+use forklog_core::{Error, ErrorCode, ErrorKind, Result};
 use forklog_init::Request;
 use forklog_protocol::api::{
     ControlCommand, Done, EXEC_TIMEOUT, Exec, ExecOutcome, ExecProgress, InputWritten, KillCommand,
@@ -189,16 +189,25 @@ impl Commands {
 
     async fn write(self: Arc<Self>, call: WriteInput) -> Result<InputWritten> {
         let ((_, command), data) = (self.find(&call.key)?, call.data_base64.bytes()?);
-        let only_waits =
-            data.is_empty() && !call.close && call.offset == command.input.borrow().offset;
+        let is_at_end = call.writer.is_some() || call.offset == command.input.borrow().offset;
+        let only_waits = data.is_empty() && !call.close && is_at_end;
         if only_waits || !data.is_empty() {
             let patience = if only_waits { WAIT_MAX } else { PIECE_WAIT_MAX };
             let _ = timeout(patience, command.input.subscribe().wait_for(|it| !it.is_full())).await;
         }
-        let mut taken = Ok(false);
-        command.input.send_modify(|input| taken = input.take(call.offset, &data, call.close));
-        let input = command.input.borrow();
-        Ok(InputWritten { offset: input.offset, full: !taken? || only_waits && input.is_full() })
+        let WriteInput { offset, close, writer, .. } = call;
+        let mut taken = Ok((false, 0));
+        command.input.send_modify(|input| {
+            taken = match writer {
+                Some(name) => input.take_from(blake3::hash(name.as_bytes()), offset, &data, close),
+                None => input.take(offset, &data, close).map(|it| (it, input.offset)),
+            }
+        });
+        let (has_room, offset) = taken?;
+        Ok(InputWritten {
+            offset,
+            full: !has_room || only_waits && command.input.borrow().is_full(),
+        })
     }
 
     fn control(&self, call: &ControlCommand) -> Result<Done> {
@@ -314,7 +323,8 @@ impl Table {
     fn check_room(&self) -> Result<()> {
         if self.by_key.len() >= KEYS_MAX {
             Err(Error::invalid(format!("a lease runs at most {KEYS_MAX} commands"))
-                .with_hint("pause and resume to run more"))
+                .with_hint("pause and resume to run more")
+                .with_code(ErrorCode::TooManyCommands))
         } else if self.running >= RUNNING_MAX {
             Err(Error::unavailable(format!("the lease is running {RUNNING_MAX} commands")))
         } else if self.unsent_bytes >= UNSENT_BYTES_MAX {

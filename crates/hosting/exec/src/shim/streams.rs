@@ -3,12 +3,14 @@
 use std::collections::VecDeque;
 use std::os::fd::AsFd;
 
+use blake3::Hash;
 use forklog_core::{Error, Result};
 use forklog_protocol::api::{Base64, PIECE_BYTES_MAX, Piece};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 /// An input that holds no more than this takes another piece.
 const ROOM_BELOW_BYTES: usize = 64 << 10;
+const WRITERS_MAX: usize = 1024;
 
 /// The end of what a command has written to one stream. Bytes that the caller has taken stay until
 /// their room is needed, so a repeated key gets all of a short output.
@@ -64,6 +66,8 @@ pub struct Input {
     pub written: u64,
     /// Nothing more is kept, since the input has ended or nobody can read it.
     pub is_closed: bool,
+    /// How much each writer that has a name has given. The one that wrote last comes first.
+    pub writers: VecDeque<(Hash, u64)>,
 }
 
 impl Input {
@@ -93,7 +97,33 @@ impl Input {
         Ok(true)
     }
 
+    /// As [`Self::take`], where `offset` counts only this writer's bytes. Also returns its new count.
+    pub fn take_from(
+        &mut self,
+        writer: Hash,
+        offset: u64,
+        data: &[u8],
+        closes: bool,
+    ) -> Result<(bool, u64)> {
+        if self.is_closed {
+            return Ok((true, offset.saturating_add(data.len() as u64)));
+        }
+        let count = self.writers.iter().find(|it| it.0 == writer).map_or(0, |it| it.1);
+        let known = count.checked_sub(offset).ok_or_else(|| {
+            Error::invalid(format!("the input has only {count} bytes of this writer so far"))
+                .with_hint(format!("only the last {WRITERS_MAX} writers are remembered"))
+        })?;
+        let before = self.offset;
+        let has_room = self.take(before - known, data, closes)?;
+        let count = count + (self.offset - before);
+        self.writers.retain(|it| it.0 != writer);
+        self.writers.truncate(WRITERS_MAX - 1);
+        self.writers.push_front((writer, count));
+        Ok((has_room, count))
+    }
+
     pub fn discard(&mut self) {
+        self.writers = VecDeque::new();
         (self.unwritten, self.is_closed) = (VecDeque::new(), true);
     }
 }
@@ -108,6 +138,18 @@ pub fn has_writer(reader: &impl AsFd) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_writer_has_its_own_count_and_no_repeat_is_taken_twice() {
+        let (mut input, [a, b]) = (Input::default(), [b"a", b"b"].map(|it| blake3::hash(it)));
+        let writes = [(a, 0, "one", 3), (b, 0, "2", 1), (a, 0, "one!", 4), (b, 0, "2", 1)];
+        for (writer, offset, data, count) in writes {
+            let taken = input.take_from(writer, offset, data.as_bytes(), false);
+            assert_eq!(taken.unwrap(), (true, count));
+        }
+        assert!(input.take_from(b, 2, b"gap", false).is_err());
+        assert_eq!(input.unwritten, b"one2!");
+    }
 
     #[test]
     fn taken_bytes_stay_until_their_room_is_needed() {
