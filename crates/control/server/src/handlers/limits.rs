@@ -68,6 +68,11 @@ pub fn check_base_name(name: &str) -> Result<()> {
     if name.parse::<BaseId>().is_ok() || name.parse::<forklog_core::SessionId>().is_ok() {
         return Err(Error::invalid(format!("the name {name:?} would be mistaken for an id")));
     }
+    // Its row would be stored under a spelling of another name, and would hide that name's row.
+    let short = forklog_ledger::bases::shortest(name);
+    if forklog_ledger::bases::shortest(short) != short {
+        return Err(Error::invalid(format!("the name {name:?} would be mistaken for {short:?}")));
+    }
     Ok(())
 }
 
