@@ -1,5 +1,6 @@
 //! A real server over a store in memory. The tests play the hosts, and time is paused.
 
+mod arriving_mounts;
 mod attempts;
 mod bases;
 mod collecting;

@@ -102,22 +102,7 @@ impl Rig {
         let rig =
             Self { store, wires, server, collection, env: Env::seeded(1, Arc::new(clock)), keys };
         for name in ["a", "b"] {
-            let (grants, mount_calls, flushes, flush_time, mount_time) = Default::default();
-            let (health, run) = (Health::Well, 1);
-            let host = FakeHost {
-                health,
-                run,
-                offer: None,
-                grants,
-                mount_calls,
-                flushes,
-                flush_time,
-                mount_time,
-                unsaved: Vec::new(),
-                fails_rehearsals: false,
-                prepared: Vec::new(),
-            };
-            rig.wires.hosts.lock().insert(name.into(), host);
+            rig.wires.hosts.lock().insert(name.into(), FakeHost::new());
         }
         forklog_server::init(rig.store.clone(), None, None, SHARDS, &Env::real()).await.unwrap();
         rig.restart_server().await;
@@ -285,6 +270,24 @@ impl Rig {
 }
 
 impl FakeHost {
+    pub fn new() -> Self {
+        let (grants, mount_calls, flushes, flush_time, mount_time) = Default::default();
+        let (health, run) = (Health::Well, 1);
+        Self {
+            health,
+            run,
+            offer: None,
+            grants,
+            mount_calls,
+            flushes,
+            flush_time,
+            mount_time,
+            unsaved: Vec::new(),
+            fails_rehearsals: false,
+            prepared: Vec::new(),
+        }
+    }
+
     pub fn heartbeat(&self, name: &str) -> Heartbeat {
         Heartbeat {
             offer: self.offer.clone(),

@@ -51,12 +51,14 @@ impl ShardLeader {
 
     /// Why the head may lack a finished write, even after any holder has been asked to save.
     async fn unsaved_writes(&self, id: SessionId, then: AfterFlush) -> Result<Option<Error>> {
-        let Some(session) = self.shard.row::<Session>(id).await? else { return Ok(None) };
+        let session = match self.once_mounted(id).await? {
+            Ok(Some(session)) => session,
+            other => return Ok(other.err()),
+        };
         let lease = session.lease();
-        // Asking a host to flush a lease that has not reached it would end that lease.
+        // No host has heard of a stranded lease, so it has no writes.
         if let Some(holder) = &session.holder
-            && !self.holders.is_mounting(lease)
-            && !self.may_lack_writes(&session).await?
+            && !self.holders.is_stranded(lease)
         {
             let host = &holder.host.name;
             match self.flush_holder(&holder.host, Flush::new(lease, then)).await {
@@ -74,34 +76,39 @@ impl ShardLeader {
                     format!("session {id} is held by {host}, which cannot save its last writes");
                 return Ok(Some(Error::held(message)));
             }
-            return self.lost_writes(now).await;
+            return Ok(self.once_mounted(id).await?.err());
         }
-        self.lost_writes(session).await
+        Ok(None)
     }
 
-    /// `Held` after a lease has ended without its final save. A resume lifts that only once it has
-    /// its mount, so one that is under way is waited for. What is then written comes after this call.
-    async fn lost_writes(&self, mut session: Session) -> Result<Option<Error>> {
-        let (id, began) = (session.id, Instant::now());
-        while self.may_lack_writes(&session).await? {
-            let lease = session.lease();
-            if session.holder.is_none() {
-                return Ok(Some(Error::held(format!(
+    /// The session, once no resume of it is under way. Programs may be writing in a mount before its
+    /// host has answered, yet asking a host to flush a lease that has not reached it would end that lease.
+    ///
+    /// The inner error is the refusal. It is `Held` after a lease has ended without its final save,
+    /// which a resume lifts only once it has its mount.
+    async fn once_mounted(&self, id: SessionId) -> Result<Result<Option<Session>>> {
+        let began = Instant::now();
+        while let Some(session) = self.shard.row::<Session>(id).await? {
+            let (lease, may_lack_writes) = (session.lease(), self.may_lack_writes(&session).await?);
+            let is_mounting = session.holder.is_some() && self.holders.is_mounting(lease);
+            if !may_lack_writes && (!is_mounting || self.holders.is_stranded(lease)) {
+                return Ok(Ok(Some(session)));
+            } else if session.holder.is_none() {
+                return Ok(Err(Error::held(format!(
                     "lease {lease} ended without saving its last writes, so {id} is held until it \
                      is resumed"
                 ))));
             } else if began.elapsed() > RESUME_TIMEOUT {
-                let message = format!("{id} lost its last writes, and its resume has no mount yet");
-                return Ok(Some(match self.holders.is_mounting(lease) {
-                    true => Error::unavailable(message),
-                    false => Error::held(message),
+                return Ok(Err(match is_mounting {
+                    true => Error::unavailable(format!("lease {lease} is still being mounted")),
+                    false => Error::held(format!(
+                        "{id} lost its last writes, and its resume has no mount yet"
+                    )),
                 }));
             }
             sleep(RESUME_CHECK_INTERVAL).await;
-            let Some(now) = self.shard.row(id).await? else { break };
-            session = now;
         }
-        Ok(None)
+        Ok(Ok(None))
     }
 
     async fn may_lack_writes(&self, session: &Session) -> Result<bool> {

@@ -161,6 +161,8 @@ impl Request<'_> {
 
         let mut txn = self.leader.begin_on(placement.from.session).await?;
         let (mut assignments, mut lost) = (Vec::new(), None);
+        // If this transaction is refused, another group's must not store its changes.
+        let mut changed = placement.clone();
         for (number, assignment) in group.iter().enumerate() {
             let Some(mut session) = session_of(&mut txn, assignment.grant.lease).await? else {
                 lost = Some(leases::fenced(assignment.grant.lease));
@@ -173,13 +175,14 @@ impl Request<'_> {
                 assignments.push(Assignment { tries: assignment.tries + 1, ..moved });
             }
             let index = placement.index(assignment.grant.lease);
-            placement.places[index] = Place { epoch: session.epoch, given_up: hosts.is_none() };
+            changed.places[index] = Place { epoch: session.epoch, given_up: hosts.is_none() };
         }
         if hosts.is_none() {
             // This copy now fails, so any repeat may move the other leases too.
-            placement.disclosed_to = DisclosedTo::Nobody;
+            changed.disclosed_to = DisclosedTo::Nobody;
         }
-        self.commit(txn, placement).await?;
+        self.commit(txn, &changed).await?;
+        *placement = changed;
         for assignment in &group {
             self.tell(&host.address, Revoke { lease: assignment.grant.lease });
         }

@@ -5,7 +5,7 @@ use forklog_protocol::Attempt;
 use forklog_protocol::api::Point;
 use serde::{Deserialize, Serialize};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Placement {
     #[serde(with = "forklog_ledger::stored")]
     pub from: Point,

@@ -1,0 +1,50 @@
+//! Calls that meet a lease while it is still on its way to its host.
+
+use std::time::Duration;
+
+use forklog_core::{ErrorKind, SessionId};
+use tokio::time::sleep;
+
+use crate::rig::{FakeHost, Health, Rig};
+
+const STEP: Duration = Duration::from_millis(100);
+
+/// A host lets programs into each mount before it has answered for the whole group.
+#[tokio::test(start_paused = true)]
+async fn a_fork_has_a_holder_save_whose_mount_is_not_yet_answered() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    rig.host("a", |host| host.mount_time = 2 * STEP);
+    let fork = async {
+        sleep(STEP).await;
+        rig.child(session).await;
+        assert_eq!(rig.host("a", |host| host.flushes), 1);
+    };
+    tokio::join!(rig.ok(rig.resume(session, Some("a"))), fork);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_that_was_refused_leaves_no_trace_in_its_spawns_answer() {
+    let rig = Rig::start().await;
+    let parent = rig.session().await;
+    let cousin = rig.child(parent).await;
+    rig.wires.hosts.lock().insert("c".into(), FakeHost::new());
+    rig.wires.beat().await;
+    for (name, steps) in [("a", 2), ("b", 4)] {
+        rig.host(name, |host| (host.health, host.mount_time) = (Health::Broken, steps * STEP));
+    }
+    let call = rig.spawn(parent, 6, &["a", "b", "c"]);
+    // The move from `a` reads the family for its first child, and then waits for its second.
+    let change_the_family = async {
+        sleep(STEP).await;
+        let second = SessionId { number: cousin.number + 4, ..parent };
+        let _lock = forklog_ledger::begin_on(&rig.shard(parent.shard()), second).await.unwrap();
+        sleep(2 * STEP).await;
+        rig.child(cousin).await;
+    };
+    let (refusal, ()) = tokio::join!(rig.refused(call.clone()), change_the_family);
+    assert_eq!(refusal, ErrorKind::Unavailable);
+    rig.set_health("a", Health::Well);
+    let children = rig.ok(call).await.children;
+    assert!(children.iter().all(|it| !it.ended), "{children:?}");
+}
