@@ -92,7 +92,9 @@ fn enter_alone() -> clap::Command {
 
 fn interpret(matches: &ArgMatches) -> Result<Cli, clap::Error> {
     let mut cli = Cli::from_arg_matches(matches)?;
-    matches.subcommand_matches("init").map_or(Ok(()), nodes::InitArgs::require_typed_adoption)?;
+    if let Some(("init", given)) = matches.subcommand() {
+        nodes::InitArgs::require_typed_adoption(given)?;
+    }
     cli.context.is_timeout_given =
         matches.value_source("timeout") > Some(clap::parser::ValueSource::DefaultValue);
     // Both name the cluster, so a flag for one beats a variable for the other, and so on.
