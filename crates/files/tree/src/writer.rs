@@ -51,6 +51,7 @@ struct State {
     open: Builder,
     sealed: BTreeMap<PackId, Sealed>,
     stored_bytes: u64,
+    reused_bytes: u64,
 }
 
 struct Sealed {
@@ -73,8 +74,13 @@ impl PackWriter {
 
     /// Follows a writer that is gone for good, from its [`next_pack`](Self::next_pack).
     pub fn starting_at(chunks: Chunks, open_id: PackId) -> Self {
-        let state =
-            State { open_id, open: Builder::default(), sealed: BTreeMap::new(), stored_bytes: 0 };
+        let state = State {
+            open_id,
+            open: Builder::default(),
+            sealed: BTreeMap::new(),
+            stored_bytes: 0,
+            reused_bytes: 0,
+        };
         let unstored = Arc::new(Unstored(Mutex::new(state)));
         chunks.add_writer(open_id.upload, &unstored);
         Self { chunks, unstored, recent: Arc::default(), is_bulk: false }
@@ -113,10 +119,13 @@ impl PackWriter {
         self.unstored.0.lock().stored_bytes
     }
 
-    /// As [`Self::stored_bytes`], with what has been sent of the other packs. It never falls.
+    /// As [`Self::stored_bytes`], with what has been sent of the other packs, and what has been
+    /// read back in place of being sent. It never falls.
     pub fn sent_bytes(&self) -> u64 {
         let state = self.unstored.0.lock();
-        state.stored_bytes + state.sealed.values().map(|it| it.sent.load(Relaxed)).sum::<u64>()
+        state.stored_bytes
+            + state.reused_bytes
+            + state.sealed.values().map(|it| it.sent.load(Relaxed)).sum::<u64>()
     }
 
     pub fn chunks(&self) -> &Chunks {
@@ -130,7 +139,8 @@ impl PackWriter {
     }
 
     /// Turns each run of file data, of any size, into extents that follow one another. Large
-    /// chunks that it has lately put are used again, since tools copy and rewrite whole files.
+    /// chunks that it has lately put are used again if they are sound, since tools copy and rewrite
+    /// whole files.
     pub async fn put_data(&self, runs: Vec<Bytes>) -> Result<Vec<Vec<Extent>>> {
         let with_hash = |piece: Bytes| {
             let hash = (piece.len() >= REUSED_BYTES_MIN).then(|| chunk::hash(&piece));
@@ -141,13 +151,12 @@ impl PackWriter {
         };
         let runs = compute(move || runs.iter().map(cut).collect::<Vec<_>>()).await;
 
+        let reusable = self.reusable(runs.iter().flatten().filter_map(|it| it.1).collect()).await;
         let (mut ready, mut new) = (Vec::new(), Vec::new());
         for (piece, hash) in runs.iter().flatten() {
             ready.push(match piece.len() <= INLINE_BYTES_MAX {
                 true => Some(Extent::Inline(Bytes::copy_from_slice(piece))),
-                false => {
-                    hash.and_then(|hash| self.recent.lock().get(&hash).copied()).map(Extent::whole)
-                }
+                false => hash.and_then(|hash| reusable.get(&hash).copied()).map(Extent::whole),
             });
             if ready.last() == Some(&None) {
                 new.push((piece.clone(), *hash));
@@ -158,6 +167,14 @@ impl PackWriter {
         let mut new = new.into_iter().map(Extent::whole);
         let mut extents = ready.into_iter().filter_map(|ready| ready.or_else(|| new.next()));
         Ok(runs.iter().map(|run| extents.by_ref().take(run.len()).collect()).collect())
+    }
+
+    async fn reusable(&self, hashes: Vec<ChunkHash>) -> BTreeMap<ChunkHash, ChunkRef> {
+        let known = hashes.iter().filter_map(|it| self.recent.lock().get(it).copied()).collect();
+        let sound = self.chunks.sound_among(known).await;
+        let bytes = sound.iter().map(|it| u64::from(it.stored_len)).sum::<u64>();
+        self.unstored.0.lock().reused_bytes += bytes;
+        sound.into_iter().map(|chunk| (chunk.hash, chunk)).collect()
     }
 
     fn remember(&self, chunks: &[ChunkRef]) {

@@ -4,7 +4,7 @@
 //! into the chunks of the one that it replaces, and what is really new then fits in the record.
 //! Each such save splits the file further, until one no longer fits and stores it afresh.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -23,7 +23,7 @@ use crate::pieces::Piece;
 
 /// Bounds the old files that one save reads. More new data than this has gone ahead anyway.
 const COMPARED_BYTES_MAX: u64 = AHEAD_BYTES as u64;
-/// Enough to read from the host's caches. Waiting for the store would cost what it could save.
+/// Enough to read from the host's caches. A match is not worth two waits for the store.
 const READ_TIMEOUT: Duration = Duration::from_millis(10);
 /// About what an extent takes in a record, besides inline data.
 const EXTENT_OVERHEAD_BYTES: u64 = 80;
@@ -52,14 +52,18 @@ pub async fn describe(cut: &Files) -> Option<Rewritten> {
     }
     // Whatever goes wrong here, uploading the data is still right.
     let (rewrites, mut room) = timeout(READ_TIMEOUT, gather(cut)).await.ok()?.ok()??;
-    compute(move || {
+    let rewritten = compute(move || {
         let mut rewritten = Rewritten::new();
         for rewrite in &rewrites {
             rewrite.describe(&mut rewritten, &mut room)?;
         }
         Some(rewritten)
     })
-    .await
+    .await?;
+    // The old file came from a cache. Whoever writes it again may be mending it after a lost pack.
+    let extents = rewritten.values().flatten();
+    let named = BTreeSet::from_iter(extents.filter_map(|(_, it)| it.chunk()));
+    (named.len() == cut.saved.chunks().sound_among(named).await.len()).then_some(rewritten)
 }
 
 /// The rewritten files, and the room that the other files leave in the record.
