@@ -92,7 +92,7 @@ impl Records {
             return Ok(true);
         }
         Ok(is_reached
-            && match self.trees.status(dir, true).await? {
+            && match self.status(dir, true).await? {
                 Status::Internal => false,
                 Status::Ignored => is_tracked,
                 Status::Outside => true,
@@ -109,7 +109,7 @@ impl Records {
     /// For a path in a directory that git [enters](Self::enters). `entry` is what the tree has there.
     pub async fn at(&self, path: &[u8], entry: Option<Entry>, is_tracked: bool) -> Result<Record> {
         let (kind, checkout) = (entry.map(|it| it.kind), self.checkout_of(path).await?);
-        let status = self.trees.status(path, kind == Some(Kind::Directory)).await?;
+        let status = self.status(path, kind == Some(Kind::Directory)).await?;
         if status == Status::Internal || status == Status::Ignored && !is_tracked {
             return Ok(Record::Nothing);
         }
@@ -275,6 +275,23 @@ impl Records {
         Ok((&old.sparse, &old.excludes, &old.attributes)
             == (&new.sparse, &new.excludes, &new.attributes)
             && ["core.filemode", "core.symlinks", "core.autocrlf"].into_iter().all(is_kept))
+    }
+
+    /// A merge may take every path for tracked if the index cannot be read, but a patch would then
+    /// have the ignored files. Git records nothing with such an index.
+    async fn status(&self, path: &[u8], is_dir: bool) -> Result<Status> {
+        let status = self.trees.status(path, is_dir).await?;
+        if status == Status::Tracked
+            && let Some(checkout) = self.checkout_of(path).await?
+            && self.trees.index(&checkout).await?.is_none()
+        {
+            let index = join(&checkout.git_dir, INDEX);
+            let cause =
+                format!("no patch can be given: {} is damaged or too large", Quoted(&index));
+            return Err(Error::invalid(cause)
+                .with_hint("remove a damaged index, and run `git reset` to make a new one"));
+        }
+        Ok(status)
     }
 
     async fn checkout_of(&self, path: &[u8]) -> Result<Option<Arc<Checkout>>> {
