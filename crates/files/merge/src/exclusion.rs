@@ -1,15 +1,18 @@
 //! Which paths a merge leaves out, and which an earlier one did.
 //!
-//! A link stores one list of globs: the caller's, an empty item, and those for what the preset left
-//! behind. Each part covers less than it matches. A link with no empty item is older than that
-//! rule, and covers all that it matches, since its merge left all of that out.
+//! A link stores one list of globs: the caller's, an empty item, those for what the preset left
+//! behind, and another empty item. Each part covers less than it matches. A link without the last
+//! item is from 0.6, in which a glob such as `*.o` could also stand for scratch files. One with no
+//! empty item is older still, and covers all that it matches, since its merge left all of that out.
+
+use std::collections::BTreeSet;
 
 use forklog_core::Result;
 use forklog_protocol::api::{MergePolicy, Preset};
 
 use crate::git::{Status, WorkTrees};
 use crate::globs::{Globs, Matcher};
-use crate::path::{Path, is_near_limit, split};
+use crate::path::{Path, is_near_limit, is_within, split};
 
 /// The preset excluded these in stored format 1. A merge from then names the preset in its link,
 /// and these paths still have their earlier ancestors, so this list never changes.
@@ -26,6 +29,8 @@ pub struct Exclusion {
     asked: Globs,
     /// An older link has none.
     left_behind: Option<Globs>,
+    /// Whether each scratch path that git does not ignore has a glob of its own.
+    names_scratch: bool,
 }
 
 impl Exclusion {
@@ -34,12 +39,13 @@ impl Exclusion {
         let preset = policy.preset.map_or("", |Preset::Code| EXCLUDED_IN_VERSION_1);
         let mut parts = policy.exclude.split(String::is_empty).map(|it| it.iter().map(|it| &**it));
         let asked = Globs::new(preset.split_whitespace().chain(parts.next().into_iter().flatten()));
-        Self { asked, left_behind: parts.next().map(Globs::new) }
+        let left_behind = parts.next().map(Globs::new);
+        Self { asked, left_behind, names_scratch: parts.next().is_some() }
     }
 
     /// The policy for a new link.
     pub(crate) fn stored(asked: &[String], left_behind: &[String]) -> MergePolicy {
-        let exclude = [asked, &[String::new()], left_behind].concat();
+        let exclude = [asked, &[String::new()], left_behind, &[String::new()]].concat();
         MergePolicy { exclude, ..MergePolicy::default() }
     }
 
@@ -69,7 +75,10 @@ pub enum Covered {
 /// An [`Exclusion`] that is ready to answer for many paths.
 pub struct Cover {
     asked: Matcher,
-    left_behind: Matcher,
+    /// What stayed behind and is named by its path. There can be too many to match in turn.
+    named: BTreeSet<Path>,
+    summaries: Matcher,
+    names_scratch: bool,
     is_old: bool,
 }
 
@@ -90,11 +99,21 @@ impl Cover {
             None => (exclusion.asked.clone(), Globs::new([])),
         };
         let is_old = exclusion.left_behind.is_none();
-        Self { asked: asked.matcher(), left_behind: left_behind.matcher(), is_old }
+        let ((named, summaries), names_scratch) =
+            (left_behind.part_paths(), exclusion.names_scratch);
+        Self {
+            asked: asked.matcher(),
+            named,
+            summaries: summaries.matcher(),
+            names_scratch,
+            is_old,
+        }
     }
 
     pub fn may_cover(&self, path: &[u8], is_dir: bool) -> bool {
-        self.asked.matches(path, is_dir) || self.left_behind.matches(path, is_dir)
+        self.asked.matches(path, is_dir)
+            || self.summaries.matches(path, is_dir)
+            || is_within(&self.named, path)
     }
 
     pub async fn of(
@@ -107,11 +126,12 @@ impl Cover {
             true => self.asked.matches(path, is_dir),
             false => excludes(&self.asked, path, is_dir, around.sides).await?,
         };
+        let is_named = is_within(&self.named, path);
         Ok(if is_asked {
             Covered::Yes
-        } else if !self.left_behind.matches(path, is_dir) {
+        } else if !is_named && !self.summaries.matches(path, is_dir) {
             Covered::No
-        } else if around.could_stay_behind(path, is_dir).await? {
+        } else if around.could_stay_behind(path, is_dir, is_named || !self.names_scratch).await? {
             Covered::Yes
         } else if self.is_old {
             Covered::Maybe
@@ -124,8 +144,8 @@ impl Cover {
 impl Surroundings<'_> {
     /// The preset leaves behind only what git ignores and an image's temporary files. The link
     /// leads to the ancestors, so what they track was merged, whatever its name.
-    async fn could_stay_behind(&self, path: &[u8], is_dir: bool) -> Result<bool> {
-        let mut could = self.scratch.matches(path, true);
+    async fn could_stay_behind(&self, path: &[u8], is_dir: bool, as_scratch: bool) -> Result<bool> {
+        let mut could = as_scratch && self.scratch.matches(path, true);
         for ancestor in self.ancestors {
             match ancestor.status(path, ancestor.has_dir(path).await? || is_dir).await? {
                 Status::Internal | Status::Tracked => return Ok(false),

@@ -1,5 +1,6 @@
 //! Globs as in a `.gitignore` file.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use gix_glob::Pattern;
@@ -57,6 +58,14 @@ impl Globs {
         let (earlier, later) = self.0.split_at(start);
         let rest = earlier.iter().chain(later.iter().filter(|it| !is_summary(it)));
         (rest.cloned().collect(), later.iter().filter(is_summary).cloned().collect())
+    }
+
+    /// Gives the paths that a glob names exactly, and the other globs. None may start with `!`.
+    pub(crate) fn part_paths(&self) -> (BTreeSet<Path>, Self) {
+        let path =
+            |it: &Pattern| literal(&it.text).filter(|_| it.mode.contains(pattern::Mode::ABSOLUTE));
+        let others = self.0.iter().filter(|it| path(it).is_none());
+        (self.0.iter().filter_map(path).collect(), others.cloned().collect())
     }
 
     /// Whether the last glob that names this very path takes it in, or takes it back with `!`.

@@ -10,16 +10,17 @@ use forklog_core::{Error, Result};
 use forklog_protocol::api::{FilePath, Rule, steers_terminal};
 use forklog_tree::Tree;
 
+use crate::git::{Git, Status};
 use crate::globs::quote;
 use crate::path::{Path, parents, split};
-use crate::row::Rows;
-use crate::typed_globs;
+use crate::table::Table;
+use crate::{Ancestry, ignored, in_batches, typed_globs};
 
-/// Past this many paths, files are named by their endings, as a build in the source tree needs.
+/// Past this many paths, ignored files are named by their endings, as a build in the source tree needs.
 const PATHS_NAMED_MAX: usize = 64;
 /// The globs are stored with the merge, and matched against the paths of later ones.
-const GLOBS_MAX: usize = 2048;
-const GLOBS_BYTES_MAX: usize = 128 << 10;
+const GLOBS_MAX: usize = 16 << 10;
+const GLOBS_BYTES_MAX: usize = 384 << 10;
 
 /// A note is one line, however many paths the answer lists.
 const PATHS_IN_A_NOTE: usize = 4;
@@ -39,8 +40,16 @@ pub struct LeftBehind {
 
 impl LeftBehind {
     /// The rows must be final.
-    pub(crate) async fn new(rows: &Rows, lost: Vec<Path>, base: &Tree) -> Result<Self> {
-        let (paths, globs) = globs_for(rows)?;
+    pub(crate) async fn new(
+        table: &Table<'_, impl Ancestry>,
+        git: &Git,
+        base: &Tree,
+    ) -> Result<Self> {
+        if !table.policy.is_for_code() {
+            return Ok(Self::default());
+        }
+        let (paths, globs) = globs_for(table, git).await?;
+        let lost = ignored::lost(table, git).await?;
         let first = shallowest(&paths, 1).next();
         let suggestion = match first {
             Some(path) => Some(typed_globs::naming(path, base).await?),
@@ -99,7 +108,11 @@ fn as_argument(glob: &str) -> String {
 }
 
 /// The outermost paths that stay behind whole, and their globs.
-fn globs_for(rows: &Rows) -> Result<(Vec<Path>, Vec<String>)> {
+async fn globs_for(
+    table: &Table<'_, impl Ancestry>,
+    git: &Git,
+) -> Result<(Vec<Path>, Vec<String>)> {
+    let rows = &table.rows;
     let (mut merged, mut whole) = (BTreeSet::new(), BTreeSet::new());
     for (path, row) in rows.iter().rev() {
         let dir = parents(path).next();
@@ -114,21 +127,23 @@ fn globs_for(rows: &Rows) -> Result<(Vec<Path>, Vec<String>)> {
     }
     let whole = &whole - &merged;
     let is_outermost = |path: &&&[u8]| parents(path).next().is_none_or(|it| !whole.contains(it));
-    let paths = Vec::from_iter(whole.iter().filter(is_outermost));
+    let paths = Vec::from_iter(whole.iter().filter(is_outermost).map(|path| path.to_vec()));
+    let statuses = in_batches(&paths, |it| git.status(it, rows[it].is_dir_on_a_side())).await?;
 
     let is_many = paths.len() > PATHS_NAMED_MAX;
     let taken = merged.iter().filter(|_| is_many).flat_map(|path| endings(path));
     let taken = HashSet::<&[u8]>::from_iter(taken);
-    let glob = |path: &[u8]| {
+    let glob = |(path, status): (&Path, Status)| {
         let mut endings = endings(path);
         let name = endings.next().unwrap_or_default();
-        match (endings.next(), is_many) {
+        // Most scratch files merge, so an ending would also stand for some that did.
+        match (endings.next(), is_many && status == Status::Ignored) {
             (Some(ending), true) if !taken.contains(ending) => format!("*{}", quote(ending)),
             (None, true) if !taken.contains(name) => format!("**/{}", quote(name)),
             _ => format!("/{}", quote(path)),
         }
     };
-    let globs = Vec::from_iter(BTreeSet::from_iter(paths.iter().map(|path| glob(path))));
+    let globs = Vec::from_iter(BTreeSet::from_iter(paths.iter().zip(statuses).map(glob)));
     if globs.len() > GLOBS_MAX || globs.iter().map(String::len).sum::<usize>() > GLOBS_BYTES_MAX {
         let (count, first) = (paths.len(), paths[0].escape_ascii());
         return Err(Error::invalid(format!(
@@ -136,7 +151,7 @@ fn globs_for(rows: &Rows) -> Result<(Vec<Path>, Vec<String>)> {
         ))
         .with_hint("name them with --exclude, or bring them with --take-source"));
     }
-    Ok((paths.iter().map(|path| path.to_vec()).collect(), globs))
+    Ok((paths, globs))
 }
 
 /// The last name of a path, and then each end of it that starts with a dot, longest first.

@@ -192,7 +192,7 @@ async fn run_passes(inputs: &Inputs<'_, impl Ancestry>) -> Result<Plan> {
         && Box::pin(Units::default().split(&table, &git)).await?.is_empty()
         && !(policy.is_for_code() && git.is_in_mid_command(&table).await?)
     {
-        let left_behind = left_behind(&table, &git, &base).await?;
+        let left_behind = LeftBehind::new(&table, &git, &base).await?;
         return Ok(Plan { left_behind, ..fast_forward });
     }
 
@@ -214,23 +214,12 @@ async fn run_passes(inputs: &Inputs<'_, impl Ancestry>) -> Result<Plan> {
     if !conflicts.is_empty() {
         return Ok(Plan::new(Action::Refuse(conflicts), decided));
     }
-    let left_behind = left_behind(&table, &git, &base).await?;
+    let left_behind = LeftBehind::new(&table, &git, &base).await?;
     let base = Files::new(base, job.clone());
     let dates = Dates::choose(&mut table, &git, &units.origins, &base).await?;
     let ancestor = table.usual_states()[0].snapshot.clone();
     let rewrite = Rewrite::new(&table.sides.target, table.rows, dates, ancestor).await?;
     Ok(Plan { action: Action::Rewrite(Box::new(rewrite)), decided, left_behind, basis })
-}
-
-async fn left_behind(
-    table: &Table<'_, impl Ancestry>,
-    git: &Git,
-    base: &Tree,
-) -> Result<LeftBehind> {
-    match table.policy.is_for_code() {
-        true => LeftBehind::new(&table.rows, ignored::lost(table, git).await?, base).await,
-        false => Ok(LeftBehind::default()),
-    }
 }
 
 fn report(rows: &Rows) -> (Vec<Conflict>, Vec<Decision>) {

@@ -1,6 +1,8 @@
 //! Paths as bytes, with no leading slash. The root is empty, and a directory sorts before its
 //! contents.
 
+use std::collections::BTreeSet;
+
 use forklog_core::{Error, Result};
 
 pub type Path = Vec<u8>;
@@ -47,6 +49,11 @@ pub fn split(path: &[u8]) -> Option<(&[u8], &[u8])> {
 /// The directories above a path, nearest first, ending with the root.
 pub fn parents(path: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::successors(Some(path), |path| Some(split(path)?.0)).skip(1)
+}
+
+/// Whether it is one of the `paths`, or lies under one.
+pub fn is_within(paths: &BTreeSet<Path>, path: &[u8]) -> bool {
+    paths.contains(path) || parents(path).any(|dir| paths.contains(dir))
 }
 
 /// The rest of `path`, if it lies under `dir`.

@@ -16,7 +16,7 @@ use futures::future::ok;
 use crate::databases::Databases;
 use crate::git::{Git, Status};
 use crate::globs::{Globs, quote};
-use crate::path::{Path, join, parents};
+use crate::path::{Path, is_within, join, parents};
 use crate::row::{Outcome, Rows, Side};
 use crate::structure::orphans;
 use crate::table::Table;
@@ -162,10 +162,6 @@ async fn settle_unit(
         top.winner.get_or_insert(Side::Target);
     }
     Ok(())
-}
-
-fn is_within(dirs: &BTreeSet<Path>, path: &[u8]) -> bool {
-    dirs.contains(path) || parents(path).any(|dir| dirs.contains(dir))
 }
 
 /// The scratch directory that holds a scratch path, or else that path.
