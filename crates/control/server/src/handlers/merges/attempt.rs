@@ -1,12 +1,11 @@
-//! The merges of one call in the ledger, under one upload. If it is dropped, it leaves only that upload for the
-//! collector.
+//! The merges of one call in the ledger. If it is dropped, it leaves only its uploads for the collector.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use forklog_core::{Epoch, Error, Result, SessionId, Snapshot};
+use forklog_core::{Epoch, Error, Result, SessionId, Snapshot, UploadId};
 use forklog_ledger::history::{self, MergeRecord};
 use forklog_ledger::keys::IdempotencyKey;
 use forklog_ledger::pins::{self, Held};
@@ -50,11 +49,11 @@ pub struct Shared {
     /// Counts its reads and writes, which tells its caller that it is not stuck.
     progress: Arc<AtomicU64>,
     pub chunks: Chunks,
-    /// Holds both sides and their ancestors. Its opening is staged, but may not be durable yet.
+    /// Holds what the merges read of the target's family. Its opening is staged, but may not be durable yet.
     pub work: Work,
     pub sources: Vec<Source>,
     /// Holding one in another family takes several commits, which a second plan is spared.
-    pub ancestors: Mutex<BTreeMap<Point, State>>,
+    pub ancestors: Mutex<BTreeMap<(UploadId, Point), State>>,
     /// Names the packs of every try.
     pub writer: PackWriter,
     /// Ends once the opening of `work` is durable. It does not wait for what was staged later, such
@@ -64,6 +63,9 @@ pub struct Shared {
 
 pub struct Source {
     pub held: Held,
+    /// Pins a source of another family, and its ancestors. The holds of one upload share a row,
+    /// which siblings would race for, and which any one link would keep whole.
+    pub pinning: Option<Work>,
     /// The exclusions of older links whose records do not show that the caller gave every glob.
     pub doubted: Mutex<BTreeSet<Exclusion>>,
 }
@@ -102,12 +104,17 @@ impl Attempt {
             let point = sessions::get(&txn, at.session).await?.resolve(at.when)?;
             held.insert(index, pins::hold(&mut txn, work.id, point).await?);
         }
+        let mut pinning = BTreeMap::new();
+        for (index, _) in &far {
+            pinning.insert(*index, leader.open_work(&mut txn, into.family).await?);
+        }
         let opened = if far.is_empty() {
             // Nothing is answered or stored before this is durable, so it can go with the record.
             txn.stage_unsent()?.durable().boxed().shared()
         } else {
             txn.commit().await?;
-            let holds = Vec::from_iter(far.iter().map(|(_, at)| leader.hold_at(&work, *at)));
+            let holds =
+                Vec::from_iter(far.iter().map(|(index, at)| leader.hold_at(&pinning[index], *at)));
             let holds = future::try_join_all(holds).await?;
             held.extend(far.iter().map(|(index, _)| *index).zip(holds));
             future::ok(()).boxed().shared()
@@ -122,7 +129,11 @@ impl Attempt {
         let chunks = leader.node.chunks.counting(progress.clone());
         let base = Tree::open(chunks.clone(), &Snapshot::of_root(target.base_root));
         let policy = policy.for_base(&base).await?;
-        let sources = held.into_values().map(|held| Source { held, doubted: Mutex::default() });
+        let sources = held.into_iter().map(|(index, held)| Source {
+            held,
+            pinning: pinning.remove(&index),
+            doubted: Mutex::default(),
+        });
         let shared = Shared {
             leader,
             dry_run,
@@ -141,7 +152,14 @@ impl Attempt {
     /// The merge of the source with that index into the target as the ledger has it.
     pub fn draft(&self, index: usize) -> Draft {
         let (shared, target) = (self.shared.clone(), self.target.clone());
-        Draft { shared, index, target, pending_links: Vec::new(), idle_since: self.idle_since }
+        Draft {
+            shared,
+            index,
+            target,
+            pending_links: Vec::new(),
+            fetched: Arc::default(),
+            idle_since: self.idle_since,
+        }
     }
 
     /// Holds the target as it is now.
@@ -175,12 +193,13 @@ impl Attempt {
             return Ok(None);
         }
         leader.check_unheld(&session).await?;
-        for (prepared, Source { held: source, .. }) in merges.into_iter().zip(sources) {
+        for (prepared, Source { held: source, pinning, .. }) in merges.into_iter().zip(sources) {
             let Prepared { merged, is_new, change, exclusion, left_behind, .. } = prepared;
             if merged.applied && is_new {
+                uploads::opened(&txn, work.id).await?;
                 leader.vacate(&mut txn, &mut session).await?;
                 let record = MergeRecord {
-                    upload: work.id,
+                    upload: pinning.as_ref().unwrap_or(work).id,
                     source: source.point,
                     source_depth: source.depth,
                     change,
@@ -198,7 +217,9 @@ impl Attempt {
         if !dry_run {
             answer::record(&mut txn, call_key, answer);
         }
-        uploads::close(&mut txn, work.id).await?;
+        for work in Vec::from_iter(sources.iter().flat_map(|it| &it.pinning).chain([work])) {
+            uploads::close(&mut txn, work.id).await?;
+        }
         txn.stage().map(Some)
     }
 

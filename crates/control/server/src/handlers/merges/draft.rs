@@ -13,11 +13,12 @@ use forklog_ledger::pins::Held;
 use forklog_merge::{Action, Inputs, LeftBehind, Link, Plan, Rewrite, choose_stamp, newest_time};
 use forklog_protocol::api::{FilePath, MergePolicy, Merged, Point};
 use forklog_tree::Tree;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::answer::{self, Encoded};
 use super::attempt::{Shared, Source};
-use super::lineage::{Searches, state};
+use super::lineage::{Fetched, Searches, state};
 
 /// Enough for a merge of a thousand files, and little enough to start beside large jobs.
 const START_BYTES: u64 = 8 << 20;
@@ -42,6 +43,8 @@ pub struct Draft {
     pub target: Held,
     /// The target's links to the call's earlier sources, which the ledger does not have yet.
     pub pending_links: Vec<Link>,
+    /// What the last search read from other shards. A later state of the target may need newer links.
+    pub fetched: Arc<Mutex<Fetched>>,
     /// Nothing has run in the target since then, and the source's files are older.
     pub idle_since: Instant,
 }

@@ -22,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::attempt::{Shared, Source};
 use super::draft::Draft;
 use crate::ShardLeader;
+use crate::soft_state::Work;
 
 /// Enough for a thousand plain links, and within what a merge reserves at its start.
 const FIRST_LINKS_BYTES: u64 = 512 << 10;
@@ -104,11 +105,22 @@ async fn origin_of(view: &View, point: Point) -> Result<Option<Point>> {
     Ok(links.first().filter(|link| link.depth == link.to_depth + 1).map(|link| link.to))
 }
 
+/// Links of other shards. Each answer has all that it leads to and the earliest stands, so the
+/// collector may move links between two answers. Without it, each source of a batch would fetch the
+/// links of all the earlier ones again.
+#[derive(Default)]
+pub struct Fetched {
+    links: BTreeMap<SessionId, Vec<Link>>,
+    bytes: u64,
+}
+
 /// The graph as one search sees it.
 struct Ledgers<'a> {
     leader: &'a ShardLeader,
     own: View,
-    others: Mutex<BTreeMap<SessionId, Vec<Link>>>,
+    others: Mutex<Fetched>,
+    /// Where `others` came from, and goes back to.
+    kept: &'a Mutex<Fetched>,
     job: &'a Reservation,
     /// What `job` is charged for `others`.
     charged: AtomicU64,
@@ -120,6 +132,12 @@ struct Ledgers<'a> {
 impl Drop for Ledgers<'_> {
     fn drop(&mut self) {
         self.job.refund(*self.charged.get_mut());
+        let mut others = std::mem::take(self.others.get_mut());
+        others.bytes += *self.charged.get_mut();
+        // No job pays for them between searches.
+        if others.bytes <= FIRST_LINKS_BYTES {
+            *self.kept.lock() = others;
+        }
     }
 }
 
@@ -176,15 +194,15 @@ impl Ledgers<'_> {
         if session.shard() == self.leader.shard.id() {
             return Ok(convert(history::last_links(&self.own, point).await?));
         }
-        if !self.others.lock().contains_key(&session) {
+        if !self.others.lock().links.contains_key(&session) {
             let below = self.links_below(session).await?;
             let mut others = self.others.lock();
             for (session, links) in below {
-                others.entry(session).or_insert_with(|| convert(links));
+                others.links.entry(session).or_insert_with(|| convert(links));
             }
         }
         let others = self.others.lock();
-        Ok(last_links_among(others.get(&session).map_or(&[], |it| it), point.position))
+        Ok(last_links_among(others.links.get(&session).map_or(&[], |it| it), point.position))
     }
 }
 
@@ -217,13 +235,14 @@ pub struct Searches<'a> {
 impl Searches<'_> {
     fn graph(&self) -> Ledgers<'_> {
         let Self { draft, job } = self;
-        let (leader, Source { held: source, doubted }) = (&draft.shared.leader, draft.source());
+        let (leader, Source { held: source, doubted, .. }) = (&draft.shared.leader, draft.source());
         let pending_links = &draft.pending_links;
         let (own, tips) = (leader.shard.view(), [source.point, draft.target.point]);
         Ledgers {
             leader,
             own,
-            others: Mutex::default(),
+            others: Mutex::new(std::mem::take(&mut *draft.fetched.lock())),
+            kept: &draft.fetched,
             job,
             charged: 0.into(),
             tips,
@@ -243,13 +262,15 @@ impl Ancestry for Searches<'_> {
         let (tips, graph, mut states) = ([source, &self.draft.target], self.graph(), Vec::new());
         for point in newest_common_ancestors(&graph, graph.tips, ignored, met).await? {
             let tip = tips.into_iter().find(|tip| tip.point == point);
-            let known = tip.map(state).or_else(|| ancestors.lock().get(&point).cloned());
+            let Draft { shared, index, .. } = self.draft;
+            let key = (shared.holder_of(*index, point).id, point);
+            let known = tip.map(state).or_else(|| ancestors.lock().get(&key).cloned());
             let state = match known {
                 Some(state) => state,
                 // This takes a lock, so it must not wait for a thread that is busy with trees.
-                None => on_own_task(self.draft.shared.clone().hold(point)).await?,
+                None => on_own_task(shared.clone().hold(*index, point)).await?,
             };
-            ancestors.lock().insert(point, state.clone());
+            ancestors.lock().insert(key, state.clone());
             states.push(state);
         }
         if states.is_empty() {
@@ -269,10 +290,16 @@ impl Ancestry for Searches<'_> {
 }
 
 impl Shared {
-    async fn hold(self: Arc<Self>, point: Point) -> Result<State> {
+    /// The work that holds an ancestor for the source with that index.
+    fn holder_of(&self, index: usize, point: Point) -> &Work {
+        let is_far = point.session.family != self.work.id.family;
+        self.sources[index].pinning.as_ref().filter(|_| is_far).unwrap_or(&self.work)
+    }
+
+    async fn hold(self: Arc<Self>, index: usize, point: Point) -> Result<State> {
         if point.session.family != self.work.id.family {
             self.leader.shard.settled().await?;
-            return Ok(state(&self.leader.hold_point(&self.work, point).await?));
+            return Ok(state(&self.leader.hold_point(self.holder_of(index, point), point).await?));
         }
         let mut txn = self.leader.begin_on(point.session).await?;
         let held = pins::hold(&mut txn, self.work.id, point).await?;
