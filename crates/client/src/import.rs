@@ -97,15 +97,15 @@ impl Client {
             return Ok(base);
         };
         let now = match (read.get().and_then(|files| files.get()), kind) {
-            (Some(files), _) => *files,
+            (Some(files), _) => vec![*files],
             // A script may remove what it has imported, and then be run again.
-            (None, _) if path.try_exists().is_ok_and(|exists| !exists) => first,
-            (None, Source::Directory) => forklog_disk::digest_directory(&path).await?,
+            (None, _) if path.try_exists().is_ok_and(|exists| !exists) => vec![first],
+            (None, Source::Directory) => forklog_disk::digests_of_directory(&path).await?,
             (None, Source::Image(selection)) => {
-                forklog_disk::digest_image(&path, selection).await?
+                forklog_disk::digests_of_image(&path, selection).await?
             }
         };
-        if now != first {
+        if !now.contains(&first) {
             let message = format!("this key made base {base} when {path:?} held other files");
             return Err(Error::new(ErrorKind::KeyReused, message)
                 .with_hint("give each import a key of its own"));

@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use forklog_client::Import;
-use forklog_core::Result;
+use forklog_core::{ErrorKind, Result};
 use forklog_disk::{GitOwner, Platform, Selection};
 use forklog_protocol::api::{Imported, Owner};
 use forklog_tree::FixedPath;
@@ -73,14 +73,22 @@ impl ImportArgs {
         let dir = self.dir.unwrap_or_default();
         let import = async |key| {
             let import = Import { key: Some(key), ..import };
-            match self.oci.as_deref().map(path_and_tag) {
-                Some((path, tag)) => {
-                    let selection =
-                        Selection { tag: tag.map(str::to_owned), platform: self.platform };
-                    client.import_image(path, &selection, import).await
-                }
-                None => client.import(&dir, import).await,
+            let Some(oci) = &self.oci else { return client.import(&dir, import).await };
+            let attempt = async |(path, tag): (&Path, Option<&str>)| {
+                let (tag, platform) = (tag.map(str::to_owned), self.platform.clone());
+                client.import_image(path, &Selection { tag, platform }, import.clone()).await
+            };
+            if let Some(reading) = readings(oci).find(|(path, _)| path.exists()) {
+                return attempt(reading).await;
             }
+            // The image is gone, so only the key's first use can tell where its path ended.
+            let mut outcome = attempt((oci, None)).await;
+            for reading in Vec::from_iter(readings(oci).skip(1)) {
+                if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::KeyReused) {
+                    outcome = attempt(reading).await;
+                }
+            }
+            outcome
         };
         let base = self.key.with(import).await;
         bar.finish_and_clear();
@@ -99,14 +107,13 @@ impl ImportArgs {
     }
 }
 
-/// Both a path and a tag may have colons, so the path is the longest start that exists.
-fn path_and_tag(text: &Path) -> (&Path, Option<&str>) {
+/// Each way to take it for a path and a tag, the longest path first. Both may have colons.
+fn readings(text: &Path) -> impl Iterator<Item = (&Path, Option<&str>)> {
     let bytes = text.as_os_str().as_bytes();
     let split = |at: usize| {
-        let (path, tag) =
-            (Path::new(OsStr::from_bytes(&bytes[..at])), str::from_utf8(&bytes[at + 1..]));
-        Some((path, Some(tag.ok()?))).filter(|_| path.exists())
+        let tag = str::from_utf8(&bytes[at + 1..]).ok()?;
+        Some((Path::new(OsStr::from_bytes(&bytes[..at])), Some(tag)))
     };
     let colons = (0..bytes.len()).rev().filter(|&at| bytes[at] == b':');
-    colons.filter(|_| !text.exists()).find_map(split).unwrap_or((text, None))
+    [(text, None)].into_iter().chain(colons.filter_map(split))
 }

@@ -13,12 +13,12 @@ use forklog_core::{ChunkRef, Error, Reservation, Result, Timestamp, compute};
 use forklog_git::Hash;
 use futures::TryStreamExt;
 
-use super::digest::{self, DirectoryDigest};
+use super::digest::{DirectoryDigest, PartDigest};
 use super::draft::Draft;
 use super::finish::{self, Contents, Replacements};
 use super::git_index::{GitOwner, Tracked};
 use super::root::{Place, Root};
-use super::scan::{Found, scan, xattrs_of};
+use super::scan::{Found, changed, scan, xattrs_of};
 use super::sharing::{Catalog, Digest, SAMPLES, Shared, samples};
 use super::{Attributes, BATCH_BYTES, OnProgress, Progress, Xattrs};
 use super::{batches, can_hold, in_parallel};
@@ -64,8 +64,7 @@ pub async fn import(dir: &Path, writer: &PackWriter, options: ImportOptions) -> 
         scan(&root, options.verbatim.clone()),
         Shared::new(&options, writer.chunks(), &job)
     )?;
-    let (mut digest, (mut draft, inodes)) =
-        compute(move || (DirectoryDigest::of_names(&found), draft_of(found))).await;
+    let (mut digest, mut draft, inodes) = compute(move || DirectoryDigest::begin(found)).await;
     let source = Arc::new(Source { root, inodes });
     let samples = source.samples().await?;
     let (replacements, ()) = futures::try_join!(
@@ -223,11 +222,25 @@ impl Part {
         self.range.end - self.range.start
     }
 
+    fn is_all_of(&self, found: &Found) -> bool {
+        found.data == [self.range.clone()]
+    }
+
+    /// A write through a mapping moves none of a file's times. But two reads of all of it, one after
+    /// the other, agree only on what it held between them.
+    fn read_again(&self, file: &File) -> io::Result<Vec<u8>> {
+        let mut data = vec![0; self.len() as usize];
+        file.read_exact_at(&mut data, self.range.start).map(|()| data)
+    }
+
     /// Fills `data`. With a file's first part, it returns those of its xattrs that the scan left.
     pub fn read(&self, found: &Found, place: Place, data: &mut [u8]) -> io::Result<Xattrs> {
         let start = self.range.start;
         found.with_file(place, |file: &File| {
             file.read_exact_at(data, start)?;
+            if self.is_all_of(found) && self.read_again(file)? != *data {
+                return Err(changed());
+            }
             if found.xattrs.is_none() && start == 0 { xattrs_of(file) } else { Ok(Xattrs::new()) }
         })
     }
@@ -253,10 +266,10 @@ async fn store_data(
     let read = move |parts| read_parts(&reader, &replacements, &known, parts);
     let mut read = in_parallel(batches(parts, Part::len), read);
     let mut written = Known::new();
-    let mut items = Vec::new();
+    let (mut items, mut read_once) = (Vec::new(), Vec::new());
     while let Some(batch) = read.try_next().await? {
-        for (part, pieces, xattrs, part_digest) in batch {
-            digest.add_part(&part_digest);
+        for (part, pieces, xattrs, part_digest, hash) in batch {
+            digest.add_part(part_digest);
             let (ino, mut offset) = (part.ino, part.range.start);
             let xattr = |(name, value)| (Key::Xattr { ino, name }.encode(), value);
             items.extend(xattrs.into_iter().filter(|it| can_hold(Kind::File, it)).map(xattr));
@@ -267,14 +280,34 @@ async fn store_data(
             }
             progress.files += u64::from(part.is_last);
             progress.bytes += part.len();
+            let is_last = part.is_last;
+            read_once.extend(hash.map(|hash| (part, hash)));
+            if is_last && !read_once.is_empty() {
+                require_same_again(source.clone(), std::mem::take(&mut read_once)).await?;
+            }
         }
         options.progress.iter().for_each(|report| report(progress));
     }
     Ok(items)
 }
 
-/// A part's pieces, what [`Part::read`] returned, and its digest.
-type Read = (Part, Vec<Piece>, Xattrs, Digest);
+/// For a file of several parts, once all have been read.
+async fn require_same_again(source: Arc<Source>, parts: Vec<(Part, blake3::Hash)>) -> Result<()> {
+    let compare = move |parts: Vec<(Part, blake3::Hash)>| {
+        let mut cursor = source.root.cursor();
+        parts.iter().try_for_each(|(part, hash)| {
+            let found = source.found(part.ino);
+            let compare = |file: &File| {
+                (blake3::hash(&part.read_again(file)?) == *hash).then_some(()).ok_or_else(changed)
+            };
+            cursor.at(&found.location, |place| found.with_file(place, compare))
+        })
+    };
+    in_parallel(batches(parts, |(part, _)| part.len()), compare).try_collect().await
+}
+
+/// A part's pieces, what [`Part::read`] returned, its digest, and its hash if it has to be read again.
+type Read = (Part, Vec<Piece>, Xattrs, PartDigest, Option<blake3::Hash>);
 
 fn read_parts(
     source: &Source,
@@ -287,9 +320,10 @@ fn read_parts(
     let read = |part: Part| {
         let (found, data) = (source.found(part.ino), &mut buffer[..part.len() as usize]);
         let xattrs = cursor.at(&found.location, |place| part.read(found, place, data))?;
-        let digest = digest::of_part(&part, data, &xattrs);
+        let digest = PartDigest::new(&part, found, data, &xattrs);
         let pieces = if replacements.contains_key(&part.ino) { vec![] } else { cutter.cut(data) };
-        Ok((part, pieces, xattrs, digest))
+        let hash = (!part.is_all_of(found)).then(|| blake3::hash(data));
+        Ok((part, pieces, xattrs, digest, hash))
     };
     parts.into_iter().map(read).collect()
 }

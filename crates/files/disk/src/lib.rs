@@ -27,13 +27,13 @@ use futures::{Stream, StreamExt, stream};
 use tokio::sync::Semaphore;
 
 pub use archive::{ArchiveOptions, ArchivePlan, digest_archive, import_archive};
-pub use digest::digest_directory;
+pub use digest::digests_of_directory;
 pub use export::{ExportOptions, Exported, export};
 pub use git_index::GitOwner;
 pub use image::{
     Claims, DOCUMENT_BYTES_MAX, INDEX_TYPES, MANIFEST_TYPES, RemoteImage, Repository, layers_of,
 };
-pub use image::{Platform, Selection, digest_image, import_image, import_image_archive};
+pub use image::{Platform, Selection, digests_of_image, import_image, import_image_archive};
 pub use import::{ImportOptions, import};
 pub use remove::remove_tree;
 pub use sharing::{Catalog, Digest};

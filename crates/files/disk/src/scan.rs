@@ -287,8 +287,12 @@ fn require_unchanged(now: &fs::Stat, identity: (u64, u64), inode: &Inode) -> io:
     let has_size = kind != Kind::File || now.st_size as u64 == size;
     match has_size && (now.st_dev, now.st_ino) == identity && times == [mtime, ctime] {
         true => Ok(()),
-        false => Err(io::Error::other("it changed during the import")),
+        false => Err(changed()),
     }
+}
+
+pub(super) fn changed() -> io::Error {
+    io::Error::other("it changed during the import")
 }
 
 #[cfg(test)]

@@ -16,6 +16,8 @@ use forklog_tree::{FixedPath, Ino, Kind};
 /// A larger file in `bin` is a program, and no script that an installer wrote.
 const SCRIPT_BYTES_MAX: u64 = 64 << 10;
 const READS_AT_ONCE: usize = 32;
+/// A project's own scripts may lie beside those of its environment, and name the machine's Python.
+const SYSTEM_BINS: [&[u8]; 3] = [b"/bin/", b"/usr/bin/", b"/usr/local/bin/"];
 
 /// A kind of file that records a path.
 #[derive(Clone, Copy, PartialEq)]
@@ -90,13 +92,25 @@ impl Record {
         let from_slash = &line[line.iter().position(|&byte| byte == b'/')?..];
         let quoted = from_slash.split(|byte| b"\"'".contains(byte)).next()?;
         match self {
+            // The import is the environment itself, so no ending tells its path from another.
+            Self::Script if env.is_empty() && has(line, b"VIRTUAL_ENV=") => {
+                let starts = [&b"VIRTUAL_ENV=/"[..], b"VIRTUAL_ENV=\"/", b"VIRTUAL_ENV='/"];
+                starts.iter().any(|start| has(line, start)).then(|| quoted.to_vec())
+            }
             Self::Script if has(line, b"VIRTUAL_ENV=") => {
                 let is_env = |it: &&[u8]| it.strip_suffix(env).is_some_and(|it| it.ends_with(b"/"));
                 Some(quoted).filter(is_env).map(Vec::from)
             }
             // For a long path or one with a space, pip writes a shell script that starts Python.
             Self::Script if line.starts_with(b"#!") || line.starts_with(b"'''exec'") => {
-                has(quoted, &[b"/", env, b"/bin/python"].concat()).then(|| quoted.to_vec())
+                let is_own = match env {
+                    [] => {
+                        has(quoted, b"/bin/python")
+                            && !SYSTEM_BINS.iter().any(|it| quoted.starts_with(it))
+                    }
+                    _ => has(quoted, &[b"/", env, b"/bin/python"].concat()),
+                };
+                is_own.then(|| quoted.to_vec())
             }
             Self::SearchPath if line == from_slash => {
                 let is_dir = |(_, ino): &(_, Ino)| draft.kind(*ino) == Kind::Directory;

@@ -62,7 +62,8 @@ pub async fn import_image(
     match Layout::open(path).await? {
         Ok(layout) => {
             let image = manifest::read(&layout, selection).await?;
-            options.files_read.get_or_init(|| digest_of(&image));
+            let digest = digest_of(&layout, &image).await?;
+            options.files_read.get_or_init(|| digest);
             build(layout, image, Layers::new(&options, writer, job).await?, &options).await
         }
         Err(stream) => {
@@ -75,16 +76,26 @@ pub async fn import_image(
     }
 }
 
-/// What [`import_image`] would give as [`ImportOptions::files_read`]. It stores nothing.
-pub async fn digest_image(path: &Path, selection: &Selection) -> Result<Digest> {
+/// What [`import_image`] would give as [`ImportOptions::files_read`], in each release that recorded
+/// one. It stores nothing.
+pub async fn digests_of_image(path: &Path, selection: &Selection) -> Result<Vec<Digest>> {
     match Layout::open(path).await? {
-        Ok(layout) => Ok(digest_of(&manifest::read(&layout, selection).await?)),
-        Err(stream) => crate::digest_archive(stream, &Reservation::unlimited()).await,
+        Ok(layout) => {
+            let image = manifest::read(&layout, selection).await?;
+            Ok(vec![digest_of(&layout, &image).await?, digest_of_names(&image)])
+        }
+        Err(stream) => Ok(vec![crate::digest_archive(stream, &Reservation::unlimited()).await?]),
     }
 }
 
-/// A configuration is named by its own digest.
-fn digest_of(image: &Image) -> Digest {
+/// A saved image may give its configuration any name, so its bytes count too.
+async fn digest_of(layout: &Layout, image: &Image) -> Result<Digest> {
+    let configuration = layout.document(&image.config_name).await?.unwrap_or_default();
+    Ok(blake3::keyed_hash(&digest_of_names(image), &configuration).into())
+}
+
+/// This is all that 0.6 recorded.
+fn digest_of_names(image: &Image) -> Digest {
     let mut hasher = blake3::Hasher::new();
     for layer in &image.layers {
         hasher.update(&layer.diff_id);
