@@ -86,6 +86,11 @@ pub fn has_shared_mapping(thread: u32, number: u64) -> Option<bool> {
     }))
 }
 
+/// Whether the two are seen to be threads of one process.
+pub fn are_siblings(thread: u32, other: u32) -> bool {
+    path_of_thread(thread, &format!("../{other}")).is_some_and(|path| fs::metadata(path).is_ok())
+}
+
 fn read_of_thread(thread: u32, file: &str) -> Option<Vec<u8>> {
     fs::read(path_of_thread(thread, file)?).ok()
 }

@@ -16,12 +16,15 @@ use tokio::time::{Instant, sleep};
 
 use crate::fault::{Fault, Outcome, RETRY_PAUSE, ensure, is_passing, persist_call};
 use crate::read_ahead::Streams;
-use crate::save::{Purpose, Saver, Touches};
+use crate::save::{ORPHAN_ROOM_TIMEOUT, Purpose, Saver, Touches};
 use crate::txn::{Plan, Txn};
 use crate::view::{Step, View};
 use crate::{
     Charge, Damage, Errno, FsResult, LastSave, Limits, Mounted, Resources, Space, WorkspaceState,
 };
+
+/// How often a change that passes the quota looks whether removed files have given their room back.
+const QUOTA_PAUSE: Duration = Duration::from_millis(2);
 
 /// The files of one lease. Clones share them.
 ///
@@ -338,11 +341,12 @@ impl Workspace {
         let saver = self.saver.as_ref().ok_or(Errno::ROFS)?;
         let resources = &*saver.resources;
         let plan = |view| plan(Txn::new(view, resources.now(), saver.upload, &resources.limits));
+        let mut over_quota_since = None;
         loop {
             saver.admit(touches).await;
             self.check_alive()?;
             let view = self.shared.view();
-            let rotations = view.rotations;
+            let (rotations, had_orphans) = (view.rotations, view.has_orphans());
             let mut planned = plan(view.clone()).await;
             if planned.is_ok() {
                 let writing = self.shared.write_lock.lock().await;
@@ -367,7 +371,13 @@ impl Workspace {
                     return saver.apply(steps).map(|()| answer);
                 }
             }
-            if let Err(fault) = planned {
+            // A removed file counts until the kernel forgets it, which is a moment after its close.
+            if matches!(planned, Err(Fault::Refused(Errno::DQUOT)))
+                && had_orphans
+                && over_quota_since.get_or_insert_with(Instant::now).elapsed() < ORPHAN_ROOM_TIMEOUT
+            {
+                Box::pin(sleep(QUOTA_PAUSE)).await;
+            } else if let Err(fault) = planned {
                 self.wait_out(fault, rotations).await?;
             }
         }

@@ -14,6 +14,7 @@ mod notices;
 mod operations;
 mod polling;
 mod reader;
+mod removals;
 mod set_ids;
 mod waiting;
 
@@ -30,6 +31,7 @@ use tokio_util::sync::CancellationToken;
 use self::life::State;
 use self::notices::Notices;
 use self::operations::Operation;
+use self::removals::Removals;
 use self::set_ids::SetIds;
 use self::waiting::Waiting;
 use crate::fuse::abi::{self, Args, InHeader, WriteKind, opcode};
@@ -70,6 +72,7 @@ pub struct Connection {
     pub alias_names: AliasNames,
     pub evictors: Evictors,
     notices: Notices,
+    pub removals: Removals,
     set_ids: SetIds,
     pub git_hook: GitHook,
     pub write_order: WriteOrder,
@@ -119,6 +122,7 @@ impl Connection {
             hears_syncfs: AtomicBool::default(),
             takes_no_pages: CancellationToken::new(),
             notices: Notices::default(),
+            removals: Removals::default(),
             set_ids: SetIds::default(),
             git_hook: GitHook::default(),
             waiting: Waiting::default(),
@@ -244,6 +248,7 @@ impl Connection {
             if let (true, Some(files)) = (lookups.remove(ino, count), &workspace) {
                 files.forget(ino);
                 self.stale.forget(ino);
+                self.removals.forget(ino);
                 self.truncations.forget(node);
             }
         }

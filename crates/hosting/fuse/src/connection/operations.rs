@@ -40,6 +40,7 @@ impl Operation<'_> {
         let Self { connection, header, args, files } = self;
         let Connection { device, notices, .. } = &**connection;
         notices.note_request(header);
+        connection.removals.note_request(header);
         if let Some(answer) = connection.answer_eviction(header, args, files).await {
             return answer;
         }
@@ -103,7 +104,11 @@ impl Operation<'_> {
                 let attr = files.link(ino_of(self.args.take()?), ino, self.args.name()?).await?;
                 self.entry(attr)
             }
-            opcode::UNLINK => files.unlink(ino, self.args.name()?).await.and(DONE),
+            opcode::UNLINK => {
+                let name = self.args.name()?;
+                self.connection.removals.begin(files.lookup(ino, name).await?, self.header.thread);
+                files.unlink(ino, name).await.and(DONE)
+            }
             opcode::RMDIR => files.rmdir(ino, self.args.name()?).await.and(DONE),
             opcode::RENAME | opcode::RENAME2 => self.rename().await,
 
@@ -166,7 +171,13 @@ impl Operation<'_> {
         }
         let get = || self.files.getattr(self.ino());
         let look = || async { get().await.map(|attr| (attr, Some(attr.size))) };
-        self.connection.in_step_with_kernel(self.header, look).await
+        let attr = self.connection.in_step_with_kernel(self.header, look).await?;
+        self.guard_answer(attr.ino);
+        Ok(attr)
+    }
+
+    fn guard_answer(&self, ino: u64) {
+        self.connection.removals.guard_answer(&self.connection.device, ino);
     }
 
     fn caller(&self) -> Owner {
@@ -193,6 +204,7 @@ impl Operation<'_> {
             let absent = abi::EntryOut { entry_valid: FOREVER_SECONDS, ..Default::default() };
             return answer_with(absent);
         };
+        self.guard_answer(attr.ino);
         self.entry(attr)
     }
 
@@ -224,10 +236,11 @@ impl Operation<'_> {
         };
         let (from, to) = ((self.ino(), self.args.name()?), (ino_of(new_dir), self.args.name()?));
         let moved = self.files.lookup(from.0, from.1).await?;
-        let exchanged = match mode {
-            RenameMode::Exchange => self.files.lookup(to.0, to.1).await?,
-            _ => None,
+        let (exchanged, replaced) = match (mode, self.files.lookup(to.0, to.1).await?) {
+            (RenameMode::Exchange, other) => (other, None),
+            (_, other) => (None, other),
         };
+        self.connection.removals.begin(replaced, self.header.thread);
         self.files.rename(from, to, mode).await?;
         for (moved, into) in [(moved, to.0), (exchanged, from.0)] {
             let into = (from.0 != to.0).then_some(into);
@@ -269,6 +282,7 @@ impl Operation<'_> {
         let after = self.connection.cookies.lock().name_of(offset)?;
         let from = after.as_deref().map_or(ListFrom::Cookie(offset), ListFrom::Name);
         self.files.read_dir(self.ino(), from, take).await?;
+        listed.iter().for_each(|ino| self.guard_answer(*ino));
         let mut lookups = self.connection.lookups.lock();
         listed.into_iter().for_each(|ino| lookups.add(ino));
         Ok(vec![listing.into()])

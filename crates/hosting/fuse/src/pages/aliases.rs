@@ -169,6 +169,7 @@ impl Connection {
         let ino = name.and_then(|it| it.split_once('.')?.0.parse().ok()).ok_or(Errno::NOENT)?;
         let attr = files.getattr(ino).await?;
         self.lookups.lock().add(ino);
+        self.removals.guard_answer(&self.device, attr.ino);
         answer_with(abi::EntryOut { entry_valid: 0, ..entry_out(attr) })
     }
 }

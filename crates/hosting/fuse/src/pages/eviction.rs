@@ -103,6 +103,7 @@ impl Connection {
                 Box::pin(self.evict_locked(ino)).await;
                 Some(files.getattr(ino).await.and_then(|attr| {
                     self.stale.note_unwritable(ino);
+                    self.removals.guard_answer(&self.device, attr.ino);
                     answer_with(abi::AttrOut { attr: entry_out(attr).attr, ..Default::default() })
                 }))
             }

@@ -4,9 +4,9 @@
 //! from its cache. So it may not cache the attributes of a file that can be mapped for writing, and
 //! before we give them, the mount's dirty pages are written back, which dates their files.
 //!
-//! Most such files are never mapped, and must not pay for a write-back. So a thread that opened the
-//! file is answered at once, as POSIX allows until its `msync`. For any other we first look whether an
-//! opener has a mapping. And a file that is asked about without pause is cached for one clock tick.
+//! Most such files are never mapped, and must not pay for a write-back. So we first look whether an
+//! opener has a mapping. For a thread that opened the file, its own process does not count, as POSIX
+//! allows until its `msync`. And a file that is asked about without pause is cached for one tick.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -19,7 +19,7 @@ use crate::connection::Connection;
 use crate::fuse::abi::{self, InHeader};
 use crate::fuse::{FOREVER_SECONDS, ino_of, node_of};
 use crate::mount::blocking;
-use crate::procfs::has_shared_mapping;
+use crate::procfs::{are_siblings, has_shared_mapping};
 
 /// A file with more threads that opened it forgets the earliest, and then counts as mapped.
 const OPENERS_MAX: usize = 64;
@@ -95,16 +95,26 @@ impl Connection {
         if !self.may_have_stores(header.node) || self.is_self_call(header) {
             return Ok(());
         }
-        let openers = match self.mapped_times.0.lock().get(&header.node) {
-            Some(file) if file.openers.contains(&header.thread) => return Ok(()),
-            file => file.filter(|it| it.has_all_openers).map(|it| it.openers.clone()),
+        let asker = header.thread;
+        let known = |it: &Watched| {
+            (it.has_all_openers || it.openers.contains(&asker)).then(|| it.openers.clone())
         };
+        let openers = self.mapped_times.0.lock().get(&header.node).and_then(known);
         if let Some(openers) = openers {
+            let has_opened = openers.contains(&asker);
+            if openers == [asker] {
+                return Ok(());
+            }
             let Attr { number, size: 1.., .. } = files.getattr(ino_of(header.node)).await? else {
                 return Ok(());
             };
-            // An opener that has ended may have left the file, or its mapping, to another.
-            let may_map = move |opener| has_shared_mapping(opener, number).unwrap_or(true);
+            let is_own =
+                move |opener| has_opened && (opener == asker || are_siblings(asker, opener));
+            // An opener that has ended may have left the file, or its mapping, to another. That doubt
+            // must not cost a database a write-back in every query.
+            let may_map = move |opener| {
+                !is_own(opener) && has_shared_mapping(opener, number).unwrap_or(!has_opened)
+            };
             if !blocking(move || openers.into_iter().any(may_map)).await {
                 return Ok(());
             }

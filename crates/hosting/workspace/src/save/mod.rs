@@ -14,4 +14,4 @@ mod saver;
 mod uploader;
 
 pub use gate::Touches;
-pub use saver::{Purpose, Saver};
+pub use saver::{ORPHAN_ROOM_TIMEOUT, Purpose, Saver};

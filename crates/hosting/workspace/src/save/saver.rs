@@ -36,7 +36,7 @@ const METADATA_BYTES_BEFORE_SAVE: usize = 16 << 20;
 const FLUSHING_DATA_BYTES: u64 = 4 * AHEAD_BYTES as u64;
 /// How long a change waits for orphans to be forgotten. The kernel does that right after a removal,
 /// unless the file is open.
-const ORPHAN_ROOM_TIMEOUT: Duration = Duration::from_secs(1);
+pub const ORPHAN_ROOM_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
