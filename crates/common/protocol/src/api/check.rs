@@ -28,7 +28,7 @@ pub struct Checked {
     pub chunks: u64,
     /// As stored.
     pub bytes: u64,
-    /// Empty if all is well. The check stops at 100.
+    /// Empty if all is well. If the list is cut, its last item is at `more` and says so.
     pub problems: Vec<Problem>,
 }
 

@@ -62,6 +62,7 @@ pub struct Cluster {
     /// The same store.
     pub(crate) watched: Arc<WatchedStore>,
     roster: watch::Sender<Arc<Roster>>,
+    log_bucket: Option<log_bucket::LogBucket>,
     /// Held by the one read that is fetching a revision that a peer mentioned.
     catching_up: tokio::sync::Mutex<()>,
     /// The shards that are known here to have started, which the roster may not list yet.
@@ -105,6 +106,7 @@ impl Cluster {
             store: store.clone(),
             watched: store,
             roster: watch::Sender::new(Arc::new(first_roster)),
+            log_bucket: config.log_bucket.clone(),
             catching_up: Default::default(),
             started: Default::default(),
             listing_started: Default::default(),
@@ -120,8 +122,7 @@ impl Cluster {
         store_check::require_sound_store(&*cluster.store, env).await?;
         if let Some(bucket) = &config.log_bucket {
             store_check::require_sound_store(&*bucket.store, env).await?;
-            bucket.require_owner().await?;
-            bucket.require_mark(&*cluster.store).await?;
+            cluster.require_paired_buckets().await?;
         }
         let arrive = |roster: &mut Roster| {
             let is_earlier_run = |name: &String, member: &mut Member| {
@@ -234,6 +235,13 @@ impl Cluster {
     pub async fn require_roster(&self) -> Result<()> {
         let missing = || forklog_log::lost(format_args!("{} is missing", roster::KEY));
         self.read().await?.map(drop).ok_or_else(missing)
+    }
+
+    /// `Invalid` if a server that started now would not take the two buckets for a pair.
+    pub async fn require_paired_buckets(&self) -> Result<()> {
+        let Some(bucket) = &self.log_bucket else { return Ok(()) };
+        bucket.require_owner().await?;
+        bucket.require_mark(&*self.store).await
     }
 
     /// The shards that this server has found damaged, each with the cause.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::{FamilyId, Result, ShardId};
+use forklog_core::{Error, FamilyId, Result, ShardId};
 use forklog_gc::Effort;
 use forklog_protocol::api::{BASES_SHARD, Collected, Gc};
 use forklog_protocol::{call, while_wanted};
@@ -38,7 +38,17 @@ struct CollectShard {
     shard: ShardId,
     step: Step,
 }
-call!(CollectShard => (Collected, bool), "server/collect", Binary, Admin);
+call!(CollectShard => Round, "server/collect", Binary, Admin);
+
+/// What one step did in a shard.
+#[derive(Default, Serialize, Deserialize)]
+struct Round {
+    collected: Collected,
+    /// Whether another round may free more.
+    has_unpinned: bool,
+    /// The first pass that failed. One damaged family must not keep the space of all the others.
+    failure: Option<Error>,
+}
 
 pub fn register(routes: &mut Routes) {
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), gc);
@@ -48,70 +58,90 @@ pub fn register(routes: &mut Routes) {
 /// One leader runs every copy of the call, in turn, so that the first to answer has freed it all.
 async fn gc(leader: Arc<ShardLeader>, Gc {}: Gc) -> Result<Collected> {
     let _alone = while_wanted(leader.passes.acquire(WHOLE_CLUSTER)).await?;
-    let mut total = Collected::default();
-    let mut swept = Ok(());
+    let shards = leader.node.all_shards().await?;
+    let mut run = Run { node: &leader.node, shards, total: Collected::default(), failure: None };
     for _ in 0..ROUNDS_MAX {
-        match on_every_shard(&leader.node, Step::Sweep, &mut total).await {
-            Ok(false) => break,
-            Ok(true) => {}
-            // One damaged family must not keep the space of all the others.
-            Err(error) => {
-                swept = Err(error);
-                break;
-            }
+        if !run.on_every_shard(Step::Sweep).await {
+            break;
         }
     }
-    let finished = on_every_shard(&leader.node, Step::Finish, &mut total).await;
-    swept.and(finished).map(|_| total)
+    run.on_every_shard(Step::Finish).await;
+    run.failure.map_or(Ok(run.total), Err)
 }
 
-/// Says whether another round may free more.
-async fn on_every_shard(node: &Node, step: Step, total: &mut Collected) -> Result<bool> {
-    let calls = node.all_shards().await?.into_iter().map(|shard| async move {
-        let call = CollectShard { shard, step };
-        persist(|| node.call(shard, &call)).await
-    });
-    let mut unpinned = false;
-    for answer in join_all(calls).await {
-        let (collected, loosened) = answer?;
-        total.bytes_freed += collected.bytes_freed;
-        total.bytes_stored += collected.bytes_stored;
-        total.bytes_live += collected.bytes_live;
-        unpinned |= loosened;
+struct Run<'a> {
+    node: &'a Node,
+    /// Those that have answered so far. One that does not is not waited for in every round.
+    shards: Vec<ShardId>,
+    total: Collected,
+    failure: Option<Error>,
+}
+
+impl Run<'_> {
+    /// Says whether another round may free more.
+    async fn on_every_shard(&mut self, step: Step) -> bool {
+        let (node, mut has_unpinned) = (self.node, false);
+        let calls = std::mem::take(&mut self.shards).into_iter().map(|shard| async move {
+            let call = CollectShard { shard, step };
+            (shard, persist(|| node.call(shard, &call)).await)
+        });
+        for (shard, answer) in join_all(calls).await {
+            self.shards.extend(answer.is_ok().then_some(shard));
+            let round = answer.unwrap_or_else(|it| Round { failure: Some(it), ..Round::default() });
+            self.total.bytes_freed += round.collected.bytes_freed;
+            self.total.bytes_stored += round.collected.bytes_stored;
+            self.total.bytes_live += round.collected.bytes_live;
+            self.failure = self.failure.take().or(round.failure);
+            has_unpinned |= round.has_unpinned;
+        }
+        has_unpinned
     }
-    Ok(unpinned)
 }
 
-async fn collect_shard(leader: Arc<ShardLeader>, call: CollectShard) -> Result<(Collected, bool)> {
-    let freed_before = leader.collector.bytes_freed();
-    let mut collected = Collected::default();
-    let mut unpinned = false;
+async fn collect_shard(leader: Arc<ShardLeader>, call: CollectShard) -> Result<Round> {
+    let (freed_before, mut round) = (leader.collector.bytes_freed(), Round::default());
     match call.step {
         Step::Sweep => {
             let swept = sweep_sessions(&leader, Effort::Thorough, |_| true).await;
-            unpinned = collect_all(&leader, dirty_families(&leader).await?).await?;
-            swept?;
+            round.collect_all(&leader, dirty_families(&leader).await?).await?;
+            round.note(swept.map(|()| false))?;
         }
         Step::Finish => {
             let mut survey = leader.collector.survey(Effort::Thorough).await?;
             if !survey.sparse.is_empty() {
-                collect_all(&leader, Vec::from_iter(survey.sparse)).await?;
+                round.collect_all(&leader, Vec::from_iter(survey.sparse)).await?;
                 survey = leader.collector.survey(Effort::Thorough).await?;
             }
-            (collected.bytes_stored, collected.bytes_live) =
+            (round.collected.bytes_stored, round.collected.bytes_live) =
                 (survey.bytes_stored, survey.bytes_live);
-            collected.bytes_freed = leader.shard.checkpoint().await?;
+            round.collected.bytes_freed = leader.shard.checkpoint().await?;
         }
     }
-    collected.bytes_freed += leader.collector.bytes_freed() - freed_before;
-    Ok((collected, unpinned))
+    round.collected.bytes_freed += leader.collector.bytes_freed() - freed_before;
+    Ok(round)
 }
 
-async fn collect_all(leader: &Arc<ShardLeader>, families: Vec<FamilyId>) -> Result<bool> {
-    let passes =
-        stream::iter(families).map(|family| sweep_family(leader, family, Effort::Thorough));
-    let outcomes: Vec<_> = passes.buffer_unordered(PASSES_AT_ONCE).collect().await;
-    outcomes.into_iter().try_fold(false, |any, loosened| Ok(any | loosened?))
+impl Round {
+    async fn collect_all(
+        &mut self,
+        leader: &Arc<ShardLeader>,
+        families: Vec<FamilyId>,
+    ) -> Result<()> {
+        let passes =
+            stream::iter(families).map(|family| sweep_family(leader, family, Effort::Thorough));
+        let outcomes: Vec<_> = passes.buffer_unordered(PASSES_AT_ONCE).collect().await;
+        outcomes.into_iter().try_for_each(|outcome| self.note(outcome))
+    }
+
+    /// Only a failure that another attempt may mend fails the call.
+    fn note(&mut self, pass: Result<bool>) -> Result<()> {
+        match pass {
+            Ok(has_unpinned) => self.has_unpinned |= has_unpinned,
+            Err(error) if error.is_retryable() => return Err(error),
+            Err(error) => _ = self.failure.get_or_insert(error),
+        }
+        Ok(())
+    }
 }
 
 /// Unlike a retry with a deadline, this never cuts off an attempt that is making progress.

@@ -5,7 +5,9 @@
 
 mod needs;
 mod numbers;
+mod problems;
 mod shards;
+mod sharers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::ControlFlow;
@@ -25,12 +27,15 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use self::needs::{ListNeeds, Need, Needs};
+use self::problems::{DETAILS_MAX, Problems};
 use self::shards::{AuditLog, HasPin};
+use self::sharers::ListSharers;
 use crate::handlers::limits;
 use crate::handlers::sessions::listings;
 use crate::{Node, Routes};
 
-const PROBLEMS_MAX: usize = 100;
+/// One more than is listed, so that the list knows that it is cut.
+const FILES_MAX: usize = DETAILS_MAX + 1;
 /// Most of a check is small trees, each of which takes a few round trips to the store in turn.
 const TREES_AT_ONCE: usize = 128;
 const FAMILIES_AT_ONCE: usize = 16;
@@ -66,7 +71,7 @@ pub fn register(routes: &mut Routes) {
     routes.on_any(move |_, CheckProgress| watched.clone().progress());
     routes.on_work(move |node, call| check(node, turns.clone(), call)).on_leader(needs::list);
     routes.on_leader_of(|_, call: &AuditLog| Ok(call.shard), shards::audit_log);
-    routes.on_leader(shards::has_pin).on_leader(numbers::count_repeated);
+    routes.on_leader(shards::has_pin).on_leader(numbers::count_repeated).on_leader(sharers::list);
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), shards::find_unlisted);
 }
 
@@ -99,9 +104,9 @@ async fn check(node: Arc<Node>, turns: Arc<Turns>, call: Check) -> Result<Checke
     };
     checker.follow_pins().await?;
     let checked = std::mem::take(&mut *checker.found.lock());
-    problems.extend(checked.problems);
-    problems.extend(numbers::problems(&node, own_base).await?);
-    problems.truncate(PROBLEMS_MAX);
+    let mut harmed = checker.problems.into_inner();
+    numbers::problems(&node, own_base).await?.into_iter().for_each(|it| harmed.add(it));
+    problems.extend(harmed.into_list());
     Ok(Checked { problems, ..checked })
 }
 
@@ -109,7 +114,7 @@ async fn check(node: Arc<Node>, turns: Arc<Turns>, call: Check) -> Result<Checke
 pub async fn is_sound(node: &Node, base: BaseId) -> Result<bool> {
     let checker = Checker::new(node);
     checker.families(vec![base.0]).await?;
-    Ok(checker.found.lock().problems.is_empty())
+    Ok(checker.problems.lock().is_empty())
 }
 
 async fn every_family(node: &Arc<Node>, checker: &Checker<'_>) -> Result<()> {
@@ -119,6 +124,14 @@ async fn every_family(node: &Arc<Node>, checker: &Checker<'_>) -> Result<()> {
         let page = node.call(BASES_SHARD, &call).await?;
         checker.families(page.bases.iter().map(|base| base.base.0).collect()).await?;
         bases = page.next.map(|after| ListBases { after: Some(after), ..call });
+    }
+    let mut steps = Some(ListBuildCache::default());
+    while let Some(call) = steps {
+        let page = node.call(BASES_SHARD, &call).await?;
+        let families = Vec::from_iter(page.steps.iter().map(|step| step.base.0));
+        checker.visits.lock().steps = families.iter().copied().collect();
+        checker.families(families).await?;
+        steps = page.next.map(|after| ListBuildCache { after: Some(after), ..call });
     }
     let mut sessions = Some(ListSessions::default());
     while let Some(call) = sessions {
@@ -137,6 +150,7 @@ struct Checker<'a> {
     /// Sound chunks, and nodes under which all is sound.
     intact: Mutex<Reached>,
     found: Arc<Mutex<Checked>>,
+    problems: Mutex<Problems>,
     /// Bounds the bytes that all the trees read at once.
     reading: Semaphore,
     visits: Mutex<Visits>,
@@ -145,6 +159,8 @@ struct Checker<'a> {
 #[derive(Default)]
 struct Visits {
     begun: BTreeSet<FamilyId>,
+    /// The last page of cached steps.
+    steps: BTreeSet<FamilyId>,
     /// The proxies and merge sources of those. No listing has a family that is without sessions.
     sources: BTreeSet<FamilyId>,
     /// The check has moved on to those, which its caller may have no right to read.
@@ -165,14 +181,14 @@ impl<'a> Checker<'a> {
         // A cache of its own, so that every node is read from the store. Nodes get half of it.
         let chunks = Chunks::new(node.packs.clone(), 2 * node.work.job_bytes_max() / CACHE_SHARE);
         let reading = Semaphore::new((BATCHES_AT_ONCE * PERMITS_PER_BATCH) as usize);
-        let (intact, found, visits) = Default::default();
-        Self { node, chunks, reading, intact, found, visits }
+        let (intact, found, problems, visits) = Default::default();
+        Self { node, chunks, reading, intact, found, problems, visits }
     }
 
     async fn follow_pins(&self) -> Result<()> {
         loop {
             let unvisited = {
-                let Visits { begun, sources, is_following } = &mut *self.visits.lock();
+                let Visits { begun, sources, is_following, .. } = &mut *self.visits.lock();
                 *is_following = true;
                 Vec::from_iter(std::mem::take(sources).difference(begun).copied())
             };
@@ -187,7 +203,7 @@ impl<'a> Checker<'a> {
         self.visits.lock().begun.extend(&families);
         let first_page = |family| ListNeeds { family, first: 0, last: None };
         let mut unlisted = VecDeque::from_iter(families.into_iter().map(first_page));
-        while !unlisted.is_empty() && self.found.lock().problems.len() < PROBLEMS_MAX {
+        while !unlisted.is_empty() && !self.problems.lock().has_overflowed() {
             let (mut group, mut count) = (Vec::new(), 0);
             while !unlisted.is_empty() && count < GROUP_NEEDS {
                 let some = unlisted.drain(..FAMILIES_AT_ONCE.min(unlisted.len()));
@@ -237,7 +253,6 @@ impl<'a> Checker<'a> {
         damaged: BTreeMap<&Need, Vec<Damage>>,
     ) -> Result<Vec<Page>> {
         let mut changed = Vec::new();
-        let names_files = !self.visits.lock().is_following;
         let is_harmed = |page: &&Page| page.needs.keys().any(|need| damaged.contains_key(need));
         for page in group.iter().filter(is_harmed) {
             let now = self.list(page.list).await?;
@@ -245,19 +260,41 @@ impl<'a> Checker<'a> {
                 changed.push(now);
                 continue;
             }
-            for (need, at) in now.needs {
-                let problem = |(file, error): &Damage| Problem {
-                    at: at.clone(),
-                    file: file.clone().filter(|_| names_files),
-                    message: error.message.clone(),
-                };
-                let mut found = self.found.lock();
-                let room = PROBLEMS_MAX.saturating_sub(found.problems.len());
-                let damage = damaged.get(&need).into_iter().flatten();
-                found.problems.extend(damage.take(room).map(problem));
-            }
+            self.name_the_harmed(now, &damaged).await?;
         }
         Ok(changed)
+    }
+
+    async fn name_the_harmed(
+        &self,
+        mut page: Page,
+        damaged: &BTreeMap<&Need, Vec<Damage>>,
+    ) -> Result<()> {
+        let family = page.list.family;
+        let (is_own, is_step) = {
+            let visits = self.visits.lock();
+            (!visits.is_following, visits.steps.contains(&family))
+        };
+        let remedy = if is_step { "; `build-cache --free` drops this cached step" } else { "" };
+        let problem = |at: &str, (file, error): &Damage| Problem {
+            at: at.to_owned(),
+            file: file.clone().filter(|_| is_own),
+            message: format!("{}{remedy}", error.message),
+        };
+        page.needs.retain(|need, _| damaged.contains_key(need));
+        for (need, at) in &page.needs {
+            damaged[need].iter().for_each(|it| self.problems.lock().add(problem(at, it)));
+        }
+        if is_own && !self.problems.lock().has_overflowed() {
+            let call = ListSharers { family, damaged: page.needs.into_keys().collect() };
+            for (point, index) in self.node.call(family.shard, &call).await? {
+                let (at, mut problems) = (point.to_string(), self.problems.lock());
+                if !problems.has(&at) {
+                    problems.add(problem(&at, &damaged[&call.damaged[index]][0]));
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn damaged<'p>(
@@ -294,7 +331,9 @@ impl<'a> Checker<'a> {
             Need::Tree(root) => self.tree(*root, job).await,
             Need::Data(data) => {
                 let bad = self.verify(data.to_vec(), job).await?;
-                Ok(bad.into_values().map(|error| (None, error)).collect())
+                let packs =
+                    BTreeMap::from_iter(bad.into_iter().map(|(it, error)| (it.pack, error)));
+                Ok(packs.into_values().map(|error| (None, error)).collect())
             }
             Need::LostRecord(at) => Err(Error::corrupt(format!("the ledger has lost record {at}"))),
             &Need::Pin { owner, user, is_followed } => {
@@ -329,7 +368,7 @@ impl<'a> Checker<'a> {
             if let (Ok(key), Some(error)) = (Key::decode(&key), chunk.and_then(|it| bad.get(&it))) {
                 harmed.insert(key.ino(), error.clone());
             }
-            if harmed.len() < PROBLEMS_MAX {
+            if harmed.len() < FILES_MAX {
                 ControlFlow::Continue(())
             } else {
                 ControlFlow::Break(())
@@ -338,7 +377,7 @@ impl<'a> Checker<'a> {
         tree.raw().map().visit(&KeyRange::all(), visit).await?;
         let mut damage = BTreeMap::new();
         for (ino, error) in harmed {
-            for link in tree.links(ino).await?.into_iter().take(PROBLEMS_MAX - damage.len()) {
+            for link in tree.links(ino).await?.into_iter().take(FILES_MAX - damage.len()) {
                 damage.insert(Some(FilePath::new(&tree.path_of(&link).await?)), error.clone());
             }
         }

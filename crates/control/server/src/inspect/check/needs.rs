@@ -35,7 +35,7 @@ call!(ListNeeds => Needs, "server/list-needs", Binary, Admin, |c| [c.family]);
 
 #[derive(Serialize, Deserialize)]
 pub struct Needs {
-    /// Each comes with a base or a position that has it.
+    /// Each comes with the base or the first position that has it.
     pub needs: BTreeMap<Need, String>,
     /// The last number that the page covers.
     pub last: u64,
@@ -94,7 +94,7 @@ async fn page(view: &View, call: ListNeeds, page_bytes: u64, job: &Reservation) 
             for (edits, (at, _)) in try_join_all(reads).await?.iter().zip(unread.drain(..)) {
                 let data = history::chunks_named(edits)?;
                 job.charge(ROW_BYTES + size_of_val(&data[..]) as u64).await?;
-                needs.insert(Need::Data(data), Point::to_string(&at));
+                needs.entry(Need::Data(data)).or_insert_with(|| Point::to_string(&at));
                 stored.insert(at);
             }
         }

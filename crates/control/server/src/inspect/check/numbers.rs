@@ -11,7 +11,7 @@ use forklog_tree::Tree;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::PROBLEMS_MAX;
+use super::problems::PROBLEMS_MAX;
 use crate::{Node, ShardLeader};
 
 const BASES_AT_ONCE: usize = 16;
@@ -34,7 +34,7 @@ pub async fn problems(node: &Node, only: Option<BaseId>) -> Result<Vec<Problem>>
             asks.buffered(BASES_AT_ONCE).try_collect::<Vec<_>>().await?.into_iter().flatten(),
         );
         call.after = page.next;
-        if call.after.is_none() || problems.len() >= PROBLEMS_MAX {
+        if call.after.is_none() || problems.len() > PROBLEMS_MAX {
             return Ok(problems);
         }
     }

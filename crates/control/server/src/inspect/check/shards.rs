@@ -46,9 +46,17 @@ call!(FindUnlisted => Vec<Mirror>, "server/find-unlisted-mirrors", Binary, Admin
 /// What would keep a server from starting, or from opening these shards.
 pub async fn problems(node: &Node, shards: Vec<ShardId>, with_packs: bool) -> Result<Vec<Problem>> {
     let problem = |at: String, Error { message, .. }| Problem { at, file: None, message };
-    let mut problems = match node.cluster.require_roster().await {
-        Err(damage) if damage.kind == ErrorKind::Corrupt => vec![problem("cluster".into(), damage)],
-        read => read.map(|()| Vec::new())?,
+    let opens = async {
+        node.cluster.require_roster().await?;
+        node.cluster.require_paired_buckets().await
+    };
+    let mut problems = match opens.await {
+        Err(refusal) if matches!(refusal.kind, ErrorKind::Corrupt | ErrorKind::Invalid) => {
+            let remedy = refusal.hint.iter().map(|hint| format!("; {hint}"));
+            let message = String::from_iter([refusal.message].into_iter().chain(remedy));
+            vec![Problem { at: "cluster".into(), file: None, message }]
+        }
+        opens => opens.map(|()| Vec::new())?,
     };
     let audit = |shard| async move {
         node.call(shard, &AuditLog { shard, with_packs }).await.map(|damage| (shard, damage))

@@ -1,0 +1,94 @@
+"""`check` names all that is harmed, and one damaged family stops neither it nor `gc`."""
+
+import os
+from pathlib import Path
+
+from buckets import Bucket
+from harness import Cluster, Scene, promise, sh
+
+
+def packs_of(bucket: Bucket, name: str) -> list[str]:
+    return bucket.keys("c/packs/{}/{}/".format(*name.split("-")[1:3]))
+
+
+def written(cluster: Cluster, session: str, script: str) -> str:
+    mount = cluster.resume(session)
+    sh(script, mount.path)
+    cluster.call("pause", mount.lease)
+    return session
+
+
+def test_check_names_every_harmed_session_and_says_what_it_left_out(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster = bucket.up("c")
+    base = cluster.base()
+    large = "head -c 12M /dev/urandom > large"
+    sessions = [written(cluster, cluster.create(base), large) for _ in range(2)]
+    cluster.call("fork", f"{sessions[0]}@0")
+    sessions += cluster.call("fork", sessions[0], "-n", 2)["children"]
+    written(cluster, sessions[-1], "touch own")
+    for key in {key for it in sessions for key in packs_of(bucket, it)}:
+        bucket.delete(key)
+
+    def named() -> list[str]:
+        return [it["at"].split("@")[0] for it in cluster.run("--json", "check").json["problems"]]
+
+    promise(set(named()) == set(sessions), named())
+    many = cluster.base("for it in $(seq 150); do head -c 9000 /dev/urandom > $it; done")
+    bucket.delete(max(packs_of(bucket, many), key=lambda it: len(bucket.get(it))))
+    promise(set(named()) == {*sessions, many, "more"}, named())
+
+
+def test_check_reads_the_steps_that_builds_have_cached(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster = bucket.up("c")
+    stages = "FROM scratch AS a\nCOPY data note /\nFROM scratch\nCOPY --from=a /note /\n"
+    Path("context").mkdir()
+    data = os.urandom(12 << 20)
+    for name, text in {"Dockerfile": stages.encode(), "data": data, "note": b"1"}.items():
+        Path("context", name).write_bytes(text)
+    cluster.call("build", "context", "--name=task")
+    for key in bucket.keys("c/packs/"):
+        if data[6 << 20 :][:16] in bucket.get(key):
+            bucket.delete(key)
+    checked = cluster.run("check")
+    promise(checked.code == 1 and "build-cache --free" in checked.out, checked)
+    cluster.call("build-cache", "--free")
+    cluster.call("check")
+
+
+def test_one_gc_frees_a_base_beside_a_damaged_family(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster = bucket.up("c", "--server-arg=--gc-delay=1h", shards=4)
+    harmed = written(cluster, cluster.create(), "touch $(seq -f %0200g 1500)")
+    (child,) = cluster.call("fork", harmed)["children"]
+    cluster.call("fork", child)
+    base = cluster.base("head -c 1M /dev/urandom > large")
+    sessions = [cluster.create(base) for _ in range(8)]
+    cluster.call("cluster", "down")
+    for key in packs_of(bucket, harmed):
+        bucket.delete(key)
+    cluster.call("cluster", "up")
+    for name in [child, *sessions, base]:
+        cluster.call("delete", name)
+    assert packs_of(bucket, base) and cluster.run("--json", "gc").kind == "corrupt"
+    promise(not packs_of(bucket, base))
+
+
+def test_check_names_the_first_of_two_positions_with_the_same_data(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster = bucket.up("c")
+    steps = "head -c 200K /dev/urandom > a; sync a; touch b; sync b; cp a c"
+    session = written(cluster, cluster.create(), steps)
+    bucket.delete(max(packs_of(bucket, session), key=lambda it: len(bucket.get(it))))
+    promise(f"{session}@1:" in cluster.run("check").out)
+
+
+def test_check_finds_what_would_keep_two_buckets_from_opening(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster = bucket.up("c", f"--server-arg=--log-store={bucket.url('log')}")
+    cluster.call("check")
+    for key in bucket.keys("c/cluster/marks/"):
+        bucket.delete(key)
+    checked = cluster.run("check")
+    promise(checked.code == 1 and "cluster/marks/" in checked.out, checked)

@@ -1,0 +1,53 @@
+"""What a committed base keeps of the bases before and after it."""
+
+import os
+from pathlib import Path
+
+from buckets import Bucket
+from harness import TRIGGER, Scene, known_issue, promise
+from stores.test_check_lists import packs_of, written
+
+
+@known_issue(
+    harm="other",
+    text="A series of imports that began `--from` a committed base keeps the data of every deleted"
+    " base in the series.",
+)
+def test_imports_from_a_committed_base_let_earlier_ones_go(scene: Scene) -> None:
+    cluster = scene.up(shards=2)
+    first = cluster.base()
+    while (session := cluster.create(first)).startswith("s-0-"):
+        pass
+    written(cluster, session, "head -c 200K /dev/urandom > tool")
+    committed = cluster.call("commit", session, "--name=tools")["base"]
+    cluster.call("export", committed, "tree")
+    flags, bases = [f"--from={committed}" if TRIGGER else "--no-share"], []
+    for _ in range(3):
+        Path("tree/data").write_bytes(os.urandom(2 << 20))
+        bases.append(cluster.call("import", "tree", *flags)["base"])
+        flags = [f"--from={bases[-1]}"]
+    for base in bases[:-1]:
+        cluster.call("delete", base)
+    promise((stored := cluster.call("gc")["bytes_stored"]) < 4 << 20, stored)
+
+
+@known_issue(
+    harm="other",
+    text="After a damaged base is deleted, `gc` still ends with `corrupt` while a base that was"
+    " committed from one of its sessions remains, although `check` finds nothing.",
+)
+def test_gc_fails_only_for_what_check_names(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster = bucket.up("c")
+    old = cluster.base("head -c 900K /dev/urandom > first")
+    session = written(cluster, cluster.create(old), "head -c 900K /dev/urandom > second")
+    cluster.call("commit", session, "--name=new")
+    cluster.call("delete", session)
+    cluster.call("gc")
+    bucket.delete(packs_of(bucket, old)[-1])
+    assert old in cluster.run("check").out
+    for base in [old] if TRIGGER else [old, "new"]:
+        cluster.call("delete", base)
+    cluster.call("cluster", "down")
+    cluster.call("cluster", "up")
+    promise(cluster.run("gc").code == 0 or cluster.run("check").code == 1)
