@@ -61,7 +61,7 @@ def test_a_fork_keeps_its_familys_small_limit_on_processes(scene: Scene) -> None
     # Some of their leaders have heard of the hosts only through another server.
     sessions = [cluster.create(image) for _ in range(6)]
     cluster.call("cluster", "down")
-    cluster.call("cluster", "up", "--runtime=runc", *[few] * (not TRIGGER))
+    cluster.call("cluster", "up", "--host-arg=--runtime=runc", *[few] * (not TRIGGER))
     script = "cat /sys/fs/cgroup/pids.max /sys/fs/cgroup/pids/pids.max; :"
     for session in sessions:
         (child,) = cluster.call("fork", session)["children"]

@@ -1,6 +1,8 @@
 //! `cluster`: start, stop, break and inspect a cluster on this machine.
 
-use forklog_cluster::{Faults, LocalCluster, Node, NodeStatus, Options, Profile};
+use std::collections::BTreeSet;
+
+use forklog_cluster::{Faults, LocalCluster, Node, NodeStatus, Options, Profile, flags_in};
 use forklog_core::{Error, Result};
 use forklog_protocol::api::AddShards;
 use serde_json::json;
@@ -70,13 +72,13 @@ pub struct UpArgs {
     /// How many shards [default: 4]
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
-    /// Let `forklog exec` run commands through this OCI runtime. It counts as a --host-arg
+    /// Let `forklog exec` run commands through this OCI runtime. It is kept as a --host-arg
     #[arg(long, value_name = "PROGRAM")]
     runtime: Option<String>,
     /// Let its containers have a network, which is then the default
     #[arg(long, requires = "runtime")]
     container_network: bool,
-    /// Let `forklog pull` fetch from this registry; may be repeated. It counts as a --server-arg
+    /// Let `forklog pull` fetch from this registry; may be repeated. It is kept as a --server-arg
     #[arg(long, value_name = "[http://]HOST[:PORT][/PATH]")]
     allow_registry: Vec<String>,
     /// The latency of the stand-in store [default: none]
@@ -96,10 +98,10 @@ pub struct UpArgs {
     /// but root. Programs must then save with `fsync`
     #[arg(long)]
     allow_unheard_syncfs: bool,
-    /// A flag to pass to every `forklog host`; may be repeated
+    /// A flag to pass to every `forklog host`; may be repeated. These replace all earlier ones
     #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
     host_arg: Option<Vec<String>>,
-    /// A flag to pass to every `forklog server`; may be repeated
+    /// A flag to pass to every `forklog server`; may be repeated. These replace all earlier ones
     #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
     server_arg: Option<Vec<String>>,
 }
@@ -140,14 +142,19 @@ impl Command {
 
 impl UpArgs {
     async fn up(mut self, cx: &Context) -> Result<Report> {
+        let earlier = cx.local_cluster().ok();
+        let [host_args, server_args] =
+            earlier.as_ref().map(|it| it.node_args()).unwrap_or_default();
         if let Some(program) = self.runtime {
-            let host_args = self.host_arg.get_or_insert_default();
-            host_args.push(format!("--runtime={program}"));
-            host_args.extend(self.container_network.then(|| "--container-network".to_owned()));
+            let kept = || without(host_args, &["--runtime", "--container-network"]);
+            let args = self.host_arg.get_or_insert_with(kept);
+            args.push(format!("--runtime={program}"));
+            args.extend(self.container_network.then(|| "--container-network".to_owned()));
         }
         for registry in self.allow_registry {
             registry.parse::<forklog_registry::Allowed>()?;
-            self.server_arg.get_or_insert_default().push(format!("--allow-registry={registry}"));
+            let kept = || without(server_args, &["--allow-registry"]);
+            self.server_arg.get_or_insert_with(kept).push(format!("--allow-registry={registry}"));
         }
         let options = Options {
             hosts: self.hosts,
@@ -163,15 +170,25 @@ impl UpArgs {
             timeout: Some(cx.timeout),
             ..Options::default()
         };
-        let before = cx.local_cluster().map(|it| it.status()).unwrap_or_default();
+        let before = earlier.as_ref().map(|it| it.status()).unwrap_or_default();
         let cluster = LocalCluster::up(cx.endpoint.cluster_dir()?.path(), &options).await?;
         warn_of_stopped_hosts(&cluster, &before);
+        for (then, now) in [host_args, server_args].into_iter().zip(cluster.node_args()) {
+            let is_dropped = |name: &&str| !flags_in(now).any(|(kept, _)| kept == *name);
+            for name in BTreeSet::from_iter(flags_in(then).map(|it| it.0).filter(is_dropped)) {
+                note(format_args!("warning: the nodes no longer get {name}"));
+            }
+        }
         if cx.endpoint.urls().is_some() {
             note("FORKLOG_URL is set, so other commands will not use this cluster");
         }
         let dir = cluster.dir().to_string_lossy();
         Ok(Report::new(&json!({ "cluster": dir, "nodes": cluster.status() }), dir))
     }
+}
+
+fn without(words: &[String], names: &[&str]) -> Vec<String> {
+    flags_in(words).filter(|(name, _)| !names.contains(name)).flat_map(|it| it.1).cloned().collect()
 }
 
 async fn down(cluster: &LocalCluster, purge: bool) -> Result<()> {

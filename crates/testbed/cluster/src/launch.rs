@@ -19,7 +19,7 @@ use serde::Deserialize;
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
-use crate::layout::Preparation;
+use crate::layout::{Preparation, flags_in};
 use crate::process::{self, Process};
 use crate::secrets::store_variables;
 use crate::{LocalCluster, NODES, Node, files};
@@ -268,8 +268,7 @@ impl LocalCluster {
 
 /// Those of a server's flags, with their values, that say how to reach its buckets.
 fn bucket_flags(words: &[String]) -> impl Iterator<Item = &String> {
-    let flags = words.chunk_by(|_, next| !next.starts_with("--"));
-    flags
-        .filter(|it| ["--store", "--log-store"].iter().any(|name| it[0].starts_with(name)))
-        .flatten()
+    flags_in(words)
+        .filter(|(name, _)| ["--store", "--log-store"].iter().any(|it| name.starts_with(it)))
+        .flat_map(|(_, words)| words)
 }

@@ -1,6 +1,6 @@
 //! What a cluster directory remembers: its nodes, their addresses, and how to start them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
@@ -236,6 +236,19 @@ impl Layout {
         Ok(next)
     }
 
+    /// Whether both would start `node` with the same flags, in any order.
+    pub fn starts_alike(&self, other: &Self, node: Node) -> bool {
+        let [ours, theirs] = [self, other].map(|layout| {
+            let words = match node {
+                Node::Store => &[][..],
+                Node::Server(_) => &layout.server_args,
+                Node::Host(_) => &layout.host_args,
+            };
+            BTreeSet::from_iter(flags_in(words).map(|(_, words)| words.join("=")))
+        });
+        ours == theirs
+    }
+
     /// In starting order: the store, the servers, the hosts.
     pub fn nodes(&self) -> Vec<Node> {
         self.ports.keys().copied().collect()
@@ -266,6 +279,12 @@ impl Layout {
         let urls = self.servers().into_iter().map(|node| self.address(node).to_string());
         urls.collect::<Vec<_>>().join(",")
     }
+}
+
+/// Each flag's name, with all of its words.
+pub fn flags_in(words: &[String]) -> impl Iterator<Item = (&str, &[String])> {
+    let flags = words.chunk_by(|_, next| !next.starts_with("--"));
+    flags.map(|it| (it[0].split_once('=').map_or(&*it[0], |(name, _)| name), it))
 }
 
 fn random_loopback() -> Ipv4Addr {

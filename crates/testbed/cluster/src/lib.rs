@@ -26,7 +26,7 @@ use rustix::process::Signal;
 use serde::Serialize;
 
 use layout::Layout;
-pub use layout::{Node, Options};
+pub use layout::{Node, Options, flags_in};
 use process::Process;
 
 const LAYOUT: &str = "cluster.json";

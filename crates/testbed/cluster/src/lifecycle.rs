@@ -38,6 +38,7 @@ impl LocalCluster {
         before.program = options.program.clone().unwrap_or(before.program);
         before.timeout = options.timeout.unwrap_or(before.timeout);
         let mut cluster = Self { layout: before.layout.adjusted(options)?, ..before.clone() };
+        cluster.check_running_nodes(&before)?;
 
         let mut started = Vec::new();
         if let Err(error) = cluster.start_all(&before, &mut started).await {
@@ -60,6 +61,23 @@ impl LocalCluster {
                 .with_hint("set FORKLOG_CLUSTER to an empty directory")),
             None => Ok(cluster),
         }
+    }
+
+    /// A node reads its flags only as it starts, and a host's restart would end its leases.
+    fn check_running_nodes(&self, before: &Self) -> Result<()> {
+        let is_outdated = |node: &Node| {
+            !self.layout.starts_alike(&before.layout, *node) && before.process(*node).is_some()
+        };
+        match self.layout.nodes().into_iter().find(is_outdated) {
+            Some(node) => Err(Error::invalid(format!("{node} is running with other settings"))
+                .with_hint("run `forklog cluster down` first, which keeps the data")),
+            None => Ok(()),
+        }
+    }
+
+    /// The further flags of every host, and of every server.
+    pub fn node_args(&self) -> [&[String]; 2] {
+        [&self.layout.host_args, &self.layout.server_args]
     }
 
     async fn start_all(&mut self, before: &Self, started: &mut Vec<Node>) -> Result<()> {
