@@ -43,6 +43,8 @@ fn a_frozen_host_holds_up_no_limit_and_vouches_for_no_exit_code() {
     let cluster = Cluster::with(SMALL);
     let mount = cluster.resume(&cluster.session(""), "--host host-0");
     let wait = "touch started; cd; until [ -e frozen ]; do sleep 0.05; done";
+    // The short timeout is for the frozen host, and not for making a sandbox on a busy machine.
+    assert_eq!(Entered::spawn(&cluster, "forklog", &mount, "--share ~", "true").outcome().0, 0);
     let exits = Entered::start(&cluster, "forklog", &mount, "--share ~ --timeout 5", wait);
     let blocks = format!("{wait}; touch /workspace/file");
     let blocks = Entered::start(&cluster, "forklog", &mount, "--time-limit 10", &blocks);
