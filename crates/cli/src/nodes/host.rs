@@ -224,6 +224,7 @@ impl HostArgs {
             env: Env::real(),
             servers: servers.clone(),
             chunks: chunk_cache(&cache, self.chunk_memory_mib),
+            store: store.clone(),
             mounter: fuse,
             sandboxes: vec![sandboxes],
             peers: Some(Arc::new(cache.clone())),

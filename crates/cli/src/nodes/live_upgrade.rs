@@ -1,7 +1,7 @@
 //! Replaces a host's program in place, keeping its process id and its mounts.
 //!
-//! It keeps its listening socket too. Servers take a port that refuses connections for a dead host,
-//! so callers must wait in the socket's backlog however long the new program takes to start.
+//! It keeps its listening socket too, so callers wait in the socket's backlog while the new program
+//! starts, and none is refused.
 
 use std::collections::BTreeSet;
 use std::ffi::{CStr, OsStr, OsString};

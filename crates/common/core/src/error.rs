@@ -249,10 +249,6 @@ impl Error {
             .with_code(ErrorCode::NotListening)
     }
 
-    pub fn is_refused(&self) -> bool {
-        self.is_retryable() && self.is(ErrorCode::NotListening)
-    }
-
     /// For a command, or a call about its files, that met the end of its lease.
     pub fn lease_ended(lease: LeaseId) -> Self {
         Self::fenced(format!("lease {lease} has ended"))

@@ -23,6 +23,8 @@ pub const FORK_COUNT_MAX: u32 = 10_000;
 
 /// How often a host tells the servers which leases it holds.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// A host that some server has not heard for this long shows through the store that it is alive.
+pub const SIGN_OF_LIFE_AFTER: Duration = Duration::from_secs(3);
 /// How long a lease stays live unmentioned. Expiry revokes nothing; it lets another host acquire.
 pub const LEASE_TERM: Duration = Duration::from_secs(7);
 const _: () = assert!(LEASE_TERM.as_secs() > 3 * HEARTBEAT_INTERVAL.as_secs());

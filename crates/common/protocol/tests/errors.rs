@@ -9,7 +9,7 @@ fn a_code_travels_with_the_other_details() {
     let error = Error { position: Some(Position::default()), last_refusal: Some(3), ..refused };
     for wire in [Wire::Json, Wire::Binary] {
         let read: Error = wire.decode(&wire.encode(&error)).unwrap();
-        assert!(read.is(ErrorCode::NotListening) && read.is_refused());
+        assert!(read.is(ErrorCode::NotListening) && read.is_retryable());
         assert_eq!(read, error);
     }
 }

@@ -16,6 +16,7 @@ mod server;
 mod shard_leader;
 mod sharing;
 mod soft_state;
+mod vigil;
 
 pub use cluster::log_bucket::LogBucket;
 pub use cluster::store_check::require_sound_store;

@@ -15,6 +15,7 @@ use crate::handlers::hosts::gossip::Relay;
 use crate::host_calls::HostLinks;
 use crate::routes::{self, LeaderHandler};
 use crate::soft_state::{Hosts, Mounts, Pages};
+use crate::vigil::Vigil;
 use crate::{Collection, ShardLeader};
 
 pub struct Node {
@@ -34,6 +35,7 @@ pub struct Node {
     pub(crate) default_limits: Limits,
     pub(crate) hosts: Hosts,
     pub(crate) host_links: HostLinks,
+    pub(crate) vigil: Vigil,
     pub(crate) relay: Relay,
     pub(crate) mounts: Mounts,
     pub(crate) pages: Pages,

@@ -12,6 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::{self, Cluster, StoreAddress, WatchedStore};
 use crate::soft_state::Hosts;
+use crate::vigil::{self, Vigil};
 use crate::{
     Collection, LogBucket, Node, Routes, collector, handlers, host_calls, inspect, sharing,
 };
@@ -94,6 +95,7 @@ impl Server {
             default_limits: config.default_limits,
             hosts: Hosts::new(config.siblings_per_host),
             host_links: Default::default(),
+            vigil: Vigil::new(),
             relay: Default::default(),
             mounts: Default::default(),
             pages: Default::default(),
@@ -112,6 +114,7 @@ impl Server {
         cluster::register(&mut routes);
         handlers::register(&mut routes);
         host_calls::register(&mut routes);
+        vigil::register(&mut routes);
         inspect::register(&mut routes);
         collector::register(&mut routes);
         sharing::register(&mut routes);
@@ -120,7 +123,7 @@ impl Server {
         let router = Arc::new(router);
         let duties = [
             membership_thread::spawn(cluster::keep_membership(node.clone(), Handle::current())),
-            tokio::spawn(cluster::tell_members(node.clone())),
+            tokio::spawn(vigil::keep(node.clone())),
             tokio::spawn(cluster::lead_assigned_shards(node.clone())),
             tokio::spawn(handlers::hosts::gossip::run(node.clone())),
             tokio::spawn(handlers::leases::mounting::grants::announce(node.clone())),

@@ -111,7 +111,6 @@ impl ShardLeader {
     pub(crate) async fn check_unheld(&self, session: &Session) -> Result<()> {
         match &session.holder {
             Some(holder) if !self.has_lapsed(session.lease(), &holder.host).await => {
-                self.look_for(&holder.host);
                 let (id, host, lease) = (session.id, &holder.host.name, session.lease());
                 Err(Error::held(format!("session {id} is mounted on {host}"))
                     .with_hint(format!("`forklog pause {lease}` releases it")))
@@ -127,7 +126,7 @@ impl ShardLeader {
     }
 
     pub(crate) async fn end_lease(&self, txn: &mut Txn, session: &mut Session) -> Result<()> {
-        let is_live = self.holders.is_live(session.lease());
+        let is_live = self.is_live(session);
         if session.holder.is_some() {
             // A new leader may end a lease before any heartbeat has told it of that.
             self.holders.places.inherit(session.lease());
@@ -135,7 +134,7 @@ impl ShardLeader {
         self.holders.forget(session.lease());
         if let Some(Holder { host, .. }) = &session.holder {
             let is_there = is_live
-                && self.node.gone_since(host).is_none()
+                && self.node.replaced_since(host).is_none()
                 && !self.node.hosts.has_other_run(host);
             endings::record(txn, session, if is_there { Cause::Failed } else { Cause::HostLost });
             // It was in use until now, however long ago it was last written.

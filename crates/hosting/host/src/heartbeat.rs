@@ -44,10 +44,11 @@ const LOSS_WORTH_TELLING: usize = 4;
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub fn next(host: &Shared) -> Heartbeat {
-    let memory = *host.memory.lock();
+    let (memory, sign) = (*host.memory.lock(), host.signs.next());
     Heartbeat {
         host: host.run.clone(),
-        sequence: host.heartbeats.fetch_add(1, Relaxed),
+        sequence: sign.sequence,
+        next_within_seconds: sign.next_within_seconds,
         machine: host.config.machine.clone(),
         zone: host.config.zone.clone(),
         draining: *host.draining.borrow(),
@@ -107,7 +108,7 @@ struct Sender<'a> {
 struct Answer {
     server: Address,
     reply: Result<HeartbeatReply>,
-    took: Duration,
+    sent: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -158,7 +159,7 @@ impl Sender<'_> {
             if turn == count && self.calls.is_empty() {
                 break;
             }
-            let Answer { server, reply, took } = tokio::select! {
+            let Answer { server, reply, sent } = tokio::select! {
                 biased;
                 Some(answer) = self.calls.next() => answer,
                 () = sleep_until(due) => {
@@ -170,8 +171,12 @@ impl Sender<'_> {
                 }
             };
             self.called.remove(&server);
+            if let Ok(reply) = &reply {
+                self.host.signs.note_answer(sent, reply.is_heard_by_all);
+            }
             match reply {
                 Ok(reply) if !reply.is_cut_off => {
+                    let took = sent.elapsed().saturating_sub(reply.relay_took);
                     if let Some(passed @ 1..) = servers.iter().position(|it| *it == server) {
                         (self.failures, self.failed_at) = (self.failures + passed, Instant::now());
                     }
@@ -210,7 +215,7 @@ impl Sender<'_> {
             let sent = Instant::now();
             let reply = timeout(ANSWER_TIMEOUT, net.call(&server, &beat)).await;
             let reply = reply.unwrap_or_else(|_| Err(Error::unavailable("it does not answer")));
-            Answer { server, reply, took: sent.elapsed() }
+            Answer { server, reply, sent }
         };
         self.calls.push(call.boxed());
     }

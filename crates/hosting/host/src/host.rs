@@ -1,11 +1,11 @@
 //! Starting a host, answering its calls and stopping it.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use forklog_core::{Env, Epoch, Error, LeaseId, Outages, Position, Result};
+use forklog_core::{Env, Epoch, Error, LeaseId, Outages, Position, Result, Store};
 use forklog_protocol::api::{Draining, Owner};
 use forklog_protocol::node::{
     Files, Flush, HostMemory, HostReport, HostRun, HostStatus, Mount, Offer, Power, Prepare, Probe,
@@ -27,6 +27,7 @@ use crate::hand_over::{self, HandOvers, HostState, Standstill};
 use crate::hints::{Hints, Peers};
 use crate::lease::{Lease, answer_after};
 use crate::sandboxes::Sandboxes;
+use crate::signs_of_life::{self, Signs};
 use crate::table::{Table, Told};
 use crate::{endings, heartbeat};
 
@@ -59,6 +60,8 @@ pub struct Parts {
     pub env: Env,
     pub servers: Servers,
     pub chunks: Chunks,
+    /// Only for signs of life, which must not wait in the queues of `chunks`.
+    pub store: Arc<dyn Store>,
     pub mounter: Arc<dyn Mounter>,
     pub sandboxes: Vec<Arc<dyn Sandboxes>>,
     pub peers: Option<Arc<dyn Peers>>,
@@ -80,8 +83,7 @@ pub(crate) struct Shared {
     pub power: Mutex<Option<Power>>,
     pub memory: Mutex<Option<HostMemory>>,
     pub has_lost_store: AtomicBool,
-    /// The sequence number of the next heartbeat.
-    pub heartbeats: AtomicU64,
+    pub signs: Signs,
     /// Cancelled once a server has answered a heartbeat.
     pub known: CancellationToken,
     pub stopped: CancellationToken,
@@ -113,7 +115,7 @@ impl Host {
 
     fn with(config: Config, parts: Parts, host_state: HostState) -> Self {
         let HostState { run, hand_overs, draining, held, ended, drains, .. } = host_state;
-        let Parts { env, servers, chunks, mounter, sandboxes, peers } = parts;
+        let Parts { env, servers, chunks, store, mounter, sandboxes, peers } = parts;
         let (name, address) = (config.name.clone(), config.address.clone());
         let shared = Arc::new(Shared {
             run: HostRun { name, run, address },
@@ -132,7 +134,7 @@ impl Host {
             is_sealed: Arc::default(),
             standstills: Arc::default(),
             hand_overs: Mutex::new(hand_overs.clone()),
-            heartbeats: AtomicU64::new(u64::from(hand_overs.successors) << 40),
+            signs: Signs::new(run, u64::from(hand_overs.successors) << 40, store),
             known: CancellationToken::new(),
             stopped: CancellationToken::new(),
             tenures: TaskTracker::new(),
@@ -146,6 +148,7 @@ impl Host {
             let _ = shared.table.get_or_start(grant, |it| Lease::start(&shared, it, Some(frozen)));
         }
         tokio::spawn(heartbeat::run(shared.clone()));
+        tokio::spawn(signs_of_life::run(shared.clone()));
         tokio::spawn(endings::run(shared.clone()));
         Self(shared)
     }

@@ -10,6 +10,7 @@ mod hints;
 mod host;
 mod lease;
 mod sandboxes;
+mod signs_of_life;
 mod store_watch;
 mod table;
 

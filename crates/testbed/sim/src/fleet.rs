@@ -220,6 +220,7 @@ impl Fleet {
             env: process.env(),
             servers: self.connect(process),
             chunks: Chunks::new(Arc::new(cache.clone()), cache_bytes),
+            store: process.store(),
             mounter: Arc::new(NoKernel { mounts: self.mounts.clone(), process: process.clone() }),
             sandboxes: Vec::new(),
             peers: Some(Arc::new(cache.clone())),

@@ -77,7 +77,7 @@ async fn recover(rig: &Rig) -> Duration {
 
 #[test]
 fn a_killed_host() {
-    for_many_seeds("killed", 4 * SECOND, async |rig| {
+    for_many_seeds("killed", 8 * SECOND, async |rig| {
         rig.fleet.kill(&rig.mount.host);
         recover(&rig).await
     });
@@ -197,7 +197,7 @@ fn servers_that_split_in_two_end_no_lease_of_a_host_that_one_side_reaches() {
                 sleep(10 * SECOND).await;
             }
             rig.fleet.kill(&rig.mount.host);
-            assert!(recover(&rig).await < 4 * SECOND, "seed {seed}");
+            assert!(recover(&rig).await < 8 * SECOND, "seed {seed}");
         });
     }
 }

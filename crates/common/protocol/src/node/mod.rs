@@ -2,10 +2,12 @@
 
 mod activity;
 mod containers;
+mod signs_of_life;
 mod to_host;
 mod to_server;
 
 pub use activity::*;
 pub use containers::*;
+pub use signs_of_life::*;
 pub use to_host::*;
 pub use to_server::*;

@@ -25,6 +25,8 @@ pub struct Heartbeat {
     pub host: HostRun,
     /// Grows within a run, so that a heartbeat that was overtaken on its way is ignored.
     pub sequence: u64,
+    /// As in a [`SignOfLife`](super::SignOfLife).
+    pub next_within_seconds: u8,
     /// The name of the machine that it runs on.
     pub machine: String,
     /// Hosts share their caches only within a zone.
@@ -99,6 +101,10 @@ impl BaseHint {
 pub struct HeartbeatReply {
     /// The answering server reaches none of the others, so the host should try one of them.
     pub is_cut_off: bool,
+    /// Every member of the cluster has this heartbeat, so the host owes none a sign of life.
+    pub is_heard_by_all: bool,
+    /// How long the answer waited for the other servers, which says nothing of this one's load.
+    pub relay_took: std::time::Duration,
     /// Left out if the caller already has this revision.
     pub servers: Option<ServerList>,
     pub peers_version: u64,

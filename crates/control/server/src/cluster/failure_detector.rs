@@ -21,14 +21,6 @@ const FAILED: u32 = 6;
 const FAILED_IF_ALONE: u32 = 12;
 /// Of two servers that have lost each other, one that has lost a host too waits this much longer.
 const HANDICAP: u32 = 2;
-/// A live outsider renews its doubt several times in this long.
-const COMPANY_LASTS: u32 = 20;
-/// A live server that has been dropped raises its first doubt well within this.
-const DOUBT_IS_DUE: u32 = 8;
-/// Either wait is longer by this many round trips to the store, since doubts travel through it.
-const TRIPS_FOR_A_DOUBT: u32 = 10;
-/// What a request that failed counts as taking.
-const FAILED_TRIP: Duration = Duration::from_secs(2);
 /// Time for a live member to read a doubt and clear it.
 const UNANSWERED: u32 = 7;
 /// A server that was dropped must be sound for this long, so that a sick one does not come and go.
@@ -108,16 +100,6 @@ pub struct FailureDetector {
     log_sound_for: u32,
     /// The hosts that were last asked.
     hosts: BTreeMap<Address, PeerState>,
-    /// Ticks since another server last answered.
-    alone_for: u32,
-    /// Ticks since a silent member left the roster, until it has had time to raise a doubt.
-    missed_for: Option<u32>,
-    /// Ticks since an outsider's last doubt, until it has had time to raise another.
-    whole_for: Option<u32>,
-    /// The ticks that a slow store adds to that time. It wears off once the store is quick.
-    slack: u32,
-    /// The revision with the first of the doubts that have come since then without a break.
-    first_doubt: u64,
     /// The revision with a doubt in it, and for how long it has stood.
     doubted: (u64, u32),
     was_member: bool,
@@ -130,18 +112,13 @@ impl FailureDetector {
     pub fn new(name: String, me: Member) -> Self {
         let (peers, mut store, hosts, doubted) = <(_, PeerState, _, _)>::default();
         store.heard();
-        let (alone_for, was_member, is_leaving) = (u32::MAX, false, false);
+        let (was_member, is_leaving) = (false, false);
         Self {
             name,
             me,
             peers,
             store,
             hosts,
-            alone_for,
-            missed_for: None,
-            whole_for: None,
-            slack: 0,
-            first_doubt: 0,
             unprobed_for: u32::MAX,
             log_sound_for: u32::MAX,
             doubted,
@@ -154,7 +131,7 @@ impl FailureDetector {
     pub fn heard_peer(&mut self, name: &str, report: Report) {
         if let Some(peer) = self.peers.get_mut(name).filter(|peer| peer.run == report.run) {
             peer.link.heard();
-            (peer.report, peer.refusals, self.alone_for) = (Some(report), 0, 0);
+            (peer.report, peer.refusals) = (Some(report), 0);
         }
     }
 
@@ -167,12 +144,6 @@ impl FailureDetector {
         if has_probed {
             self.unprobed_for = 0;
         }
-    }
-
-    /// `took` is `None` if the read failed.
-    pub fn note_trip(&mut self, took: Option<Duration>) {
-        let slack = (took.unwrap_or(FAILED_TRIP) * TRIPS_FOR_A_DOUBT).div_duration_f32(TICK);
-        self.slack = self.slack.max(slack as u32);
     }
 
     /// It takes up to two ticks to notice that, and the roster may have been read meanwhile.
@@ -208,36 +179,14 @@ impl FailureDetector {
         self.has_lost_store() || (reaches_no_peer && !self.is_trusted())
     }
 
-    /// They may be alive and hear hosts, and have had no time to say so.
-    pub fn has_just_lost_peers(&self) -> bool {
-        let is_alone = self.peers.values().all(|peer| peer.link.silent >= WORRYING);
-        let misses_one = self.peers.values().any(|peer| peer.link.silent >= WORRYING);
-        misses_one || self.missed_for.is_some() || (is_alone && self.alone_for <= COMPANY_LASTS)
-    }
-
-    /// If outsiders, which may hear hosts, keep showing that they are alive, the revision at which
-    /// they began to.
-    pub fn doubts_since(&self) -> Option<u64> {
-        self.whole_for.map(|_| self.first_doubt)
-    }
-
     /// Whether some member misses the heartbeats that this server passes on.
-    pub fn is_cut_off_outsider(&self, roster: &Roster) -> bool {
+    fn is_cut_off_outsider(&self, roster: &Roster) -> bool {
         !self.is_member(roster) && self.peers.values().any(Peer::is_useless)
     }
 
     /// Whether a peer has stopped answering.
     pub fn misses(&self, name: &str) -> bool {
         self.peers.get(name).is_some_and(|peer| peer.link.silent > WORRYING)
-    }
-
-    /// Takes every revision, since another member may clear a doubt before the next tick.
-    pub fn saw(&mut self, roster: &Roster) {
-        // An outsider that reaches none of the few hosts that it asks may still hear another.
-        if self.is_member(roster) && roster.doubt.is_some() {
-            self.first_doubt = self.doubts_since().unwrap_or(roster.revision);
-            self.whole_for = Some(0);
-        }
     }
 
     /// Whether a peer that is answering said that it leads `shard`.
@@ -257,11 +206,6 @@ impl FailureDetector {
     }
 
     pub fn tick(&mut self, roster: &Roster) {
-        // One that answers again passes its heartbeats on, so only one that has gone is waited for.
-        let is_gone = |name| !roster.members.contains_key(name);
-        if self.peers.iter().any(|(name, peer)| is_gone(name) && peer.link.silent >= WORRYING) {
-            self.missed_for = Some(0);
-        }
         self.peers
             .retain(|name, peer| roster.members.get(name).is_some_and(|now| now.run == peer.run));
         for (name, member) in roster.members.iter().filter(|(_, member)| **member != self.me) {
@@ -273,16 +217,6 @@ impl FailureDetector {
         self.unprobed_for = self.unprobed_for.saturating_add(1);
         self.log_sound_for = self.log_sound_for.saturating_add(1);
         self.hosts.values_mut().for_each(PeerState::tick);
-        if self.store.sound > 0 {
-            self.alone_for = self.alone_for.saturating_add(1);
-            let age = |ticks: Option<u32>, limit| {
-                ticks.map(|it| it + 1).filter(|it| *it <= limit + self.slack)
-            };
-            self.missed_for = age(self.missed_for, DOUBT_IS_DUE);
-            self.whole_for = age(self.whole_for, COMPANY_LASTS);
-            self.slack = self.slack.saturating_sub(1);
-        }
-        self.saw(roster);
         // A doubt ages only while the store answers, or a member could not have cleared it.
         let has_stood = self.doubted.0 == roster.revision && self.store.sound > 0;
         self.doubted =
@@ -345,7 +279,6 @@ impl FailureDetector {
             // Of two live servers with one name, the later keeps it.
             return (!roster.members.contains_key(&self.name)).then_some(Verdict::Join);
         }
-        // Even one member that it cannot reach must learn that a host's silence may prove nothing.
         if !knows_everyone || !self.is_cut_off_outsider(roster) {
             return None;
         }

@@ -11,7 +11,7 @@ use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::STORE_TIMEOUT;
 use super::failure_detector::{Report, TICK, Verdict};
@@ -62,19 +62,9 @@ pub async fn keep_membership(node: Arc<Node>, usual_threads: Handle) {
     let (mut probes, mut amending) = (JoinSet::new(), JoinSet::new());
     // Kept when the hosts fall silent, which is just when they are needed.
     let mut witnesses = Vec::new();
-    let mut rosters = node.cluster.roster.subscribe();
     let (mut pulse, mut pulse_tick) = (JoinSet::new(), 0);
     for tick in 0u64.. {
-        loop {
-            tokio::select! {
-                biased;
-                _ = ticks.tick() => break,
-                _ = rosters.changed() => {
-                    let roster = node.cluster.roster();
-                    node.cluster.detector.lock().saw(&roster);
-                }
-            }
-        }
+        ticks.tick().await;
         while probes.try_join_next().or_else(|| amending.try_join_next()).is_some() {}
         let roster = node.cluster.roster();
         let mut detector = node.cluster.detector.lock();
@@ -115,12 +105,7 @@ pub async fn keep_membership(node: Arc<Node>, usual_threads: Handle) {
 async fn read_store(node: Arc<Node>) {
     let (cluster, roster) = (&node.cluster, node.cluster.roster());
     // A client whose renewal waits for the store on another server may send none to this one.
-    let read = async {
-        let sent = Instant::now();
-        let read = node.stalled_renewals.watch(Service::StoreReads, cluster.refresh()).await;
-        cluster.detector.lock().note_trip(read.is_ok().then(|| sent.elapsed()));
-        read
-    };
+    let read = node.stalled_renewals.watch(Service::StoreReads, cluster.refresh());
     let probes = cluster.watched.is_log_failing() || cluster.detector.lock().needs_probes(&roster);
     let probe = async {
         let probe = || timeout(STORE_TIMEOUT, cluster.watched.probe_log(node.env.random()));

@@ -14,7 +14,6 @@ pub(crate) mod log_bucket;
 mod log_health;
 mod membership;
 mod opening;
-mod outsiders;
 mod roster;
 mod status;
 pub(crate) mod store_check;
@@ -37,13 +36,12 @@ pub use leadership::lead_assigned_shards;
 pub use log_health::WatchedStore;
 pub use membership::{keep_membership, leave};
 pub use opening::init;
-pub use outsiders::tell_members;
 use parking_lot::Mutex;
 pub use roster::KEY as ROSTER_KEY;
 pub(crate) use roster::Member;
 use roster::Roster;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::{Config, Routes, ShardLeader};
 
@@ -76,7 +74,8 @@ pub struct Cluster {
     pub terms: watch::Sender<BTreeMap<ShardId, Result<Arc<ShardLeader>>>>,
     detector: Mutex<FailureDetector>,
     departures: Mutex<Departures>,
-    outsiders: tokio::sync::Mutex<outsiders::Reading>,
+    /// When the newest read of the roster that has succeeded was sent.
+    roster_read: Mutex<Instant>,
     /// It has lost the store, and the others have changed the roster since, probably to drop it.
     is_left_behind: AtomicBool,
 }
@@ -113,7 +112,7 @@ impl Cluster {
             seen_led: Default::default(),
             terms: Default::default(),
             departures: Default::default(),
-            outsiders: Default::default(),
+            roster_read: Mutex::new(Instant::now()),
             is_left_behind: Default::default(),
         };
         // Reading first means that a damaged store, or one in a newer format, is not written to.
@@ -144,6 +143,15 @@ impl Cluster {
 
     pub fn roster(&self) -> Arc<Roster> {
         self.roster.borrow().clone()
+    }
+
+    /// The roster, unless it may have changed longer than `age` ago without this server's knowing.
+    pub fn roster_within(&self, age: Duration) -> Option<Arc<Roster>> {
+        (self.roster_read.lock().elapsed() <= age).then(|| self.roster())
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.roster.borrow().members.get(&self.name) == Some(&self.me)
     }
 
     /// The roster, at least as new as this call.
@@ -257,11 +265,14 @@ impl Cluster {
     }
 
     async fn read(&self) -> Result<Option<(Roster, Version)>> {
+        let sent = Instant::now();
         let found = read_object(&*self.store, roster::KEY, STORE_TIMEOUT, Roster::decode).await?;
         if let Some((roster, _)) = &found {
             roster.require_log_bucket(self.roster().log_bucket.as_deref())?;
             self.adopt(roster);
             self.set_left_behind(false);
+            let read = &mut *self.roster_read.lock();
+            *read = sent.max(*read);
         }
         Ok(found)
     }

@@ -177,7 +177,7 @@ async fn pass_on_with<C: Call>(
         Err(error) => error,
     };
     let is_lost = error.kind == ErrorKind::Fenced
-        || error.is_retryable() && leader.has_lapsed_on_failure(lease, &holder.host).await;
+        || error.is_retryable() && leader.has_lapsed(lease, &holder.host).await;
     if !is_lost {
         return Err(error);
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
+use forklog_core::limits::LEASE_TERM;
 use forklog_core::{Error, Result};
 use forklog_protocol::node::{Heartbeat, Probe};
 use forklog_protocol::{Address, Call, Net};
@@ -17,19 +17,11 @@ use super::patience::Patience;
 
 /// With the lease's term, this bounds how long a frozen host's sessions stay `held`.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(1500);
-/// One refusal may be a restart or an upgrade.
-const REFUSALS_UNTIL_GONE: Duration = Duration::from_secs(1);
-/// A firewall can refuse for a live host too, so its heartbeat must also be well overdue.
-pub const SILENCE_UNTIL_GONE: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_secs(1));
-/// Refusals further apart than this say nothing of the time between them.
-const REFUSAL_GAP_MAX: Duration = Duration::from_millis(400);
 
 #[derive(Clone)]
 pub enum Finding {
     Answered(Arc<Heartbeat>),
-    /// Its machine says that nothing listens on its port, and no other server had an answer.
-    Refused,
-    /// Every route failed in some other way.
+    /// Every route failed.
     Failed,
     /// Some route was still silent when the time was up.
     Silent,
@@ -49,10 +41,6 @@ pub struct Link {
 struct State {
     is_checking: bool,
     answered: Option<Instant>,
-    /// When the present series of refusals began, and when the last of them was seen.
-    refusals: Option<(Instant, Instant)>,
-    /// The port has refused for long enough to blame a host that has been silent since this time.
-    vacant: Option<Instant>,
     /// Since when the process with this run has had the port.
     run: Option<(u64, Instant)>,
 }
@@ -87,15 +75,6 @@ impl Link {
 
     pub fn was_checked_within(&self, age: Duration) -> bool {
         self.finding_within(age).is_some()
-    }
-
-    pub fn is_refused(&self) -> bool {
-        matches!(*self.checked.borrow(), Some((Finding::Refused, _)))
-    }
-
-    /// This run has ended, unless it has been heard from since the time that is given.
-    pub fn gone_since(&self, run: u64) -> Option<Instant> {
-        self.replaced_since(run).max(self.state.lock().vacant)
     }
 
     /// When a process with another run was found to have the port.
@@ -183,9 +162,6 @@ impl Link {
                 Ok(Some((via, Ok(beat)))) if route.is_none() || via == in_use => {
                     (route, finding) = (via, Some(Finding::Answered(beat.into())));
                 }
-                Ok(Some((None, Err(error)))) if error.is_refused() => {
-                    finding.get_or_insert(Finding::Refused);
-                }
                 // Other hosts' answers have shown meanwhile that every route is slow.
                 Err(_) if self.patience.get() > head_start => continue,
                 Ok(None) => return (route, finding.unwrap_or(Finding::Failed)),
@@ -201,21 +177,9 @@ impl Link {
 
 impl State {
     fn note(&mut self, finding: &Finding, began: Instant) {
-        let (now, refusals) = (Instant::now(), self.refusals.take());
         self.is_checking = false;
-        match finding {
-            Finding::Answered(beat) => {
-                (self.vacant, self.run) = (None, Some((beat.host.run, began)))
-            }
-            Finding::Refused => {
-                let refusals = refusals.filter(|(_, last)| began - *last < REFUSAL_GAP_MAX);
-                let first = refusals.map_or(began, |(first, _)| first);
-                self.refusals = Some((first, now));
-                if began - first >= REFUSALS_UNTIL_GONE {
-                    self.vacant = began.checked_sub(SILENCE_UNTIL_GONE);
-                }
-            }
-            Finding::Failed | Finding::Silent => {}
+        if let Finding::Answered(beat) = finding {
+            self.run = Some((beat.host.run, began));
         }
     }
 }

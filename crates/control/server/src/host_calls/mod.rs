@@ -4,7 +4,7 @@
 //! when a call fails or a host has answered nothing for a while, one [check](check) is made for all
 //! who wait. It asks the host directly, and through other servers. If only another server gets an
 //! answer, every call to that host is sent again through it, which is safe since any call may be
-//! repeated. Checks also find the hosts that are gone. All of this is advice, and decides only how
+//! repeated. Checks also find the hosts that restarted. All of this is advice, and decides only how
 //! soon things happen.
 
 mod check;
@@ -24,7 +24,7 @@ use forklog_protocol::{Address, Call, Net, call, while_wanted};
 use parking_lot::Mutex;
 use patience::Patience;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use crate::{Node, Routes};
 
@@ -35,10 +35,6 @@ const PATIENCE_IN_STORM: Duration = Duration::from_millis(1500);
 const DETOUR_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Longer than the time from one check of a silent host to the next.
 const ANSWER_LASTS: Duration = Duration::from_secs(3);
-const REFUSAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// A host that goes on refusing for this long, and is not gone, must be sending heartbeats.
-const REFUSALS_TIMEOUT: Duration =
-    check::SILENCE_UNTIL_GONE.saturating_add(Duration::from_millis(600));
 const ROUTES_PER_CALL_MAX: usize = 4;
 const WITNESSES_MAX: usize = 2;
 /// A link that nothing has used for this long is forgotten.
@@ -116,36 +112,15 @@ impl Node {
         self.check(&self.host_links.to(host), age).await
     }
 
-    /// If the host's port has just refused a connection, keeps trying it until that run of the host
-    /// answers, or counts as gone although it was alive at `heard`.
-    pub(crate) async fn wait_out_refusals(&self, host: &HostRun, heard: Instant) {
-        let (link, started) = (self.host_links.to(&host.address), Instant::now());
-        while link.is_refused()
-            && self.gone_since(host).is_none_or(|since| since < heard)
-            && started.elapsed() < REFUSALS_TIMEOUT
-        {
-            self.hosts.suspect(host);
-            sleep(REFUSAL_CHECK_INTERVAL).await;
-            self.check(&link, REFUSAL_CHECK_INTERVAL / 2).await;
-        }
-    }
-
     /// Whether the host has lately answered any call, however long that took.
     pub(crate) fn is_answering(&self, host: &Address) -> bool {
         self.host_links.to(host).has_answered_within(ANSWER_LASTS)
     }
 
-    /// Since when checks have shown that this run of the host has ended, if no heartbeat says
-    /// otherwise.
-    pub(crate) fn gone_since(&self, host: &HostRun) -> Option<Instant> {
-        let since = self.host_links.to(&host.address).gone_since(host.run)?;
+    /// When a check found another process at the host's address, unless this run has been heard since.
+    pub(crate) fn replaced_since(&self, host: &HostRun) -> Option<Instant> {
+        let since = self.host_links.to(&host.address).replaced_since(host.run)?;
         self.hosts.last_heard(host).is_none_or(|heard| heard <= since).then_some(since)
-    }
-
-    /// Whether a check has found another process at the host's address.
-    pub(crate) fn is_replaced(&self, host: &HostRun) -> bool {
-        let since = self.host_links.to(&host.address).replaced_since(host.run);
-        since.is_some() && self.hosts.last_heard(host) <= since
     }
 
     async fn check_while_quiet<T>(&self, link: &Arc<Link>) -> T {

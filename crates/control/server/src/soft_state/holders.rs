@@ -45,6 +45,10 @@ struct State {
 
 struct Entry {
     seen: Instant,
+    /// Otherwise `seen` is only when this leader began to listen.
+    is_heard: bool,
+    /// It has been found lapsed since it was last heard of.
+    has_lapsed: bool,
     check: Check,
     /// The first call to mount it has yet to return.
     mounting: bool,
@@ -113,7 +117,7 @@ impl State {
     /// Notes a sign of life. The lease may have no entry, if its host was silent or we are new.
     fn hear_of(&mut self, lease: LeaseId) -> &mut Entry {
         let entry = self.entry(lease);
-        entry.seen = Instant::now();
+        (entry.seen, entry.is_heard, entry.has_lapsed) = (Instant::now(), true, false);
         entry
     }
 
@@ -122,6 +126,8 @@ impl State {
         let seen = self.listening_since;
         let new = Entry {
             seen,
+            is_heard: false,
+            has_lapsed: false,
             check: Check::Due,
             mounting: false,
             stranded: false,
@@ -176,6 +182,8 @@ impl Holders {
         let (now, ttl) = (Instant::now(), Ttl::starting(ttl_ms, self.term_clock(), false));
         let entry = Entry {
             seen: now,
+            is_heard: true,
+            has_lapsed: false,
             check: Check::Done(now),
             mounting: true,
             stranded: false,
@@ -325,8 +333,19 @@ impl Holders {
         self.with(lease, |entry| entry.seen.max(since)).unwrap_or(since)
     }
 
+    /// `None` if this leader has had no sign of the lease, or none for a long time.
+    pub fn last_sign(&self, lease: LeaseId) -> Option<Instant> {
+        self.with(lease, |entry| entry.is_heard.then_some(entry.seen))?
+    }
+
+    /// Its host is dead, which may be known before this leader has listened for a term.
+    pub fn note_lapse(&self, lease: LeaseId) {
+        self.state.lock().entry(lease).has_lapsed = true;
+    }
+
     pub fn is_live(&self, lease: LeaseId) -> bool {
         self.last_heard(lease).elapsed() < LEASE_TERM
+            && self.with(lease, |entry| entry.has_lapsed) != Some(true)
     }
 
     pub fn is_undelivered(&self, lease: LeaseId) -> bool {

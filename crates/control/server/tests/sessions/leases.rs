@@ -450,7 +450,7 @@ async fn a_resume_that_no_host_could_mount_holds_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lease_lapses_after_a_second_of_refusals_and_three_of_silence_and_no_sooner() {
+async fn the_lease_of_a_host_that_refuses_lapses_after_a_term_and_no_sooner() {
     const SECOND: Duration = Duration::from_secs(1);
     let rig = Rig::start().await;
     let (called, idle) = (rig.session().await, rig.session().await);
@@ -470,8 +470,12 @@ async fn a_lease_lapses_after_a_second_of_refusals_and_three_of_silence_and_no_s
     rig.wires.beat().await;
     rig.set_health("a", Health::Refusing);
     let killed = Instant::now();
+    while exec().await.unwrap_err().kind == Unavailable && killed.elapsed() < PAST_A_TERM {
+        sleep(SECOND / 20).await;
+    }
+    let took = killed.elapsed();
+    assert!((LEASE_TERM..LEASE_TERM + SECOND / 4).contains(&took), "{took:?}");
     assert_eq!(exec().await.unwrap_err().kind, Fenced);
-    assert!((3 * SECOND..SECOND * 13 / 4).contains(&killed.elapsed()), "{:?}", killed.elapsed());
     assert_eq!(rig.ok(rig.resume(idle, None)).await.host, "b");
 }
 
@@ -498,7 +502,7 @@ async fn a_resume_that_waits_finds_out_that_the_holder_is_gone() {
     rig.set_health("a", Health::Refusing);
     let killed = Instant::now();
     rig.client().resume_when_free(session, Some("any")).await.unwrap();
-    assert!(killed.elapsed() < LEASE_TERM / 4 + HEARTBEAT_INTERVAL);
+    assert!(killed.elapsed() < LEASE_TERM + HEARTBEAT_INTERVAL * 3 / 8);
 }
 
 #[tokio::test(start_paused = true)]

@@ -272,7 +272,9 @@ impl Rig {
 impl FakeHost {
     pub fn new() -> Self {
         let (grants, mount_calls, flushes, flush_time, mount_time) = Default::default();
-        let (health, run) = (Health::Well, 1);
+        // No two real hosts have the same run.
+        static RUNS: AtomicU64 = AtomicU64::new(1000);
+        let (health, run) = (Health::Well, RUNS.fetch_add(1000, Ordering::Relaxed));
         Self {
             health,
             run,
@@ -289,13 +291,15 @@ impl FakeHost {
     }
 
     pub fn heartbeat(&self, name: &str) -> Heartbeat {
+        static SEQUENCE: AtomicU64 = AtomicU64::new(0);
         Heartbeat {
             offer: self.offer.clone(),
             power: None,
             memory: None,
             has_lost_store: false,
             host: HostRun { name: name.into(), run: self.run, address: Address(name.into()) },
-            sequence: 0,
+            next_within_seconds: 3,
+            sequence: SEQUENCE.fetch_add(1, Ordering::Relaxed),
             machine: format!("machine-{name}"),
             zone: String::new(),
             draining: false,

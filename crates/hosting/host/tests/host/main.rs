@@ -182,6 +182,7 @@ impl Rig {
             env: Env::real(),
             servers: Servers::new(Net(cluster.clone()), vec![Address("seed".into())]),
             chunks: session.packs.chunks(),
+            store: Arc::new(forklog_core::memory::MemoryStore::default()),
             mounter: Arc::new(kernel.clone()),
             sandboxes: vec![Arc::new(kernel.clone())],
             peers: None,

@@ -75,7 +75,7 @@ impl Machine {
             address.clone(),
             blocks,
         );
-        let same_store = SameStore::of_host(&name, store);
+        let same_store = SameStore::of_host(&name, store.clone());
         let config = Config {
             offer: None,
             power: None,
@@ -93,6 +93,7 @@ impl Machine {
             servers: Servers::new(switch.before_net(net), self.servers.clone())
                 .with_outages(cache.outages()),
             chunks: Chunks::new(Arc::new(cache.clone()), CHUNK_CACHE_BYTES),
+            store,
             mounter: self.table.clone(),
             sandboxes: Vec::new(),
             peers: Some(Arc::new(cache.clone())),

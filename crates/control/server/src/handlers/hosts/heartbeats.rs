@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use forklog_core::limits::HEARTBEAT_INTERVAL;
 use forklog_core::{Error, Result};
 use forklog_ledger::hosts::{Heard, Name};
 use forklog_ledger::{Reader, Writer};
@@ -10,6 +11,7 @@ use forklog_protocol::api::{BASES_SHARD, HostList, ListHosts};
 use forklog_protocol::node::{BaseHint, Heartbeat, HeartbeatReply, ServerList};
 use forklog_protocol::{call, namespace};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::gossip::{self, revocations};
 use crate::handlers::NO_FAMILY_LOCK;
@@ -42,8 +44,14 @@ async fn heartbeat(node: Arc<Node>, beat: Heartbeat) -> Result<HeartbeatReply> {
     let (name, revision, known_peers) =
         (beat.host.name.clone(), beat.servers_revision, beat.peers_version);
     let is_news = hear(&node, &node.leaders(), beat.clone());
-    let ended = node.relay.revocations.among(&beat.leases);
-    node.relay.pass_on(beat, is_news).await;
+    let (leases, arrived) = (beat.leases.clone(), Instant::now());
+    let reached = node.relay.pass_on(beat, is_news);
+    let is_alone = node.cluster.roster().members.values().all(|it| *it == node.cluster.me);
+    let reached = if is_alone && !is_news { Vec::new() } else { reached.await };
+    // A server that cannot read the roster may have been replaced by some that it does not know.
+    let is_heard_by_all = node.cluster.roster_within(HEARTBEAT_INTERVAL).is_some_and(|roster| {
+        roster.members.values().all(|it| *it == node.cluster.me || reached.contains(&it.address))
+    });
 
     let (roster, cell) = (node.cluster.roster(), node.hosts.cell_of(&name));
     let members = roster.members.iter().map(|(name, member)| {
@@ -58,7 +66,9 @@ async fn heartbeat(node: Arc<Node>, beat: Heartbeat) -> Result<HeartbeatReply> {
             .then(|| ServerList { revision: roster.revision, members: members.collect() }),
         peers_version: cell.as_ref().map_or(known_peers, |cell| cell.version),
         peers: cell.filter(|cell| cell.version != known_peers).map(|cell| cell.addresses.clone()),
-        ended,
+        ended: node.relay.revocations.among(&leases),
+        is_heard_by_all,
+        relay_took: arrived.elapsed(),
         now: node.env.now(),
     })
 }
@@ -79,6 +89,9 @@ fn check(beat: &Heartbeat) -> Result<()> {
 
 /// Notes a heartbeat, however it came. Returns whether it changes where sessions may go.
 pub fn hear(node: &Arc<Node>, leader: &[Arc<ShardLeader>], beat: Heartbeat) -> bool {
+    if !node.vigil.hear(&beat) {
+        return false;
+    }
     let leader_of = |shard| leader.iter().find(|leader| leader.shard.id() == shard);
     for &lease in &beat.leases {
         if let Some(leader) = leader_of(lease.session.shard()) {

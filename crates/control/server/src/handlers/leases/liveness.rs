@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::limits::LEASE_TERM;
+use forklog_core::limits::{LEASE_TERM, SIGN_OF_LIFE_AFTER};
 use forklog_core::{ErrorKind, LeaseId};
 use forklog_ledger::leases;
+use forklog_ledger::sessions::Session;
 use forklog_protocol::node::{Heartbeat, HostRun};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep_until};
@@ -23,47 +24,53 @@ const LAST_CHANCE: Duration = Duration::from_millis(300);
 const CHECKS_AT_ONCE: usize = 128;
 
 impl ShardLeader {
-    /// Heartbeats come through other servers and through queues, so silence alone proves little.
-    /// A lease has lapsed only if its host does not claim it when asked, either. It lapses before
-    /// the end of its term if its run of the host is known to be gone.
+    /// A lease has lapsed if its host has restarted, no longer claims it, or is [dead](crate::vigil).
     pub(crate) async fn has_lapsed(&self, lease: LeaseId, host: &HostRun) -> bool {
-        let node = &self.node;
-        let is_gone =
-            || node.gone_since(host).is_some_and(|since| self.holders.last_heard(lease) <= since);
-        if !is_gone() && node.hosts.has_other_run(host) {
+        let Self { node, holders, .. } = self;
+        let is_replaced = || node.replaced_since(host) >= Some(holders.last_heard(lease));
+        if !is_replaced() && node.hosts.has_other_run(host) {
             // Two live hosts may have been given one name, so only the old address can tell.
             node.check_host(&host.address, Duration::ZERO).await;
         }
-        // The host may be in good touch with the servers that this one cannot reach.
-        let is_sure = async || {
-            let silence = node.hosts.silence_of(&host.name);
-            node.is_replaced(host)
-                || !node.cluster.may_be_heard_elsewhere(&host.name, silence, is_gone()).await
-        };
-        if is_gone() {
-            return is_sure().await && is_gone();
-        } else if self.holders.is_live(lease) {
-            return false;
+        let last_sign = holders.last_sign(lease);
+        let has_lapsed = is_replaced() || self.is_deserted(lease, host, last_sign).await;
+        // A heartbeat or a save may have arrived meanwhile.
+        let has_lapsed = has_lapsed && holders.last_sign(lease) <= last_sign;
+        if has_lapsed {
+            holders.note_lapse(lease);
         }
+        has_lapsed
+    }
+
+    async fn is_deserted(&self, lease: LeaseId, host: &HostRun, alive: Option<Instant>) -> bool {
+        let (node, is_unclaimed) = (&self.node, || !self.holders.is_live(lease));
+        if !node.vigil.is_silent(host.run, alive) {
+            if alive.is_none() && node.is_dead_to_a_peer(host.run).await {
+                return true;
+            } else if !is_unclaimed() {
+                return false;
+            }
+        }
+        let is_heard =
+            || node.hosts.last_heard(host).is_some_and(|at| at.elapsed() < SIGN_OF_LIFE_AFTER);
         match node.check_host(&host.address, FINDING_LASTS).await {
             Finding::Answered(beat) if beat.leases.contains(&lease) => {
                 heartbeats::hear(node, &node.leaders(), Heartbeat::clone(&beat));
+                false
             }
+            Finding::Answered(_) => is_unclaimed(),
             // The answer may be stuck in this server's own queues, or in those of a busy host.
-            Finding::Silent if node.mounts.is_heavy() || node.is_answering(&host.address) => {
-                return false;
-            }
-            _ => {}
+            Finding::Silent if node.mounts.is_heavy() || node.is_answering(&host.address) => false,
+            _ if is_heard() => is_unclaimed(),
+            _ => node.is_dead(host.run, alive).await,
         }
-        // A heartbeat may arrive while the store is asked.
-        !self.holders.is_live(lease) && is_sure().await && !self.holders.is_live(lease)
     }
 
-    /// As [`Self::has_lapsed`], after a call to the host has failed. If its port refuses
-    /// connections, its next heartbeat will tell, and that is sooner than the caller would ask again.
-    pub(crate) async fn has_lapsed_on_failure(&self, lease: LeaseId, host: &HostRun) -> bool {
-        self.node.wait_out_refusals(host, self.holders.last_heard(lease)).await;
-        self.has_lapsed(lease, host).await
+    /// Whether the session has a lease that is not known to have lapsed. It asks nobody.
+    pub(crate) fn is_live(&self, session: &Session) -> bool {
+        session.holder.as_ref().is_some_and(|holder| {
+            self.holders.is_live(session.lease()) || self.node.vigil.has_sign_of(holder.host.run)
+        })
     }
 
     /// Returns once the lease has lapsed, for a call that a silent host would keep waiting longer.
@@ -75,15 +82,6 @@ impl ShardLeader {
                 return;
             }
         }
-    }
-
-    /// Finds out in the background whether a holder that somebody is waiting for is still there.
-    pub(crate) fn look_for(&self, host: &HostRun) {
-        let (node, host) = (self.node.clone(), host.clone());
-        tokio::spawn(async move {
-            node.check_host(&host.address, FINDING_LASTS / 4).await;
-            node.wait_out_refusals(&host, Instant::now()).await;
-        });
     }
 }
 

@@ -67,7 +67,7 @@ async fn acquire(request: &Request<'_>, txn: &mut Txn, call: &Resume) -> Result<
             .await
             .map_err(|held| held.with_hint("--wait waits for it, and --takeover fences it"))?;
     }
-    let is_taken = call.takeover && request.leader.holders.is_live(session.lease());
+    let is_taken = call.takeover && request.leader.is_live(&session);
     endings::record(txn, &session, if is_taken { Cause::TakenOver } else { Cause::HostLost });
     request.acquire(txn, session.at_head(), vec![session]).await
 }

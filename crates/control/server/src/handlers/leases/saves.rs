@@ -7,6 +7,7 @@ use forklog_ledger::{finish, leases};
 use forklog_log::Txn;
 use forklog_protocol::api::{Pause, Save, Saved};
 use forklog_protocol::node::{AfterFlush, Flush};
+use futures::FutureExt;
 
 use crate::{Routes, ShardLeader};
 
@@ -21,12 +22,15 @@ pub(crate) async fn flush(
     then: AfterFlush,
 ) -> Result<Saved> {
     let saved = |position| Saved { session: lease.session, position };
+    let mut had_lapsed = false;
     match leases::current(&leader.shard, lease).await {
         Ok(_) if leader.holders.is_mounting(lease) => {
             return Err(Error::unavailable(format!("lease {lease} is still being mounted")));
         }
         Ok((_, holder)) => {
             let flush = leader.flush_holder(&holder.host, Flush::new(lease, then));
+            let flush =
+                flush.inspect(|it| had_lapsed = *it == Ok(None) && !leader.holders.is_live(lease));
             // A lease that was ended just before its release leaves its session marked, and repeats
             // of the pause are `Fenced`. So this one must be too, although the host saved everything.
             if let Some(position) = leader.confirming(flush).await?
@@ -40,6 +44,10 @@ pub(crate) async fn flush(
         Err(error) => return leader.confirmed(Err(error)).await,
     }
     let mut txn = leader.begin_on(lease.session).await?;
+    // The store and the lock may have kept this waiting since the verdict.
+    if had_lapsed && leases::current(&txn, lease).await.is_ok_and(|(it, _)| leader.is_live(&it)) {
+        return Err(Error::unavailable(format!("the host of lease {lease} has just come back")));
+    }
     let outcome = end(&leader, &mut txn, lease, then).await;
     finish(txn, outcome).await?.map(saved)
 }

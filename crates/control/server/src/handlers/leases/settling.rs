@@ -123,11 +123,11 @@ impl ShardLeader {
         host: &HostRun,
         flush: Flush,
     ) -> Result<Option<Position>> {
-        let is_gone = || self.has_lapsed_on_failure(flush.lease, host);
+        let is_gone = || self.has_lapsed(flush.lease, host);
         let lapse = async {
             self.lapse_of(flush.lease, host).await;
             // A host takes a moment to say that it has never had a lease.
-            if self.node.is_answering(&host.address) && !self.node.is_replaced(host) {
+            if self.node.is_answering(&host.address) && self.node.replaced_since(host).is_none() {
                 sleep(ENDING_TIMEOUT).await;
             }
         };

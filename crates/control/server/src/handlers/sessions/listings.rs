@@ -82,10 +82,11 @@ async fn show(leader: Arc<ShardLeader>, call: Show) -> Result<SessionInfo> {
 async fn show_lease(leader: Arc<ShardLeader>, ShowLease { lease }: ShowLease) -> Result<LeaseInfo> {
     let view = leader.shard.view();
     let read = async {
-        let mut commands = None;
+        let (mut commands, mut live) = (None, false);
         let (host, position, ended) = match leases::current(&view, lease).await {
             Ok((session, holder)) => {
                 commands = commands_of(&leader.node, lease, &holder.host.address).await;
+                live = leader.is_live(&session);
                 (Some(holder.host.name), Some(session.head), None)
             }
             Err(error) if error.kind == ErrorKind::Fenced => {
@@ -94,7 +95,6 @@ async fn show_lease(leader: Arc<ShardLeader>, ShowLease { lease }: ShowLease) ->
             }
             Err(error) => return Err(error),
         };
-        let live = ended.is_none() && leader.holders.is_live(lease);
         Ok(LeaseInfo { lease, session: lease.session, host, position, live, ended, commands })
     };
     leader.confirmed(read.await).await
@@ -146,7 +146,7 @@ async fn describe_all(
 
 async fn describe(leader: &ShardLeader, view: &View, session: Session) -> Result<SessionInfo> {
     let lease = session.lease();
-    let live = leader.holders.is_live(lease);
+    let live = leader.is_live(&session);
     Ok(SessionInfo {
         session: session.id,
         base: families::get(view, session.id.family).await?.base,

@@ -145,19 +145,6 @@ impl Hosts {
         state.by_name.values().filter(is_recent).map(|host| host.beat.clone()).collect()
     }
 
-    /// Counts from this server's start if it has not heard the host.
-    pub fn silence_of(&self, name: &str) -> Duration {
-        let state = self.state.lock();
-        state.by_name.get(name).map_or(state.started, |host| host.heard).elapsed()
-    }
-
-    /// The hosts that were heard within `span`, each with its silence since.
-    pub fn silences_within(&self, span: Duration) -> BTreeMap<String, Duration> {
-        let state = self.state.lock();
-        let heard = state.by_name.values().filter(|host| host.heard.elapsed() < span);
-        heard.map(|host| (host.beat.host.name.clone(), host.heard.elapsed())).collect()
-    }
-
     /// When this run's last heartbeat arrived, unless another run has taken its name since.
     pub fn last_heard(&self, host: &HostRun) -> Option<Instant> {
         let state = self.state.lock();

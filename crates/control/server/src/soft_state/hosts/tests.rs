@@ -13,6 +13,7 @@ fn beat(name: impl ToString, load: usize) -> Heartbeat {
     let (name, lease) = (name.to_string(), "l-0-1-1-1".parse::<LeaseId>().unwrap());
     Heartbeat {
         host: HostRun { address: Address(name.as_str().into()), name, run: 1 },
+        next_within_seconds: 3,
         sequence: 1,
         machine: "machine".into(),
         zone: String::new(),

@@ -2,7 +2,7 @@
 //!
 //! Every server places sessions and leads shards, so each must hear of every host. A batch costs a
 //! small part of what its heartbeats would as separate calls. A lost batch is not sent again,
-//! since newer heartbeats follow, and a leader asks a host directly before it trusts a silence.
+//! since newer heartbeats follow, and its hosts are told to show through the store that they live.
 
 pub(crate) mod revocations;
 
@@ -17,10 +17,9 @@ use forklog_protocol::{Address, Call, call};
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
-use tokio_util::sync::CancellationToken;
 
 use self::revocations::Revocations;
 use super::heartbeats;
@@ -32,7 +31,7 @@ const GATHER_NEWS: Duration = Duration::from_millis(5);
 /// Keeps a call far below the largest message, and its handler short.
 const HEARTBEATS_PER_CALL: usize = 1024;
 /// A host does not wait longer than this for a server that may be dead.
-const NEWS_TIMEOUT: Duration = Duration::from_millis(700);
+const RELAY_TIMEOUT: Duration = Duration::from_millis(700);
 
 #[derive(Serialize, Deserialize)]
 pub struct Heartbeats(Vec<Heartbeat>);
@@ -56,22 +55,26 @@ pub struct Relay {
 #[derive(Default)]
 struct Batch {
     beats: Vec<Heartbeat>,
-    /// Cancelled once every server has answered or failed.
-    sent: CancellationToken,
+    /// The servers that took it, once every one has answered or failed.
+    reached: Arc<SetOnce<Vec<Address>>>,
 }
 
 impl Relay {
-    /// Waits for the other servers only if `is_news`, so that all know a host once it is ready.
-    pub async fn pass_on(&self, beat: Heartbeat, is_news: bool) {
-        let sent = {
+    /// The heartbeat goes out whether or not anybody waits to hear which servers it has reached.
+    pub fn pass_on(
+        &self,
+        beat: Heartbeat,
+        is_news: bool,
+    ) -> impl Future<Output = Vec<Address>> + use<> {
+        let reached = {
             let mut batch = self.batch.lock();
             batch.beats.push(beat);
-            batch.sent.clone()
+            batch.reached.clone()
         };
         if is_news {
             self.has_news.notify_one();
-            let _ = timeout(NEWS_TIMEOUT, sent.cancelled()).await;
         }
+        async move { timeout(RELAY_TIMEOUT, reached.wait()).await.cloned().unwrap_or_default() }
     }
 
     pub fn is_cut_off(&self) -> bool {
@@ -125,7 +128,8 @@ pub async fn run(node: Arc<Node>) {
     }
 }
 
-async fn broadcast(node: Arc<Node>, servers: Vec<Address>, Batch { beats, sent }: Batch) {
+async fn broadcast(node: Arc<Node>, servers: Vec<Address>, batch: Batch) {
+    let Batch { beats, reached: outcome } = batch;
     let (started, calls) = (Instant::now(), calls(beats.clone()));
     let reached = join_all(servers.iter().map(|server| async {
         let is_reached = send(&node, server, &calls).await;
@@ -138,10 +142,11 @@ async fn broadcast(node: Arc<Node>, servers: Vec<Address>, Batch { beats, sent }
     let mut failing_since = node.relay.failing_since.lock();
     let has_failed = !servers.is_empty() && !reached.contains(&true);
     *failing_since = has_failed.then(|| failing_since.unwrap_or(started));
-    sent.cancel();
+    let reached = servers.into_iter().zip(reached).filter(|(_, is_reached)| *is_reached);
+    let _ = outcome.set(reached.map(|(server, _)| server).collect());
 }
 
-/// A server that has lost the store has no other way to speak for the hosts that reach it alone.
+/// A host that has lost the store has no other way to be heard by a server that this one misses.
 async fn send_by_detours(node: &Node, beats: Vec<Heartbeat>) {
     let (cluster, roster) = (&node.cluster, node.cluster.roster());
     let others = roster.members.iter().filter(|(_, member)| **member != cluster.me);

@@ -1,0 +1,36 @@
+//! What a host leaves in the store while some server does not hear its heartbeats.
+
+/// It is an empty object, whose key says everything. No key is used twice, so a write or a delete
+/// that the store applies late cannot undo a newer sign.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SignOfLife {
+    pub run: u64,
+    /// From the same count as the sequence numbers of the run's heartbeats.
+    pub sequence: u64,
+    /// The host begins its next sign within this time, unless every server has heard it by then.
+    pub next_within_seconds: u8,
+}
+
+impl SignOfLife {
+    pub const PREFIX: &str = "cluster/alive/";
+
+    pub fn prefix_of(run: u64) -> String {
+        format!("{}{run:x}/", Self::PREFIX)
+    }
+
+    /// A later sign has a later key, so a listing that misses a deleted one finds its successor.
+    pub fn key(&self) -> String {
+        let prefix = Self::prefix_of(self.run);
+        format!("{prefix}{:016x}-{:x}", self.sequence, self.next_within_seconds)
+    }
+
+    pub fn from_key(key: &str) -> Option<Self> {
+        let (run, rest) = key.strip_prefix(Self::PREFIX)?.split_once('/')?;
+        let (sequence, next_within) = rest.split_once('-')?;
+        Some(Self {
+            run: u64::from_str_radix(run, 16).ok()?,
+            sequence: u64::from_str_radix(sequence, 16).ok()?,
+            next_within_seconds: u8::from_str_radix(next_within, 16).ok()?,
+        })
+    }
+}

@@ -1,0 +1,201 @@
+//! Decides whether a host is dead.
+//!
+//! A host that some member of the cluster does not hear writes a [`SignOfLife`] to the store. So its
+//! silence proves nothing by itself. It is dead only if a sign has been due for the rest of a lease's
+//! term, the store has taken this server's own writes for that long, and a fresh listing has no sign.
+
+mod witnesses;
+mod write_trial;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM, SIGN_OF_LIFE_AFTER};
+use forklog_core::retry::{delete_each, hedge};
+use forklog_core::{Listed, overdue_after};
+use forklog_protocol::node::{Heartbeat, SignOfLife};
+use futures::future::join3;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+pub use witnesses::register;
+
+use crate::Node;
+
+/// How long a host has to store a sign that is due.
+const TIME_TO_WRITE: Duration = LEASE_TERM.saturating_sub(SIGN_OF_LIFE_AFTER);
+const TICK: Duration = Duration::from_millis(250);
+const TRIAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
+const STORE_TIMEOUT: Duration = Duration::from_secs(5);
+const FORGET_AFTER: Duration = Duration::from_secs(600);
+
+pub struct Vigil(Mutex<State>);
+
+struct State {
+    /// By the host's run.
+    hosts: BTreeMap<u64, Watched>,
+    /// Since when this server has been awake and a member. Hosts owe no other a sign.
+    listening_since: Instant,
+    ticked: Instant,
+    /// A write that any host began at this time has had its chance.
+    tried: Option<Instant>,
+    /// The store is tried and surveyed until `tried` has reached this.
+    wanted: Option<Instant>,
+}
+
+struct Watched {
+    /// Of its newest heartbeat or sign. `None` if this server has only been asked about it.
+    sequence: Option<u64>,
+    /// When it must begin its next sign.
+    due: Instant,
+    /// The sequence number of its newest heartbeat.
+    heartbeat: Option<u64>,
+    /// When the last listing of its signs that succeeded began.
+    listed: Arc<tokio::sync::Mutex<Option<Instant>>>,
+}
+
+impl State {
+    fn listening_since(&self) -> Instant {
+        if self.ticked.elapsed() > LEASE_TERM / 2 { Instant::now() } else { self.listening_since }
+    }
+
+    /// `alive` is a time at which the host is known in some other way to have been alive.
+    fn due(&self, run: u64, alive: Option<Instant>) -> Instant {
+        let since = alive.into_iter().fold(self.listening_since(), Ord::max);
+        self.hosts.get(&run).iter().fold(since + SIGN_OF_LIFE_AFTER, |due, it| due.max(it.due))
+    }
+
+    fn watch(&mut self, run: u64) -> &mut Watched {
+        let due = self.listening_since;
+        let new = || Watched { sequence: None, due, heartbeat: None, listed: Arc::default() };
+        self.hosts.entry(run).or_insert_with(new)
+    }
+
+    fn note(&mut self, sign: SignOfLife) {
+        let host = self.watch(sign.run);
+        if host.sequence < Some(sign.sequence) {
+            host.due = Instant::now() + Duration::from_secs(sign.next_within_seconds.into());
+            host.sequence = Some(sign.sequence);
+        }
+    }
+}
+
+impl Vigil {
+    pub fn new() -> Self {
+        let (now, hosts) = (Instant::now(), BTreeMap::new());
+        let state = State { hosts, listening_since: now, ticked: now, tried: None, wanted: None };
+        Self(Mutex::new(state))
+    }
+
+    /// False for a heartbeat that is no newer than an earlier one. Servers greet each other with old
+    /// ones, and one that keeps restarting would hand a dead host's back for ever.
+    pub fn hear(&self, beat: &Heartbeat) -> bool {
+        let (Heartbeat { sequence, next_within_seconds, .. }, run) = (beat, beat.host.run);
+        let sign =
+            SignOfLife { run, sequence: *sequence, next_within_seconds: *next_within_seconds };
+        let state = &mut *self.0.lock();
+        state.note(sign);
+        let newest = &mut state.watch(run).heartbeat;
+        let is_newer = *newest < Some(sign.sequence);
+        *newest = Some(sign.sequence).max(*newest);
+        is_newer
+    }
+
+    /// Whether only the store shows that the host is alive.
+    pub fn has_sign_of(&self, run: u64) -> bool {
+        let has_sign =
+            |it: &Watched| it.sequence > it.heartbeat && it.due.elapsed() < TIME_TO_WRITE;
+        self.0.lock().hosts.get(&run).is_some_and(has_sign)
+    }
+
+    /// Whether the host's time is up, as far as is known without asking the store.
+    pub fn is_silent(&self, run: u64, alive: Option<Instant>) -> bool {
+        let state = &mut *self.0.lock();
+        let due = state.due(run, alive);
+        // Nothing else starts a trial for a host that this server has never heard.
+        if due <= Instant::now() {
+            state.wanted = state.wanted.max(Some(due));
+        }
+        due.elapsed() >= TIME_TO_WRITE
+    }
+
+    fn has_had_its_chance(&self, run: u64, alive: Option<Instant>) -> bool {
+        let state = self.0.lock();
+        let due = state.due(run, alive);
+        due.elapsed() >= TIME_TO_WRITE && state.tried >= Some(due)
+    }
+
+    fn misses_a_host(&self) -> bool {
+        let state = self.0.lock();
+        state.tried < state.wanted
+    }
+
+    fn note_signs(&self, listed: &[Listed]) -> Vec<SignOfLife> {
+        let signs = Vec::from_iter(listed.iter().filter_map(|it| SignOfLife::from_key(&it.key)));
+        let state = &mut *self.0.lock();
+        signs.iter().for_each(|sign| state.note(*sign));
+        signs
+    }
+}
+
+impl Node {
+    /// False if the store cannot tell. `alive` is as for [`Vigil::is_silent`].
+    pub(crate) async fn is_dead(&self, run: u64, alive: Option<Instant>) -> bool {
+        let (vigil, began) = (&self.vigil, Instant::now());
+        while !vigil.has_had_its_chance(run, alive) {
+            if !vigil.is_silent(run, alive) || began.elapsed() > TIME_TO_WRITE {
+                return false;
+            }
+            sleep(TRIAL_CHECK_INTERVAL).await;
+        }
+        // The callers for all of a host's leases share a listing, if it began after they asked.
+        let (asked, listed) = (Instant::now(), vigil.0.lock().watch(run).listed.clone());
+        let look = async {
+            let mut listed = listed.lock().await;
+            if *listed <= Some(asked) {
+                let (began, prefix) = (Instant::now(), SignOfLife::prefix_of(run));
+                let list = || self.store.list(&prefix);
+                vigil.note_signs(&hedge(STORE_TIMEOUT, overdue_after(0), list).await.ok()?);
+                *listed = Some(began);
+            }
+            Some(())
+        };
+        tokio::time::timeout(STORE_TIMEOUT, look).await == Ok(Some(()))
+            && vigil.has_had_its_chance(run, alive)
+    }
+}
+
+pub async fn keep(node: Arc<Node>) {
+    join3(keep_time(&node), write_trial::run(&node), survey(&node)).await;
+}
+
+async fn keep_time(node: &Node) {
+    loop {
+        sleep(TICK).await;
+        let (now, is_member) = (Instant::now(), node.cluster.is_member());
+        let state = &mut *node.vigil.0.lock();
+        state.listening_since = if is_member { state.listening_since() } else { now };
+        state.ticked = now;
+        state.hosts.retain(|_, host| now - host.due < FORGET_AFTER);
+        let overdue = state.hosts.values().filter(|it| it.sequence.is_some() && it.due <= now);
+        // A host may have saved after its last heartbeat, and is then given its time from that save.
+        state.wanted = state.wanted.max(overdue.map(|it| it.due + HEARTBEAT_INTERVAL).max());
+    }
+}
+
+/// Reads every sign while some host is missed, since a sign counts from when it is first read. It
+/// also deletes those of dead hosts. No verdict rests on it.
+async fn survey(node: &Node) {
+    loop {
+        sleep(SURVEY_INTERVAL).await;
+        if node.vigil.misses_a_host()
+            && let Ok(listed) = node.store.list(SignOfLife::PREFIX).await
+        {
+            let mut signs = node.vigil.note_signs(&listed);
+            signs.retain(|sign| node.vigil.has_had_its_chance(sign.run, None));
+            let keys = Vec::from_iter(signs.iter().map(SignOfLife::key));
+            let _ = delete_each(STORE_TIMEOUT, &*node.store, &keys).await;
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! Lets a server that has only just started use the verdict of one that has listened for a term.
+//!
+//! A server that keeps restarting would otherwise keep a dead host's sessions held for ever.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::Result;
+use forklog_protocol::call;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::{Node, Routes};
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+struct IsDead {
+    run: u64,
+}
+call!(IsDead => bool, "server/is-host-dead", Binary, Admin);
+
+pub fn register(routes: &mut Routes) {
+    routes.on_any(testify);
+}
+
+async fn testify(node: Arc<Node>, IsDead { run }: IsDead) -> Result<bool> {
+    if !node.is_dead(run, None).await {
+        return Ok(false);
+    }
+    // A server that has been dropped hears no heartbeats, and is owed no sign.
+    node.cluster.refresh().await.map(|_| node.cluster.is_member())
+}
+
+impl Node {
+    /// False at once for a host that this server has ever heard of.
+    pub(crate) async fn is_dead_to_a_peer(&self, run: u64) -> bool {
+        let is_unknown =
+            || self.vigil.0.lock().hosts.get(&run).is_none_or(|host| host.sequence.is_none());
+        if !is_unknown() {
+            return false;
+        }
+        let (servers, call) = (self.servers(), IsDead { run });
+        let peers = servers.iter().filter(|server| *server != self.address());
+        let answers = FuturesUnordered::from_iter(peers.map(|peer| self.net.call(peer, &call)));
+        let any_says_so = answers.any(|answer| std::future::ready(answer == Ok(true)));
+        timeout(TIMEOUT, any_says_so).await == Ok(true) && is_unknown()
+    }
+}

@@ -1,0 +1,203 @@
+//! A host that no server hears keeps its leases for as long as it could show through the store that
+//! it is alive.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_client::Client;
+use forklog_core::{ErrorKind, LeaseId, Store};
+use forklog_protocol::api::{Resume, Save, Show};
+use forklog_protocol::node::SignOfLife;
+use forklog_protocol::{Address, Call};
+use forklog_sim::fleet::{Fleet, Shape};
+use forklog_sim::world::{Process, StoreWeather, World};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Two servers, and hosts that each hold one lease.
+struct Rig {
+    fleet: Arc<Fleet>,
+    client: Client,
+    leases: Vec<LeaseId>,
+}
+
+impl Rig {
+    async fn start(world: &Arc<World>, hosts: usize) -> Self {
+        let fleet =
+            Fleet::start(world, Shape { servers: 2, hosts, shards: 4, cache_bytes: 8 << 20 });
+        fleet.ready().await;
+        sleep(5 * SECOND).await;
+        let client = Client::new(fleet.connect(&Process::new(world, "client")));
+        let (base, mut leases) = (forklog_sim::some_base(&fleet).await, Vec::new());
+        for host in fleet.host_names() {
+            let session = client.create(base).await.unwrap();
+            leases.push(client.resume(session, Some(&host)).await.unwrap().lease);
+        }
+        sleep(3 * SECOND + world.while_up_to(2 * SECOND)).await;
+        Self { fleet, client, leases }
+    }
+
+    fn part_hosts_from_servers(&self, rejects: bool) {
+        let weather = &mut *self.fleet.world.net_weather.lock();
+        let pairs = if rejects { &mut weather.rejected_calls } else { &mut weather.cuts };
+        for server in self.servers() {
+            for host in self.fleet.host_names().map(|name| Address(name.into())) {
+                pairs.extend([(server.clone(), host.clone()), (host, server.clone())]);
+            }
+        }
+    }
+
+    fn heal(&self) {
+        *self.fleet.world.net_weather.lock() = Default::default();
+        *self.fleet.world.store_weather.lock() = Default::default();
+    }
+
+    fn servers(&self) -> impl Iterator<Item = Address> + use<> {
+        self.fleet.server_names().map(|name| Address(name.into()))
+    }
+
+    /// Until they are dropped, they keep making the calls that would end a lapsed lease.
+    fn rivals(&self) -> JoinSet<()> {
+        let (mut rivals, net) = (JoinSet::new(), Process::new(&self.fleet.world, "rival").net());
+        for (&lease, server) in self.leases.iter().zip(self.servers()) {
+            let resume = format!(r#"{{"session": "{}", "key": "k"}}"#, lease.session);
+            let (resume, net): (Resume, _) =
+                (Resume::WIRE.decode(resume.as_bytes()).unwrap(), net.clone());
+            rivals.spawn(async move {
+                loop {
+                    let _ = net.call(&server, &resume).await;
+                    let _ = net.call(&server, &Save { lease }).await;
+                    sleep(SECOND / 10).await;
+                }
+            });
+        }
+        rivals
+    }
+
+    async fn assert_kept(&self, case: &str) {
+        self.heal();
+        sleep(5 * SECOND).await;
+        for &lease in &self.leases {
+            let saved = self.client.call(&Save { lease }).await;
+            assert!(saved.is_ok(), "{case}: {saved:?}");
+        }
+    }
+
+    async fn stored_signs(&self) -> usize {
+        let listed = self.fleet.world.bucket.list(SignOfLife::PREFIX).await.unwrap();
+        listed.iter().filter_map(|object| SignOfLife::from_key(&object.key)).count()
+    }
+}
+
+#[test]
+fn hosts_that_lose_every_server_keep_their_leases_whatever_the_store_does() {
+    type Change = fn(&Rig, &mut StoreWeather);
+    let cases: [(&str, Change); 6] = [
+        ("sound", |_, _| {}),
+        ("slow", |_, store| store.delay = 4 * SECOND),
+        ("faulty", |_, store| store.fault_rate = 0.1),
+        ("down", |_, store| store.is_down = true),
+        ("read-only", |_, store| store.swallows_writes = true),
+        ("lost to the servers", |rig, store| store.cut_off.extend(rig.servers())),
+    ];
+    for (seed, (name, change)) in (0..36).zip(cases.into_iter().cycle()) {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 2).await;
+            let _rivals = rig.rivals();
+            rig.part_hosts_from_servers(seed >= 18);
+            change(&rig, &mut world.store_weather.lock());
+            sleep(4 * SECOND + world.while_up_to(30 * SECOND)).await;
+            // The store is back first, so a verdict that had been waiting for it could commit.
+            *world.store_weather.lock() = Default::default();
+            sleep(40 * SECOND).await;
+            let shown = rig.client.call(&Show { session: rig.leases[0].session }).await.unwrap();
+            assert!(shown.holder.is_some_and(|it| it.live), "seed {seed}, store {name}");
+            rig.assert_kept(&format!("seed {seed}, store {name}")).await;
+        });
+    }
+}
+
+#[test]
+fn a_firewall_that_rejects_everything_for_four_seconds_ends_no_lease() {
+    for seed in 0..8 {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 2).await;
+            let _rivals = rig.rivals();
+            rig.part_hosts_from_servers(true);
+            let hosts = rig.fleet.host_names().map(|name| Address(name.into()));
+            world.store_weather.lock().cut_off.extend(hosts);
+            sleep(4 * SECOND).await;
+            rig.assert_kept(&format!("seed {seed}")).await;
+        });
+    }
+}
+
+#[test]
+fn a_host_that_dies_unheard_loses_its_leases_and_leaves_nothing_in_the_store() {
+    for seed in 0..8 {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 2).await;
+            rig.part_hosts_from_servers(seed % 2 == 0);
+            sleep(30 * SECOND + world.while_up_to(12 * SECOND)).await;
+            rig.fleet.kill("host-0");
+            let killed = Instant::now();
+            let refusal = rig.client.call(&Save { lease: rig.leases[0] }).await.unwrap_err();
+            assert_eq!(refusal.kind, ErrorKind::Fenced, "seed {seed}");
+            println!("seed {seed}: fenced after {:.1?}", killed.elapsed());
+            assert!(killed.elapsed() < 22 * SECOND);
+            rig.heal();
+            sleep(10 * SECOND).await;
+            rig.client.call(&Save { lease: rig.leases[1] }).await.unwrap();
+            assert_eq!(rig.stored_signs().await, 0, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn hosts_write_nothing_while_they_are_heard_and_ever_less_while_they_are_not() {
+    const HOSTS: u64 = 100;
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, HOSTS as usize).await;
+        let writes_in_a_minute = async || {
+            let before = world.store_counts.lock().writes;
+            sleep(60 * SECOND).await;
+            world.store_counts.lock().writes - before
+        };
+        // Collectors and checkpoints make a few.
+        assert!(writes_in_a_minute().await < HOSTS);
+        assert_eq!(rig.stored_signs().await, 0);
+        rig.fleet.server_names().for_each(|name| rig.fleet.kill(&name));
+        // Each sign is a write and a delete.
+        assert!(writes_in_a_minute().await <= 2 * 7 * HOSTS);
+        assert!(writes_in_a_minute().await <= 2 * 5 * HOSTS);
+        assert!((HOSTS..=2 * HOSTS).contains(&(rig.stored_signs().await as u64)));
+    });
+}
+
+#[test]
+fn a_dead_hosts_leases_lapse_in_every_shard_while_a_server_keeps_restarting() {
+    for seed in 0..8 {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 8).await;
+            let fleet = rig.fleet.clone();
+            tokio::spawn(async move {
+                loop {
+                    fleet.restart("server-1");
+                    fleet.ready().await;
+                    sleep(2 * SECOND).await;
+                }
+            });
+            sleep(5 * SECOND + world.while_up_to(5 * SECOND)).await;
+            rig.fleet.host_names().for_each(|name| rig.fleet.kill(&name));
+            let killed = Instant::now();
+            for &lease in &rig.leases {
+                let refusal = rig.client.call(&Save { lease }).await.unwrap_err();
+                assert_eq!(refusal.kind, ErrorKind::Fenced, "seed {seed}");
+            }
+            println!("seed {seed}: fenced after {:.1?}", killed.elapsed());
+            assert!(killed.elapsed() < 22 * SECOND);
+        });
+    }
+}
