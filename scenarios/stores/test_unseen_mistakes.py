@@ -45,7 +45,10 @@ def test_a_store_that_went_back_whole_is_a_restored_backup(scene: Scene) -> None
 
 
 @pytest.mark.parametrize("covered", ["c/", "c/packs/", "c/log/"])
-def test_no_save_is_confirmed_that_the_store_will_expire(scene: Scene, covered: str) -> None:
+@pytest.mark.parametrize("replies", ["heard", "lost"])
+def test_no_save_is_confirmed_that_the_store_will_expire(
+    scene: Scene, covered: str, replies: str
+) -> None:
     bucket = Bucket(scene)
     proxy = scene.proxy(bucket.store.url)
     cluster = scene.up(f"--store={proxy.url}/forklog/c", env=bucket.store.keys)
@@ -55,6 +58,8 @@ def test_no_save_is_confirmed_that_the_store_will_expire(scene: Scene, covered: 
         reply = request.forward()
         if not request.path.startswith(f"/forklog/{covered}") or reply.status >= 300:
             return reply
+        if replies == "lost" and request.method == "PUT" and "if-none-match" in request.headers:
+            raise ConnectionError
         date = 'expiry-date="Fri, 1 Jan 2100 00:00:00 GMT", rule-id="old"'
         return replace(reply, headers=reply.headers | {"x-amz-expiration": date})
 

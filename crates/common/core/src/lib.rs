@@ -33,6 +33,7 @@ pub use rereads::Rereads;
 pub use state::{Change, Edits, Snapshot};
 pub use store::{
     Condition, DAMAGE_TRIAL_SUFFIX, Listed, Object, PutOutcome, Store, TRIAL_PREFIX, Version,
+    is_read_back, read_back,
 };
 pub use store_packs::{StorePacks, overdue_after, thin_key};
 pub use work::{Reservation, WorkBudget, offload};

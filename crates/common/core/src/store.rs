@@ -14,6 +14,21 @@ pub const TRIAL_PREFIX: &str = "cluster/checks/";
 /// store takes that.
 pub const DAMAGE_TRIAL_SUFFIX: &str = "-damaged";
 
+tokio::task_local! {
+    static READ_BACK: ();
+}
+
+/// Marks the reads by which a writer that got no yes finds its object stored after all. They confirm a
+/// save, so a store fails them for an object that it will expire, as it does the write.
+pub async fn read_back<T>(read: impl Future<Output = T>) -> T {
+    READ_BACK.scope((), read).await
+}
+
+/// Whether this runs within [`read_back`].
+pub fn is_read_back() -> bool {
+    READ_BACK.try_with(|()| ()).is_ok()
+}
+
 /// An object's entity tag.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Version(pub String);

@@ -4,17 +4,15 @@
 //! This layer turns each failing reply into a [`Refusal`] that keeps the store's own error code.
 //! It also checks listings, since the library takes any XML for the last page of one.
 
-use std::collections::VecDeque;
 use std::error::Error as StdError;
 use std::net::Ipv4Addr;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use forklog_core::flow::Progress;
-use forklog_core::{DAMAGE_TRIAL_SUFFIX, Error, Result, TRIAL_PREFIX};
+use forklog_core::{DAMAGE_TRIAL_SUFFIX, Error, Result, TRIAL_PREFIX, is_read_back};
 use futures::{TryStreamExt, stream};
 use http_body_util::BodyExt;
 use object_store::ClientOptions;
@@ -22,7 +20,6 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
     HttpResponseBody, HttpService,
 };
-use parking_lot::Mutex;
 use url::Url;
 
 use crate::StoreArgs;
@@ -31,8 +28,6 @@ use crate::StoreArgs;
 const IDLE_MAX: Duration = Duration::from_secs(15);
 /// An upload reports progress each time that its connection takes this much more.
 const PIECE_BYTES: usize = 128 << 10;
-/// Far more than the writes that a node has under way.
-const EXPIRING_MAX: usize = 16 << 10;
 
 /// The code of a [`Refusal`] that stands for a write which the store says that it will expire.
 pub const WOULD_EXPIRE: &str = "with an expiry date";
@@ -62,8 +57,6 @@ pub fn causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn StdErro
 #[derive(Clone, Debug)]
 pub struct Http {
     client: reqwest::Client,
-    /// The paths of the last writes that were refused for their expiry dates.
-    expiring: Arc<Mutex<VecDeque<String>>>,
 }
 
 impl Http {
@@ -89,20 +82,7 @@ impl Http {
             None => builder,
         };
         let failed = |error| Error::invalid(format!("cannot set up TLS for the store: {error:?}"));
-        Ok(Self { client: builder.build().map_err(failed)?, expiring: Arc::default() })
-    }
-
-    /// Whether the answer for an object that will expire could confirm a save. A writer that got no
-    /// yes reads the object to see if it is there. All other reads pass.
-    fn would_confirm(&self, is_write: bool, path: &str) -> bool {
-        let mut expiring = self.expiring.lock();
-        let is_known = expiring.iter().any(|it| it == path);
-        let is_save = is_write && (path.contains("/packs/") || path.contains("/slots/"));
-        if is_save && !is_known {
-            expiring.truncate(EXPIRING_MAX);
-            expiring.push_front(path.to_owned());
-        }
-        is_save || is_known
+        Ok(Self { client: builder.build().map_err(failed)? })
     }
 
     /// The library would hand over a body in one piece, and so hide how far it has got.
@@ -175,7 +155,9 @@ impl HttpService for Http {
             (Err(error), Some(again)) if is_stale(error.kind()) => self.send(again).await?,
             (outcome, _) => outcome?,
         };
-        if has_expiry_date(&response) && (is_trial || self.would_confirm(is_write, uri.path())) {
+        let is_save = is_write && ["/packs/", "/slots/"].iter().any(|it| uri.path().contains(it));
+        // Other reads pass, so that what was stored before the rule stays readable.
+        if has_expiry_date(&response) && (is_trial || is_save || is_read_back()) {
             let refusal = Refusal { status: response.status().as_u16(), code: WOULD_EXPIRE.into() };
             return Err(HttpError::new(HttpErrorKind::Unknown, refusal));
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::flow::{Backoff, Pace};
-use forklog_core::{Condition, Env, Error, PutOutcome, Result, Version};
+use forklog_core::{Condition, Env, Error, PutOutcome, Result, Version, read_back};
 use futures::future::try_join;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -208,7 +208,7 @@ impl Driver {
                     None => tokio::select! {
                         biased;
                         Some(Ok(Ok(PutOutcome::Stored(_)))) = success_or_last(copies) => return Ok(Reply::Stored),
-                        read = self.objects.glimpse_slot(slot) => read?.as_ref().map(SlotBody::stamp),
+                        read = read_back(self.objects.glimpse_slot(slot)) => read?.as_ref().map(SlotBody::stamp),
                     },
                 }));
             }

@@ -20,7 +20,7 @@ use crate::flow::{Interest, Limiter, Link, Priority, Transfer};
 use crate::limits::PACK_BYTES_MAX;
 use crate::{
     ChunkRef, Condition, Error, ErrorKind, Freshness, Object, Outages, PackId, Packs, PutOutcome,
-    Rereads, Result, Service, Store, compute,
+    Rereads, Result, Service, Store, compute, read_back,
 };
 
 /// What may be in flight before anything is known of the store. Every host of a storm starts with
@@ -259,7 +259,7 @@ impl StorePacks {
         let mut rereads = Rereads::default();
         loop {
             let absent = || Error::unavailable(format!("the store has not taken {key} yet"));
-            let found = self.ask(Service::StoreReads, self.store.get(key)).await?;
+            let found = self.ask(Service::StoreReads, read_back(self.store.get(key))).await?;
             let found = found.ok_or_else(absent)?.bytes;
             if found == bytes {
                 return Ok(());
