@@ -104,7 +104,7 @@ impl HostArgs {
     /// Refuses the settings that [`Self::run`] would, as far as that is known without starting.
     pub async fn check(&self, patience: Duration) -> Result<()> {
         let store = self.store.open()?;
-        let mut servers = addresses(&self.servers.join(","))?;
+        let seeds = addresses(&self.servers.join(","))?;
         let credentials = self.listen.check()?;
         Registry::check(&self.secrets())?;
         self.containers.open()?.map(|runtime| runtime.check()).transpose()?;
@@ -122,7 +122,9 @@ impl HostArgs {
                 same_store.try_store(patience / 6).await?;
             }
             let net = forklog_net::connect_node(&same_store, &credentials, &Throttle::default());
-            servers.extend(LiveUpgrade::known_servers().into_iter().flatten());
+            // New seeds may serve a copy of the store, which has the same leases. So they vouch only
+            // for a host that has never joined a cluster.
+            let servers = LiveUpgrade::known_servers().filter(|it| !it.is_empty()).unwrap_or(seeds);
             let verdict = check_store(&same_store, &net, &servers, patience).await?;
             // Any prefix takes a write, so only a server can vouch for settings that may be new.
             if verdict != Verdict::Proved && !keeps_settings {

@@ -36,7 +36,7 @@ const HEIRS_SOCKET: &str = "FORKLOG_HEIRS_SOCKET";
 /// Set with it, to the descriptor of a file that has the [`Settings`]. A trial reads the same from its
 /// standard input.
 const HEIRS_SETTINGS: &str = "FORKLOG_HEIRS_SETTINGS";
-/// Set for a trial and for a successor, to the servers that the host knows. Its seeds may all be gone.
+/// Set for a trial and for a successor, to the members of the host's cluster. Its seeds may all be gone.
 const KNOWN_SERVERS: &str = "FORKLOG_HAND_OVER_SERVERS";
 /// Set for the trial of a new program, to the format in which the running one would hand over.
 const OFFERED_FORMAT: &str = "FORKLOG_HAND_OVER_FORMAT";
@@ -92,7 +92,7 @@ impl LiveUpgrade {
         std::env::var(OFFERED_STORE).is_ok_and(|running| running == settings)
     }
 
-    /// The servers that the last program knew. `None` if there was none.
+    /// The members of the last program's cluster. `None` if there was no such program.
     pub fn known_servers() -> Option<Vec<Address>> {
         let is_successor = is_heir() || std::env::var_os(OFFERED_FORMAT).is_some();
         serde_json::from_str(&std::env::var(KNOWN_SERVERS).ok().filter(|_| is_successor)?).ok()
@@ -193,7 +193,7 @@ impl LiveUpgrade {
     }
 
     fn command(&self, servers: &Servers) -> Command {
-        let known = serde_json::to_string(&servers.addresses()).expect("addresses are text");
+        let known = serde_json::to_string(&servers.members()).expect("addresses are text");
         let mut command = Command::new(&self.program);
         command.args(std::env::args_os().skip(1)).env(KNOWN_SERVERS, known);
         command

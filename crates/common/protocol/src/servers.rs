@@ -38,6 +38,8 @@ pub struct Servers {
 struct Known {
     /// The one that answered last comes first.
     addresses: Vec<Address>,
+    /// As last learned. A seed may be none of them.
+    members: Vec<Address>,
     leaders: BTreeMap<ShardId, Address>,
     last_answers: BTreeMap<Address, Instant>,
     /// When each server was last silent on a call that another then answered.
@@ -60,6 +62,7 @@ impl Servers {
         assert!(!seeds.is_empty(), "no server to call");
         let (leaders, last_answers, overtaken, gates) = Default::default();
         let known = Known {
+            members: Vec::new(),
             addresses: seeds.clone(),
             leaders,
             last_answers,
@@ -103,9 +106,19 @@ impl Servers {
         self.known.read().addresses.clone()
     }
 
+    /// The cluster's servers, without the seeds that are not among them.
+    pub fn members(&self) -> Vec<Address> {
+        self.known.read().members.clone()
+    }
+
     /// Replaces the list of servers. The seeds always stay on it.
     pub fn learn_members(&self, members: &[Address]) {
-        let Known { addresses, last_answers, overtaken, gates, .. } = &mut *self.known.write();
+        let known = &mut *self.known.write();
+        // The last server to stop leaves the roster empty, and is still the one to ask.
+        if !members.is_empty() {
+            known.members = members.to_vec();
+        }
+        let Known { addresses, last_answers, overtaken, gates, .. } = known;
         last_answers.retain(|address, _| addresses.contains(address));
         overtaken.retain(|address, _| addresses.contains(address));
         gates.retain(|address, _| addresses.contains(address));
