@@ -20,10 +20,10 @@ use tokio::time::{Instant, timeout};
 use crate::drains::Drains;
 use crate::host::Shared;
 use crate::lease::Lease;
-use crate::table::Ending;
+use crate::table::{Ending, Uploads};
 
 /// Raise it with any change to the bytes of a [`HostState`], so that an upgrade across it is refused.
-pub const LEGACY_FORMAT: u8 = 4;
+pub const LEGACY_FORMAT: u8 = 5;
 /// A mount whose save takes longer than this is frozen before the others, which then do not wait
 /// for it.
 const SLOW_SAVE: Duration = Duration::from_millis(500);
@@ -57,6 +57,7 @@ pub struct HostState {
     pub(crate) drains: Drains,
     /// What [`Mounter::freeze_shared`] returned.
     pub shared_mounts: Bytes,
+    pub(crate) uploads: Uploads,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -194,6 +195,7 @@ pub async fn prepare(host: &Shared, patience: Duration) -> Result<(HostState, St
             ended: host.table.endings(),
             drains: host.drains.lock().clone(),
             shared_mounts,
+            uploads: host.table.uploads(),
         };
         Ok((host_state, standstill))
     };

@@ -99,10 +99,11 @@ pub(crate) struct Shared {
 
 impl Host {
     pub fn start(config: Config, parts: Parts) -> Self {
-        let (hand_overs, draining, held, ended, drains, shared_mounts) = Default::default();
+        let (hand_overs, draining, held, ended, drains, shared_mounts, uploads) =
+            Default::default();
         let run = parts.env.random();
         let host_state =
-            HostState { run, hand_overs, draining, held, ended, drains, shared_mounts };
+            HostState { run, hand_overs, draining, held, ended, drains, shared_mounts, uploads };
         Self::with(config, parts, host_state)
     }
 
@@ -114,7 +115,7 @@ impl Host {
     }
 
     fn with(config: Config, parts: Parts, host_state: HostState) -> Self {
-        let HostState { run, hand_overs, draining, held, ended, drains, .. } = host_state;
+        let HostState { run, hand_overs, draining, held, ended, drains, uploads, .. } = host_state;
         let Parts { env, servers, chunks, store, mounter, sandboxes, peers } = parts;
         let (name, address) = (config.name.clone(), config.address.clone());
         let shared = Arc::new(Shared {
@@ -127,7 +128,7 @@ impl Host {
             mounter,
             sandboxes,
             hints: Hints::new(peers),
-            table: Table::default(),
+            table: Table::new(uploads),
             draining: watch::Sender::new(draining),
             drains: Mutex::new(drains),
             calls: Arc::default(),

@@ -339,6 +339,10 @@ impl Lease {
             }
             adopted?
         } else {
+            if host.table.may_have_forgotten(grant) {
+                let servers = host.resources.servers();
+                servers.call(&ConfirmLease { lease: self.id }, CONFIRM_TIMEOUT).await?;
+            }
             // The lease is in the table by now, so a drain either lists it or is seen here.
             host.let_in(self.id, files)?;
             host.hints.mounting(self.id.session.family, files);

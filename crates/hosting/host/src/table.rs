@@ -2,27 +2,36 @@
 //!
 //! A lease must never be mounted twice, since the second mount would start again from its first
 //! position and its first pack. A server sends a lease again for as long as it is current, so an
-//! ending is forgotten only once a server has committed it.
+//! ending is forgotten only once a server has committed it. A `Mount` can arrive later still, so a
+//! grant that is as old as a forgotten one is mounted only if its leader says that it is current.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
 
-use forklog_core::{Error, LeaseId, Position, Result};
+use forklog_core::{Error, LeaseId, Position, Result, ShardId};
 use forklog_protocol::node::Grant;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::lease::{Lease, paused};
 
-/// Hours' worth on a busy host. A `Mount` that was sent before a lease's end was committed, and
-/// arrives later still, can save nothing, since servers reject its epoch.
+/// Hours' worth on a busy host.
 const ENDINGS_MAX: usize = 1 << 14;
 /// With this many endings that no server has taken, the host takes no new leases.
 const UNTOLD_MAX: usize = 4 * ENDINGS_MAX;
 
 /// The position at which a lease was released with every write saved, or why it was not.
 pub type Ending = Result<Position>;
+
+/// For each shard, the highest number of an upload that some leases were granted. A shard gives the
+/// numbers out in rising order, so a grant with a higher one is for none of those leases.
+pub type Uploads = BTreeMap<ShardId, u64>;
+
+fn raise(uploads: &mut Uploads, id: LeaseId, number: u64) {
+    let highest = uploads.entry(id.session.shard()).or_default();
+    *highest = number.max(*highest);
+}
 
 /// What servers know of an ending.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,10 +55,31 @@ struct Entries {
     ended_order: VecDeque<LeaseId>,
     /// The other keys, each with whether the lease was ever mounted.
     untold: BTreeMap<LeaseId, bool>,
+    /// The number of the upload of each key of `held` or `ended` that this program has started.
+    uploads: BTreeMap<LeaseId, u64>,
+    /// Those of all the other leases that this run of the host has started.
+    forgotten: Uploads,
     closed: bool,
 }
 
 impl Table {
+    pub fn new(forgotten: Uploads) -> Self {
+        Self { entries: Mutex::new(Entries { forgotten, ..Entries::default() }), ..Self::default() }
+    }
+
+    /// Those of every lease that this run of the host has started.
+    pub fn uploads(&self) -> Uploads {
+        let entries = self.entries.lock();
+        let mut all = entries.forgotten.clone();
+        entries.uploads.iter().for_each(|(id, number)| raise(&mut all, *id, *number));
+        all
+    }
+
+    pub fn may_have_forgotten(&self, grant: &Grant) -> bool {
+        self.entries.lock().forgotten.get(&grant.lease.session.shard())
+            >= Some(&grant.upload.number)
+    }
+
     pub fn ids(&self) -> Vec<LeaseId> {
         self.entries.lock().held.keys().copied().collect()
     }
@@ -90,6 +120,7 @@ impl Table {
             return Err(ending.clone().err().unwrap_or_else(|| paused(id)));
         }
         entries.check_is_open()?;
+        entries.uploads.insert(id, grant.upload.number);
         let lease = start(grant);
         entries.held.insert(id, lease.clone());
         self.added.notify_waiters();
@@ -201,6 +232,9 @@ impl Entries {
             && let Some(oldest) = self.ended_order.pop_front()
         {
             self.ended.remove(&oldest);
+            if let Some(number) = self.uploads.remove(&oldest) {
+                raise(&mut self.forgotten, oldest, number);
+            }
         }
     }
 }

@@ -22,6 +22,26 @@ async fn a_failed_lease_is_never_mounted_again_however_many_end_before_a_server_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_mount_that_arrives_after_its_leases_end_is_forgotten_makes_no_second_workspace() {
+    for is_upgraded in [false, true] {
+        let mut rig = Rig::start().await;
+        let (grant, _) = rig.resume_and_write().await;
+        rig.flush(&grant, AfterFlush::Pause).await.unwrap();
+        sleep(MOMENT).await;
+        if is_upgraded {
+            let (host_state, _standstill) = rig.host.hand_over(LEASE_TERM).await.unwrap();
+            rig = Rig::inherit(rig.session.clone(), rig.kernel.clone(), Some(host_state)).await;
+        }
+        for epoch in (100..20_000).map(Epoch) {
+            rig.call(Revoke { lease: LeaseId { epoch, ..grant.lease } }).await.unwrap();
+        }
+        assert_eq!(rig.mount(&grant).await.unwrap_err().kind, ErrorKind::Fenced);
+        assert!(rig.kernel.mounts.lock().is_empty());
+        rig.mount(&rig.session.acquire()).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_mount_that_fails_is_not_released_as_if_all_were_saved() {
     let rig = Rig::start().await;
     rig.kernel.is_broken.store(true, SeqCst);
