@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::retry::retry;
-use forklog_core::{Condition, Env, Error, ErrorKind, Result, Store};
+use forklog_core::{Condition, Env, Error, ErrorCode, ErrorKind, Result, Store};
 use forklog_protocol::Net;
 use forklog_protocol::same_store::{FindProofs, FoundProofs};
 use forklog_protocol::version::is_mismatch;
@@ -92,7 +92,7 @@ impl Adoption {
         let net = self.net.as_ref().ok_or_else(|| Error::denied("there is no token to show"))?;
         let attempt = || async {
             match net.call(&member.address, call).await {
-                Err(cause) if cause.is_refused() || is_mismatch(&cause) => Ok(None),
+                Err(cause) if cause.is(ErrorCode::NotListening) || is_mismatch(&cause) => Ok(None),
                 answer => answer.map(Some),
             }
         };
