@@ -357,6 +357,11 @@ impl Holders {
         is_mounting && (self.is_live(lease) || self.is_stranded(lease))
     }
 
+    /// Whether its host may have the mount already, although it has not said so.
+    pub fn is_arriving(&self, lease: LeaseId) -> bool {
+        self.is_mounting(lease) && !self.is_stranded(lease)
+    }
+
     fn with<T>(&self, lease: LeaseId, use_it: impl FnOnce(&mut Entry) -> T) -> Option<T> {
         self.state.lock().entries.get_mut(&lease).map(use_it)
     }

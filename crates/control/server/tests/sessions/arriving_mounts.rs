@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use forklog_core::{ErrorKind, SessionId};
+use forklog_protocol::api::{ListSessions, Show};
 use tokio::time::sleep;
 
 use crate::rig::{FakeHost, Health, Rig};
@@ -47,4 +48,18 @@ async fn a_move_that_was_refused_leaves_no_trace_in_its_spawns_answer() {
     rig.set_health("a", Health::Well);
     let children = rig.ok(call).await.children;
     assert!(children.iter().all(|it| !it.ended), "{children:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_listing_names_a_lease_that_may_still_move() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    rig.host("a", |host| host.mount_time = 2 * STEP);
+    let look = async {
+        sleep(STEP).await;
+        assert_eq!(rig.ok(Show { session }).await.holder, None);
+        assert_eq!(rig.ok(ListSessions::default()).await.sessions[0].holder, None);
+    };
+    let (mount, ()) = tokio::join!(rig.ok(rig.resume(session, Some("a"))), look);
+    assert_eq!(rig.ok(Show { session }).await.holder.unwrap().lease, mount.lease);
 }

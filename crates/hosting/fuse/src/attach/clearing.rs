@@ -7,6 +7,7 @@ use std::{fs, io};
 
 use forklog_core::{LeaseId, Result};
 use forklog_protocol::UNLEASED_PREFIX;
+use forklog_protocol::api::mount_dir_above;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxAttributes, StatxFlags, statx};
 
 use super::lease_dir::{LeaseDir, MOUNT_POINT, failed, is_lease_dir};
@@ -14,7 +15,7 @@ use super::mount_table::mount_table;
 use super::{batches, tombstones};
 use crate::self_calls::Reaper;
 
-/// Unmounts every workspace under `dir`, at any depth, and removes the directories they sat on.
+/// Unmounts every workspace of the host whose directory is `dir`, and removes the directories they sat on.
 /// It never calls into a mount, so a dead or frozen host cannot hold it up.
 pub fn clear_dead_mounts(dir: &Path) -> Result<()> {
     clear_mounts(dir, &[])
@@ -29,9 +30,10 @@ pub fn clear_mounts(dir: &Path, keep: &[LeaseId]) -> Result<()> {
     let workspaces = table.into_iter().filter(|mount| mount.is_workspace).map(|mount| mount.path);
     let kept: HashSet<_> = keep.iter().map(|lease| batches::place_of(&dir, *lease)).collect();
     let reaper = Reaper::start().map_err(|error| failed("clear", &dir, error))?;
-    for path in workspaces.filter(|path| path.starts_with(&dir)) {
+    for path in workspaces {
         let Some(current) = path.parent().filter(|_| path.ends_with(MOUNT_POINT)) else { continue };
-        if kept.contains(current) {
+        // Another host may have its directory below this one.
+        if kept.contains(current) || mount_dir_above(current) != Some(&dir) {
             continue;
         }
         let reference = rustix::fs::open(&path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());

@@ -147,6 +147,8 @@ async fn describe_all(
 async fn describe(leader: &ShardLeader, view: &View, session: Session) -> Result<SessionInfo> {
     let lease = session.lease();
     let live = leader.is_live(&session);
+    // A lease's id lets a program enter its mount, which may yet move with no regard for its writes.
+    let holder = session.holder.filter(|_| !leader.holders.is_arriving(lease));
     Ok(SessionInfo {
         session: session.id,
         base: families::get(view, session.id.family).await?.base,
@@ -155,7 +157,7 @@ async fn describe(leader: &ShardLeader, view: &View, session: Session) -> Result
         position: session.head,
         oldest: session.oldest,
         epoch: session.epoch,
-        holder: session.holder.map(|holder| HolderInfo { host: holder.host.name, lease, live }),
+        holder: holder.map(|holder| HolderInfo { host: holder.host.name, lease, live }),
         labels: session.labels,
         limits: forklog_ledger::limits::of(view, session.id).await?.in_force(),
         startup: None,
