@@ -1,11 +1,12 @@
 """An `fsync` is a save, and a trial waits for room. Neither is charged to a framework's limits."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from adapters.test_harbor_scores import agent
 from adapters.test_harbor_zeroes import SEPARATE, TASK, TOOLS, rewards_of
-from harness import TRIGGER, Cluster, Request, Scene, known_issue, promise, sh
+from harness import TRIGGER, Cluster, Request, Scene, eventually, known_issue, promise, sh
 from harness.labs import INSPECT, harbor_trial, in_lab, reward_of, verifier
 
 SAVE = "dd if=/dev/urandom of=/tmp/f bs=200k count=1 conv=fsync 2> /dev/null"
@@ -104,9 +105,15 @@ def test_trials_queue_for_longer_than_their_starts_may_take(scene: Scene) -> Non
     cluster = scene.up("--runtime=runc", "--host-arg=--capacity=2")
     cluster.image(TOOLS, "--name=task")
     cluster.image(TOOLS + verifier("true"), "--name=verifier")
-    tasks = dict.fromkeys("abcd", (SEPARATE, "sleep 6", "true"))
-    rewards = rewards_of(cluster, tasks, "--environment-build-timeout-multiplier=0.025")
-    promise(rewards == dict.fromkeys(tasks, 1), rewards)
+    tasks = dict.fromkeys("abc", (SEPARATE, "", "true"))
+    with cluster.client() as client, ThreadPoolExecutor() as pool:
+        with client.spawn(cluster.create(), 2):
+            # A start may then take 15 s.
+            job = pool.submit(
+                rewards_of, cluster, tasks, "--environment-build-timeout-multiplier=0.025"
+            )
+            eventually(lambda: job.done() or client.overview().waiting.longest_seconds > 16)
+        promise(job.result() == dict.fromkeys(tasks, 1), job.result())
 
 
 @known_issue(
