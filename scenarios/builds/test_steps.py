@@ -9,13 +9,12 @@ import pytest
 import forklog
 from harness import PATIENCE, Cluster, Result, Scene, eventually, sh
 
-from .tools import build, cached, context, stored, waiting_step
+from .tools import GATE, build, cached, context, stored, waiting_step
 
 RANDOM = "head -c 16 /dev/urandom | sha1sum"
-# Its last step waits until the test puts /go into it.
 GATED = f"""FROM busybox
 RUN {RANDOM} > /first
-RUN echo begun >> /tries; until [ -e /go ]; do sleep 0.1; done
+{GATE}
 """
 
 

@@ -3,6 +3,7 @@
 import tempfile
 import textwrap
 from pathlib import Path
+from typing import Any
 
 import forklog
 from harness import Cluster, Result, eventually, sh
@@ -49,3 +50,24 @@ def waiting_step(client: forklog.Client, *earlier: str) -> forklog.models.Holder
 
     eventually(is_waiting)
     return found[0]
+
+
+GATE = "RUN echo begun >> /tries; until [ -e /go ]; do sleep 0.1; done"
+"""A step that waits until the test puts /go into it."""
+
+
+def request(key: str, dockerfile: str, **more: object) -> dict[str, Any]:
+    return {"key": key, "name": "built", "dockerfile": dockerfile, **more}
+
+
+def follow(cluster: Cluster, call: dict[str, Any]) -> dict[str, Any]:
+    """Sends `build` over HTTP until it has an outcome, and gives the `built` or the `error`."""
+    answer: dict[str, Any] = {}
+
+    def has_ended() -> bool:
+        nonlocal answer
+        answer = cluster.post("build", json=call | {"after": answer.get("next")}).json()
+        return answer["error"]["kind"] != "unavailable" if "error" in answer else answer["built"]
+
+    eventually(has_ended)
+    return answer.get("error") or answer["built"]

@@ -27,6 +27,7 @@ const SELF_CONFINING: &[&str] = &[
     OpenFiles::NAME,
     PlanBuild::NAME,
     Pull::NAME,
+    PullMissing::NAME,
     ReadChunks::NAME,
     ReadFile::NAME,
     ReadPack::NAME,

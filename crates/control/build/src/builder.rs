@@ -1,12 +1,14 @@
 //! Takes the steps of one build in order, each from the cache if it can.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
 
 use forklog_client::{Client, fresh_key};
 use forklog_core::{BaseId, Error, ErrorKind, Result};
-use forklog_protocol::api::{Build, BuildEvent, BuildEventKind, Built, BuiltStep, PlanBuild, Pull};
-use forklog_server::{BaseFiles, BuildBases, StepName};
+use forklog_protocol::api::{Build, BuildEvent, BuildEventKind, Built, BuiltStep, DeleteBase};
+use forklog_protocol::api::{Limits, PlanBuild, Pull, PullMissing};
+use forklog_server::{BaseFiles, BuildBases, BuildId, BuildRecord, Made, StepName};
 use forklog_tree::{ImageSettings, Tree, native_architecture, runs_on};
 use parking_lot::Mutex;
 
@@ -14,15 +16,17 @@ use crate::cache::StepTurns;
 use crate::dockerfile::{Place, Written};
 use crate::plan::{Inputs, Origin, Plan};
 use crate::progress::Progress;
-use crate::steps::{Action, Context, Scope, Sessions};
+use crate::steps::{Action, Context, Scope, Session, Sessions};
 use crate::{Digest, at_line, digest_of};
 
 /// Raise it with any change to what a step leaves, so that no earlier result is used.
 const CACHE_VERSION: u32 = 2;
 /// A step that keeps losing its host may be what kills them.
 const TRIES: u32 = 4;
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Builder<'a> {
+    id: BuildId,
     pub call: &'a Build,
     pub bases: &'a BuildBases,
     pub client: &'a Client,
@@ -34,7 +38,14 @@ pub struct Builder<'a> {
     /// Nothing holds these bases, so anyone may delete one under the build.
     used: Mutex<BTreeSet<BaseId>>,
     /// The bases to delete when the build ends.
-    temporary: Mutex<Vec<String>>,
+    temporary: Mutex<Vec<BaseId>>,
+    /// These two are as in the build's record.
+    context: Mutex<Option<BaseId>>,
+    images: Mutex<BTreeMap<Digest, BaseId>>,
+    /// The call's, and the default network from when a step first depends on it.
+    limits: Mutex<Limits>,
+    has_used_cache: AtomicBool,
+    may_use_cache: AtomicBool,
 }
 
 /// A base, and whether it was there already.
@@ -44,7 +55,8 @@ type Found = (BaseFiles, bool);
 #[derive(Default)]
 struct Done {
     stages: BTreeMap<usize, (BaseFiles, Scope)>,
-    steps: Vec<BuiltStep>,
+    /// Whether each step was cached.
+    steps: Vec<bool>,
 }
 
 impl<'a> Builder<'a> {
@@ -57,6 +69,7 @@ impl<'a> Builder<'a> {
         progress: &'a Progress,
     ) -> Self {
         Self {
+            id: BuildId(bases.namespace, id),
             call,
             bases,
             client,
@@ -67,35 +80,130 @@ impl<'a> Builder<'a> {
             steps: 0.into(),
             used: Mutex::default(),
             temporary: Mutex::default(),
+            context: Mutex::default(),
+            images: Mutex::default(),
+            limits: call.limits.clone().into(),
+            has_used_cache: false.into(),
+            may_use_cache: (!call.no_cache).into(),
         }
     }
 
+    /// A success is in the build's record. A failure is not, until it is given to [`Self::fail`].
     pub async fn build(&self) -> Result<Built> {
+        let begin = || self.bases.begin_build(self.id, self.call.context.as_deref());
+        let (record, was_begun) = self.persist(begin).await?;
+        (*self.context.lock(), *self.images.lock()) = (record.context, record.images);
+        if was_begun {
+            self.sessions.sweep(self).await;
+        }
+        match record.outcome {
+            Some(first) => self.described(first?),
+            None => self.described(self.make(&self.plan()?).await?),
+        }
+    }
+
+    /// Gives the build's outcome, which is a success if the name was given just before `failure`.
+    pub async fn fail(&self, failure: Error) -> Result<Built> {
+        let before = self.persist(|| self.bases.fail_build(self.id, &failure)).await?;
+        *self.context.lock() = before.context;
+        self.described(before.outcome.unwrap_or(Err(failure))?)
+    }
+
+    fn plan(&self) -> Result<Plan> {
         let Build { dockerfile, args, target, platform, .. } = self.call.clone();
-        let plan =
-            Plan::new(&PlanBuild { dockerfile, dockerignore: None, args, target, platform })?;
+        Plan::new(&PlanBuild { dockerfile, dockerignore: None, args, target, platform })
+    }
+
+    fn described(&self, Made { base, cached }: Made) -> Result<Built> {
+        let step =
+            |(place, cached): (&Place, _)| BuiltStep { instruction: place.text.clone(), cached };
+        Ok(Built { base, steps: self.plan()?.places().zip(cached).map(step).collect() })
+    }
+
+    async fn make(&self, plan: &Plan) -> Result<Made> {
         self.steps.store(plan.places().count() as u32, Relaxed);
         self.call.limits.check()?;
-        self.bases.check_name(&self.call.name).await?;
-        let mut tries = 1..TRIES;
+        self.persist(|| self.bases.check_name(&self.call.name)).await?;
+        let (id, mut context, mut tries) = (*self.context.lock(), None, 1..TRIES);
+        if let Some(line) = plan.first_use_of_context() {
+            let opened = self.persist(|| Context::open(self, id)).await;
+            context = Some(opened.map_err(|error| at_line(line, error))?);
+        }
         loop {
-            match self.build_once(&plan).await {
-                Err(_) if self.has_lost_a_base().await? && tries.next().is_some() => {
-                    self.tell(BuildEventKind::Note, "starting again, since a step has been freed");
-                }
+            let error = match self.build_once(plan, context.as_ref()).await {
+                Err(error) if error.kind != ErrorKind::Invalid => error,
                 outcome => return outcome,
+            };
+            let why = if self.persist(|| self.has_lost_a_base()).await? && tries.next().is_some() {
+                "a step has been freed"
+            } else if error.kind == ErrorKind::Corrupt
+                && self.has_used_cache.load(Relaxed)
+                && self.may_use_cache.swap(false, Relaxed)
+            {
+                &error.message
+            } else {
+                return Err(error);
+            };
+            self.used.lock().clear();
+            self.tell(BuildEventKind::Note, format!("starting again, since {why}"));
+        }
+    }
+
+    /// Repeats `work` while something is unavailable. That ends once the caller gives up.
+    async fn persist<T, F: Future<Output = Result<T>>>(&self, work: impl Fn() -> F) -> Result<T> {
+        loop {
+            match work().await {
+                Err(error) if error.kind == ErrorKind::Unavailable => _ = self.stall(error).await,
+                outcome => {
+                    self.go_on();
+                    return outcome;
+                }
             }
         }
     }
 
-    /// Deletes the build's sessions, and gives the bases that were made only on the way.
-    pub async fn clean_up(&self, is_last_run: bool) -> Vec<String> {
-        self.sessions.delete_all(self.client, is_last_run).await;
-        std::mem::take(&mut self.temporary.lock())
+    /// Says whether the build had got nowhere since its last stall, and then pauses.
+    async fn stall(&self, obstacle: Error) -> bool {
+        let was_stalled = self.progress.set_obstacle(Some(obstacle));
+        if was_stalled {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+        was_stalled
     }
 
-    pub fn discard_later(&self, bases: impl IntoIterator<Item: ToString>) {
-        self.temporary.lock().extend(bases.into_iter().map(|base| base.to_string()));
+    pub fn go_on(&self) {
+        self.progress.set_obstacle(None);
+    }
+
+    /// Deletes the build's sessions, and the bases that were made only on the way.
+    pub async fn clean_up(&self) {
+        if self.sessions.finish_deleting().await {
+            self.sessions.sweep(self).await;
+        }
+        let temporary = std::mem::take(&mut *self.temporary.lock());
+        self.delete(temporary).await;
+    }
+
+    pub async fn delete_context(&self) {
+        let context = Vec::from_iter(*self.context.lock());
+        self.delete(context).await;
+    }
+
+    async fn delete(&self, bases: Vec<BaseId>) {
+        for base in bases {
+            if let Err(error) = self.client.call(&DeleteBase { base: base.to_string() }).await {
+                tracing::warn!(%error, "a build has left a base behind");
+            }
+        }
+    }
+
+    pub fn discard_later(&self, base: BaseId) {
+        self.used.lock().insert(base);
+        self.temporary.lock().push(base);
+    }
+
+    pub fn limits(&self) -> Limits {
+        self.limits.lock().clone()
     }
 
     pub fn tell(&self, kind: BuildEventKind, text: impl Into<String>) {
@@ -104,7 +212,7 @@ impl<'a> Builder<'a> {
     }
 
     async fn has_lost_a_base(&self) -> Result<bool> {
-        let used = std::mem::take(&mut *self.used.lock());
+        let used = self.used.lock().clone();
         for base in used {
             if self.bases.open(&base.to_string()).await?.is_none() {
                 return Ok(true);
@@ -113,30 +221,27 @@ impl<'a> Builder<'a> {
         Ok(false)
     }
 
-    async fn build_once(&self, plan: &Plan) -> Result<Built> {
-        let context = match plan.first_use_of_context() {
-            Some(line) => Some(Context::open(self).await.map_err(|error| at_line(line, error))?),
-            None => None,
-        };
+    async fn build_once(&self, plan: &Plan, context: Option<&Context>) -> Result<Made> {
         let mut done = Done::default();
         for (&index, inputs) in &plan.stages {
             let (stage, Done { stages, steps }) = (&plan.file.stages[index], &mut done);
-            let start = self.first_base(inputs, stages, &stage.from.place);
+            let start = self.persist(|| self.first_base(inputs, stages, &stage.from.place));
             let mut base = self.reported(&stage.from.place, steps, start).await?;
             let mut scope = match inputs.from {
                 Origin::Stage(earlier) => stages[&earlier].1.for_next_stage(),
-                _ => Scope::of_image(settings_of(&base).await?, plan.file.escape),
+                _ => Scope::of_image(self.persist(|| settings_of(&base)).await?, plan.file.escape),
             };
             for Written { place, what } in &stage.steps {
-                let was_cached = steps.last().is_some_and(|step| step.cached);
+                let was_cached = steps.last() == Some(&true);
                 let step = async {
-                    let source = match inputs.copies.get(&place.line) {
-                        Some(origin) => Some(self.find(origin, inputs, stages, place).await?.0),
-                        None => None,
-                    };
+                    let mut source = None;
+                    if let Some(origin) = inputs.copies.get(&place.line) {
+                        let find = || self.find(origin, inputs, stages, place);
+                        source = Some(self.persist(find).await?.0);
+                    }
                     match scope.apply(what, source, &self.call.args, &plan.globals)? {
                         Some(action) => {
-                            self.take(Some(&base), &action, context.as_ref(), place).await
+                            self.persist(|| self.take(Some(&base), &action, context, place)).await
                         }
                         None => Ok((base.clone(), was_cached)),
                     }
@@ -146,13 +251,24 @@ impl<'a> Builder<'a> {
             stages.insert(index, (base, scope));
         }
         let (_, (last, _)) = done.stages.pop_last().expect("the target is among them");
-        Ok(Built { base: self.bases.name(&last, &self.call.name).await?, steps: done.steps })
+        if self.has_used_cache.load(Relaxed) {
+            self.persist(|| self.bases.check_stored(&last)).await?;
+        }
+        self.persist(|| self.give_name(&last, done.steps.clone())).await
+    }
+
+    async fn give_name(&self, last: &BaseFiles, cached: Vec<bool>) -> Result<Made> {
+        let name = &self.call.name;
+        let key = digest_of(&(self.bases.namespace, BuildRecord::digest_of_name(name)));
+        self.progress.await_caller().await;
+        let turn = self.turns.wait(key, &self.call.limits).await?;
+        self.bases.finish_build(self.id, (last, cached), name, turn).await
     }
 
     async fn reported(
         &self,
         place: &Place,
-        steps: &mut Vec<BuiltStep>,
+        steps: &mut Vec<bool>,
         step: impl Future<Output = Result<Found>>,
     ) -> Result<BaseFiles> {
         self.step.store(steps.len() as u32 + 1, Relaxed);
@@ -161,7 +277,7 @@ impl<'a> Builder<'a> {
             at_line(place.line, Error { message: format!("{}: {error}", place.text), ..error })
         })?;
         self.tell(if cached { BuildEventKind::Cached } else { BuildEventKind::Done }, "");
-        steps.push(BuiltStep { instruction: place.text.clone(), cached });
+        steps.push(cached);
         self.used.lock().insert(base.id);
         Ok(base)
     }
@@ -208,7 +324,7 @@ impl<'a> Builder<'a> {
         let architecture = inputs.architecture.as_deref();
         match origin {
             Origin::Stage(earlier) => Ok((stages[earlier].0.clone(), true)),
-            Origin::Image(image) => self.find_or_pull(image, architecture).await,
+            Origin::Image(image) => self.find_once(image, architecture).await,
             Origin::Scratch => {
                 let mut settings = ImageSettings::default();
                 settings.details.architecture =
@@ -218,8 +334,9 @@ impl<'a> Builder<'a> {
         }
     }
 
-    async fn find_or_pull(&self, image: &str, architecture: Option<&str>) -> Result<Found> {
-        let (mut name, mut known) = (image.to_owned(), self.bases.open(image).await?);
+    /// A name that moves meanwhile must not give one build two images.
+    async fn find_once(&self, image: &str, architecture: Option<&str>) -> Result<Found> {
+        let (mut name, mut known) = (image.to_owned(), self.open_image(image).await?);
         let usual = match &known {
             Some(base) => base.tree.architecture().await?,
             None => Some(native_architecture().into()),
@@ -229,23 +346,40 @@ impl<'a> Builder<'a> {
             architecture.filter(|asked| usual.is_some_and(|it| !runs_on(&it, asked)))
         {
             name = format!("{image}#{other}");
-            known = self.bases.open(&name).await?;
+            known = self.open_image(&name).await?;
         }
-        if let Some(base) = known {
-            return Ok((base, true));
+        let found = match known {
+            Some(base) => (base, true),
+            None => (self.pull(image, &name, architecture).await?, false),
+        };
+        let key = BuildRecord::digest_of_name(&name);
+        if !self.images.lock().contains_key(&key) {
+            self.bases.record_image(self.id, key, found.0.id).await?;
+            self.images.lock().insert(key, found.0.id);
         }
+        Ok(found)
+    }
+
+    async fn open_image(&self, name: &str) -> Result<Option<BaseFiles>> {
+        let first = self.images.lock().get(&BuildRecord::digest_of_name(name)).copied();
+        let Some(id) = first else { return self.bases.open(name).await };
+        let deleted = || Error::not_found(format!("base {id} was deleted during the build"));
+        self.bases.open(&id.to_string()).await?.ok_or_else(deleted).map(Some)
+    }
+
+    async fn pull(&self, image: &str, name: &str, architecture: Option<&str>) -> Result<BaseFiles> {
         self.tell(BuildEventKind::Note, format!("pulling {image}"));
         let pull = Pull {
             reference: image.into(),
-            name: Some(name),
+            name: Some(name.into()),
             platform: architecture.map(|it| format!("linux/{it}")),
             refresh_git_index: self.call.refresh_git_index,
             no_share: false,
             login: self.call.logins.get(image).cloned(),
         };
-        let pulled = self.client.call_long(&pull).await?.base.to_string();
+        let pulled = self.client.call_long(&PullMissing(pull)).await?.base.to_string();
         let deleted = || Error::unavailable(format!("base {pulled} has just been deleted"));
-        Ok((self.bases.open(&pulled).await?.ok_or_else(deleted)?, false))
+        self.bases.open(&pulled).await?.ok_or_else(deleted)
     }
 
     async fn take(
@@ -255,19 +389,18 @@ impl<'a> Builder<'a> {
         context: Option<&Context>,
         place: &Place,
     ) -> Result<Found> {
-        let (limits, files) = (&self.call.limits, action.digest_of_files(self, context).await?);
-        let container = action.may_run().then_some((&limits.network, &limits.architecture));
+        if let Some(parent) = parent.filter(|_| action.may_use_network()) {
+            self.settle_network(parent).await?;
+        }
+        let (limits, files) = (&self.limits(), action.digest_of_files(self, context).await?);
+        let container = action.may_use_network().then_some((&limits.network, &limits.architecture));
         let (namespace, parent_id) = (self.bases.namespace, parent.map(|base| base.id));
         let key = digest_of(&(CACHE_VERSION, namespace, parent_id, action, files, container));
-        let cached = async || match self.call.no_cache {
-            true => Ok(None),
-            false => self.bases.find_step(key).await,
-        };
-        if let Some(base) = cached().await? {
+        if let Some(base) = self.cached(key).await? {
             return Ok((base, true));
         }
         let turn = self.turns.wait(key, limits).await?;
-        if let Some(base) = cached().await? {
+        if let Some(base) = self.cached(key).await? {
             return Ok((base, true));
         }
         let (name, mut tries) = (StepName { key, instruction: place.text.clone() }, 1..TRIES);
@@ -278,11 +411,13 @@ impl<'a> Builder<'a> {
             };
             use ErrorKind::{Fenced, Held, Interrupted, Invalid, Unavailable};
             match error.kind {
+                // One outage takes one try, however long it lasts.
+                Unavailable if self.stall(at_line(place.line, error.clone())).await => {}
                 Fenced | Held | Interrupted | Unavailable if tries.next().is_some() => {
                     self.tell(BuildEventKind::Note, format!("repeating the step, since {error}"));
                 }
                 Fenced | Held | Interrupted | Unavailable => {
-                    return Err(Error::unavailable(format!(
+                    return Err(Error::interrupted(format!(
                         "it was cut short {TRIES} times: {error}"
                     )));
                 }
@@ -293,6 +428,28 @@ impl<'a> Builder<'a> {
                 _ => return Err(error),
             }
         }
+    }
+
+    async fn cached(&self, key: Digest) -> Result<Option<BaseFiles>> {
+        if !self.may_use_cache.load(Relaxed) {
+            return Ok(None);
+        }
+        let found = self.bases.find_step(key).await?;
+        self.has_used_cache.fetch_or(found.is_some(), Relaxed);
+        Ok(found)
+    }
+
+    /// Fills in the default network, which an operator may change between two builds.
+    async fn settle_network(&self, parent: &BaseFiles) -> Result<()> {
+        let mut network = self.bases.network_for(parent, &self.limits()).await?;
+        if network.is_none() {
+            // A mount waits for a host that suits, or says why there is none.
+            let session = Session::create(self, parent).await?;
+            session.mount().await?;
+            network = session.network().await?;
+        }
+        self.limits.lock().network = network;
+        Ok(())
     }
 
     /// Names a base that is made on the way to a step's own. No later build finds it.

@@ -1,7 +1,8 @@
 //! The builds that are under way on a server.
 //!
 //! Every build goes to the leader of the bases' shard, so tables in its memory are enough for builds
-//! to share their steps. Nothing rests on that: two servers that take one step each make a right base.
+//! to share their steps. Nothing rests on that: two servers that take one step each make a right base,
+//! and a build's outcome is in the ledger before anyone hears it or anything is deleted for it.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -10,8 +11,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_client::Client;
 use forklog_core::{Error, Namespace, Result, offload};
-use forklog_protocol::api::{Build, BuildProgress, DeleteBase};
-use forklog_protocol::{Address, Author, Caller, Incoming, Net, Router, Servers, Transport};
+use forklog_protocol::api::{Build, BuildProgress};
+use forklog_protocol::{Address, Author, Call, Caller, Incoming, Net, Router, Servers, Transport};
 use forklog_server::BuildBases;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -23,9 +24,14 @@ use crate::cache::StepTurns;
 use crate::progress::Progress;
 use crate::{Digest, digest_of};
 
-/// Each holds its request, its variables and its latest output, which is 3 MiB at the very most.
 const BUILDS_MAX: usize = 512;
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The bytes of their requests. Once it has been read, a request may take many times its size.
+const REQUEST_BYTES_MAX: usize = 32 << 20;
+/// A namespace may have this part of each limit, however much the others have.
+const SURE_SHARE: usize = 64;
+/// A caller has gone after this many silences in a row.
+const SILENCES_MAX: u32 = 6;
+const SILENCE: Duration = Duration::from_secs(10);
 
 pub struct Builds {
     calls: Arc<Router>,
@@ -34,16 +40,32 @@ pub struct Builds {
 }
 
 struct Known {
+    namespace: Namespace,
+    request_bytes: usize,
     progress: Progress,
     asked: Notify,
     cancelled: CancellationToken,
-    /// Set when a finished build has to make room for another.
+    /// Set when a build whose outcome has been told has to make room for another.
     forgotten: CancellationToken,
 }
 
 impl Known {
-    async fn deserted(&self) {
-        while timeout(SILENCE_TIMEOUT, self.asked.notified()).await.is_ok() {}
+    /// A stall of this server or of its store, however long, counts as one silence at the most.
+    async fn deserted(&self, bases: &BuildBases) {
+        let mut silences = 0;
+        while silences < SILENCES_MAX {
+            let is_silent = timeout(SILENCE, self.asked.notified()).await.is_err();
+            silences = if is_silent && bases.confirm().await.is_ok() { silences + 1 } else { 0 };
+        }
+    }
+
+    fn fits_among(&self, others: &HashMap<Digest, Arc<Self>>) -> bool {
+        let fits = |part: usize, counts: &dyn Fn(&Self) -> bool| {
+            let sizes = others.values().filter(|it| counts(it)).map(|it| it.request_bytes);
+            sizes.clone().count() < BUILDS_MAX / part
+                && sizes.sum::<usize>() + self.request_bytes <= REQUEST_BYTES_MAX / part
+        };
+        fits(1, &|_| true) || fits(SURE_SHARE, &|it| it.namespace == self.namespace)
     }
 }
 
@@ -70,21 +92,24 @@ impl Builds {
 
     fn find_or_start(self: Arc<Self>, bases: BuildBases, call: Build) -> Result<Arc<Known>> {
         let id = digest_of(&(bases.namespace, bases.author, &call));
+        let request_bytes = Build::WIRE.encode(&call).len();
         let known = &mut *self.known.lock();
         if let Some(build) = known.get(&id) {
             return Ok(build.clone());
         }
-        if known.len() >= BUILDS_MAX {
-            let finished = known.extract_if(|_, build| build.progress.is_finished()).next();
-            let full = || Error::unavailable(format!("{BUILDS_MAX} builds are under way"));
-            finished.ok_or_else(full)?.1.forgotten.cancel();
-        }
         let build = Arc::new(Known {
+            namespace: bases.namespace,
+            request_bytes,
             progress: Progress::new(),
             asked: Notify::new(),
             cancelled: CancellationToken::new(),
             forgotten: CancellationToken::new(),
         });
+        while !build.fits_among(known) {
+            let told = known.extract_if(|_, build| build.progress.is_told()).next();
+            let full = || Error::unavailable(format!("{} builds are under way", known.len()));
+            told.ok_or_else(full)?.1.forgotten.cancel();
+        }
         known.insert(id, build.clone());
         tokio::spawn(offload(self.clone().run(id, build.clone(), bases, call)));
         Ok(build)
@@ -95,31 +120,43 @@ impl Builds {
         let net = Net(Arc::new(AsCaller { calls, namespace, author }));
         let client = Client::new(Servers::new(net, vec![Address("this server".into())]));
         let builder = Builder::new(id, &call, &bases, &client, &self.turns, &build.progress);
-        let outcome = tokio::select! {
+        tokio::select! {
             biased;
             // The caller's next call starts it again, on the next leader.
-            () = bases.deposed() => None,
-            () = build.cancelled.cancelled() => Some(Err(Error::interrupted("the build was cancelled"))),
-            () = build.deserted() => {
-                builder.discard_later(call.context.iter().filter(|_| call.temporary_context));
-                None
-            }
-            outcome = Box::pin(builder.build()) => Some(outcome),
-        };
-        for base in builder.clean_up(outcome.is_some()).await {
-            if let Err(error) = client.call(&DeleteBase { base }).await {
-                tracing::warn!(%error, "a build has left a base behind");
-            }
-        }
-        if let Some(outcome) = outcome {
-            build.progress.finish(outcome);
-            tokio::select! {
-                () = build.deserted() => {}
-                () = build.forgotten.cancelled() => {}
-                () = bases.deposed() => {}
-            }
+            () = bases.deposed() => {}
+            () = Box::pin(see_through(&build, &builder)) => {}
         }
         self.known.lock().retain(|_, other| !Arc::ptr_eq(other, &build));
+        builder.sessions.finish_deleting().await;
+    }
+}
+
+async fn see_through(build: &Known, builder: &Builder<'_>) {
+    let (bases, call) = (builder.bases, builder.call);
+    let (outcome, has_caller) = tokio::select! {
+        biased;
+        () = build.cancelled.cancelled() => (Err(Error::interrupted("the build was cancelled")), true),
+        () = build.deserted(bases) => {
+            (Err(Error::interrupted("nobody asked about the build for a minute")), false)
+        }
+        outcome = Box::pin(builder.build()) => (outcome, true),
+    };
+    let owns_context = call.temporary_context && call.context.is_some();
+    if !has_caller && !owns_context {
+        // It loses nothing that it needs, so a caller that does come back may carry on.
+        return builder.clean_up().await;
+    }
+    let outcome = match outcome {
+        Err(failure) => builder.fail(failure).await,
+        built => built,
+    };
+    builder.clean_up().await;
+    build.progress.finish(outcome);
+    if has_caller {
+        build.forgotten.run_until_cancelled(build.deserted(bases)).await;
+    }
+    if owns_context && !build.progress.is_told() {
+        builder.delete_context().await;
     }
 }
 

@@ -1,4 +1,5 @@
-//! Lets one build at a time take a step, so that the others find its result in the cache.
+//! Lets one build at a time take a step, so that the others find its result in the cache. Giving a
+//! name counts as a step too.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use forklog_core::Result;
+use forklog_core::{Error, Result};
 use forklog_protocol::api::{BuildEvent, BuildEventKind, BuildProgress, Built};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -28,7 +28,20 @@ struct State {
     first: usize,
     events: VecDeque<BuildEvent>,
     bytes: usize,
+    phase: Phase,
+    /// What keeps the build from going on. Callers hear it, so that their timeouts bound the wait.
+    obstacle: Option<Error>,
     outcome: Option<Result<Built>>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Phase {
+    #[default]
+    Working,
+    AwaitingCaller,
+    Naming,
+    /// A caller has been given the outcome.
+    Told,
 }
 
 impl Progress {
@@ -51,19 +64,46 @@ impl Progress {
         self.state.send_modify(|state| state.outcome = Some(outcome));
     }
 
-    pub fn is_finished(&self) -> bool {
-        self.state.borrow().outcome.is_some()
+    pub fn is_told(&self) -> bool {
+        self.state.borrow().phase == Phase::Told
+    }
+
+    /// Says whether there was one before.
+    pub fn set_obstacle(&self, mut obstacle: Option<Error>) -> bool {
+        self.state.send_modify(|state| std::mem::swap(&mut state.obstacle, &mut obstacle));
+        obstacle.is_some()
+    }
+
+    /// Returns once a new call has come. None does from a caller that has died or has been refused.
+    pub async fn await_caller(&self) {
+        self.state.send_modify(|state| state.phase = Phase::AwaitingCaller);
+        _ = self.state.subscribe().wait_for(|state| state.phase == Phase::Naming).await;
     }
 
     /// Waits a while for what follows the place `after`.
     pub async fn read(&self, after: Option<&str>) -> Result<BuildProgress> {
         let seen = after.and_then(|it| it.strip_prefix(&self.run)?.parse().ok()).unwrap_or(0);
+        self.state.send_modify(|state| {
+            if state.phase == Phase::AwaitingCaller {
+                state.phase = Phase::Naming;
+            }
+        });
         let mut changes = self.state.subscribe();
-        let has_news = |it: &State| it.outcome.is_some() || it.first + it.events.len() > seen;
-        _ = timeout(ANSWER_TIMEOUT, changes.wait_for(has_news)).await;
-        _ = timeout(GATHERING, changes.wait_for(|it| it.outcome.is_some())).await;
+        let is_due = |it: &State| it.outcome.is_some() || it.phase == Phase::AwaitingCaller;
+        // The call that lets the name be given stays to hear of that.
+        let has_news = |it: &State| it.phase != Phase::Naming && it.first + it.events.len() > seen;
+        _ = timeout(ANSWER_TIMEOUT, changes.wait_for(|it| is_due(it) || has_news(it))).await;
+        _ = timeout(GATHERING, changes.wait_for(is_due)).await;
 
-        let State { first, events, outcome, .. } = &*self.state.borrow();
+        let answer = self.answer(seen);
+        if answer.as_ref().map_or_else(|it| !it.is_retryable(), |it| it.built.is_some()) {
+            self.state.send_modify(|state| state.phase = Phase::Told);
+        }
+        answer
+    }
+
+    fn answer(&self, seen: usize) -> Result<BuildProgress> {
+        let State { first, events, outcome, obstacle, .. } = &*self.state.borrow();
         let next = format!("{}{}", self.run, first + events.len());
         let gap = events.front().filter(|_| seen < *first).map(|oldest| BuildEvent {
             kind: BuildEventKind::Note,
@@ -72,7 +112,7 @@ impl Progress {
         });
         let unseen = events.iter().skip(seen.saturating_sub(*first)).cloned();
         let events = Vec::from_iter(gap.into_iter().chain(unseen));
-        match outcome.clone().transpose() {
+        match outcome.clone().or(obstacle.clone().map(Err)).transpose() {
             Err(failure) if events.is_empty() => Err(failure),
             built => Ok(BuildProgress { events, next, built: built.unwrap_or_default() }),
         }

@@ -61,7 +61,7 @@ impl Answer {
         self.0.record(txn, &(now.seconds, answer));
     }
 
-    fn record_briefly(&self, txn: &mut Txn, answer: &impl Serialize, now: Timestamp) {
+    pub(crate) fn record_briefly(&self, txn: &mut Txn, answer: &impl Serialize, now: Timestamp) {
         let seconds = now.seconds - (KEPT_SECONDS - BRIEFLY_KEPT_SECONDS);
         self.record(txn, answer, Timestamp { seconds, ..now });
     }
@@ -93,7 +93,7 @@ pub fn keep_last_refusal(
     Answer::of_last_refusal(call_key).record_briefly(txn, &(number, shortened(refusal)), now);
 }
 
-fn shortened(refusal: &Error) -> Error {
+pub(crate) fn shortened(refusal: &Error) -> Error {
     let cut = |text: &str| text[..text.floor_char_boundary(TEXT_BYTES_MAX)].to_owned();
     Error {
         message: cut(&refusal.message),

@@ -5,6 +5,7 @@
 
 pub mod answers;
 pub mod bases;
+pub mod build_records;
 pub mod builds;
 pub mod contents;
 pub mod endings;

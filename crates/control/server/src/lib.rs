@@ -22,6 +22,7 @@ pub use cluster::log_bucket::LogBucket;
 pub use cluster::store_check::require_sound_store;
 pub use cluster::{Adoption, ROSTER_KEY, StoreAddress, adopt, init};
 pub use collector::{Collection, Limits};
+pub use forklog_ledger::build_records::{BuildId, BuildRecord, Made};
 pub use handlers::bases::builds::{BaseDraft, BaseFiles, BuildBases, StepName};
 pub use node::Node;
 use routes::Routes;

@@ -9,7 +9,7 @@ use forklog_core::BaseId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Limits, Login};
+use super::{Limits, Login, Pull, Pulled};
 use crate::call;
 
 /// Reads a Dockerfile as `build` would, and says what that needs. It runs nothing.
@@ -48,19 +48,21 @@ pub struct ContextRule {
 }
 
 /// Makes a base of a Dockerfile. It waits up to 5 s for progress. Send it again, with the answer's
-/// `next` as `after`, until the answer has `built`. A build that nobody asks about for a minute ends.
+/// `next` as `after`, until the answer has `built`. A build that nobody asks about for a minute ends,
+/// and none gives its name until it is asked about after its last step.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Build {
-    /// Calls with the same key and the same request are about one build.
+    /// Calls with the same key and the same request are about one build. Its outcome is kept for a
+    /// week, or for a day if it failed, so a new try needs a new key.
     pub key: String,
     /// The file's text.
     pub dockerfile: String,
     /// It is taken from a base that an earlier build made, and from no other.
     pub name: String,
-    /// The id or name of the base that `COPY` and `ADD` read.
+    /// The id or name of the base that `COPY` and `ADD` read. A name is read when the build begins.
     pub context: Option<String>,
-    /// Has the server delete the context if the caller goes away before the build ends.
+    /// Has the server delete the context if the caller goes away before it has heard the outcome.
     #[serde(default)]
     pub temporary_context: bool,
     /// By default, the text of the context's `.dockerignore`.
@@ -136,6 +138,11 @@ pub struct BuiltStep {
     /// Whether this build was spared the work.
     pub cached: bool,
 }
+
+/// A build's pull, which leaves the name with any base that has got it meanwhile.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PullMissing(pub Pull);
+call!(PullMissing => Pulled, "build/pull", Json, Write);
 
 /// A page of the steps that builds have cached. `delete-base` frees one, and harms no other base.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

@@ -86,7 +86,7 @@ pub async fn unpack<'a>(
     };
     let (copying, name) = (Copying::to(INPUT.into()), builder.unique_name(step));
     let with_archive = copying.place(builder, parent, vec![itself()], &name).await?;
-    builder.discard_later([with_archive.id]);
+    builder.discard_later(with_archive.id);
     let run = Run::as_root(UNPACK, &[INPUT, OUTPUT, decoder], env.clone());
     let (base, top) = output_of(builder, &with_archive, run, step).await?;
     Ok(top.map_or_else(itself, |top| Item::Unpacked(base, top)))
@@ -99,7 +99,7 @@ async fn output_of(
     step: &StepName,
 ) -> Result<(BaseFiles, Option<Member>)> {
     let base = run.perform(builder, parent, &builder.unique_name(step)).await?;
-    builder.discard_later([base.id]);
+    builder.discard_later(base.id);
     let way = Way::to(&base.tree, OUTPUT.as_bytes()).await?;
     Ok((
         base,

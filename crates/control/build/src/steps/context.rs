@@ -2,7 +2,8 @@
 
 use std::collections::HashMap;
 
-use forklog_core::{Error, Result};
+use forklog_core::{BaseId, Error, Result};
+use forklog_server::BaseDraft;
 use forklog_tree::{Extent, Inode, Kind, Tree};
 use futures::TryStreamExt;
 
@@ -16,20 +17,25 @@ use crate::{Digest, digest_of};
 pub struct Context {
     tree: Tree,
     filter: ContextFilter,
+    /// It is never published, and keeps the files even if their base is deleted.
+    _hold: BaseDraft,
 }
 
 impl Context {
-    pub async fn open(builder: &Builder<'_>) -> Result<Self> {
+    /// `id` is what the call's `context` stood for when the build began.
+    pub async fn open(builder: &Builder<'_>, id: Option<BaseId>) -> Result<Self> {
         let name = builder.call.context.as_ref();
         let name =
             name.ok_or_else(|| Error::invalid("it reads the context, and none was given"))?;
         let missing = || Error::not_found(format!("there is no base {name:?} to be the context"));
-        let tree = builder.bases.open(name).await?.ok_or_else(missing)?.tree;
+        let id = id.ok_or_else(missing)?;
+        let tree = builder.bases.open(&id.to_string()).await?.ok_or_else(missing)?.tree;
+        let _hold = builder.bases.begin(vec![id]).await?;
         let rules = match &builder.call.dockerignore {
             Some(text) => ignore_rules(text)?,
             None => ignore_rules(&read_text(&tree, ".dockerignore").await?)?,
         };
-        Ok(Self { tree, filter: ContextFilter::new(rules)? })
+        Ok(Self { tree, filter: ContextFilter::new(rules)?, _hold })
     }
 
     pub(super) fn files(&self) -> Files<'_> {

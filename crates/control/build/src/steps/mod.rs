@@ -8,6 +8,7 @@ mod ownership;
 mod paths;
 mod run;
 mod scope;
+mod sessions;
 mod sources;
 
 use forklog_core::Result;
@@ -16,13 +17,13 @@ use forklog_tree::ImageSettings;
 use serde::Serialize;
 
 pub use self::context::Context;
-use self::copy::Copying;
+use self::copy::{Copying, Input};
 use self::editor::Editor;
 pub use self::ownership::Chmod;
 use self::ownership::{Overrides, owner_in};
 use self::run::Run;
-pub use self::run::Sessions;
 pub use self::scope::Scope;
+pub use self::sessions::{Session, Sessions};
 use crate::Digest;
 use crate::builder::Builder;
 
@@ -45,8 +46,11 @@ impl Action {
     }
 
     /// Whether its result can depend on what a container reaches.
-    pub fn may_run(&self) -> bool {
-        matches!(self, Self::Run(_)) || matches!(self, Self::Copy(it) if it.add.is_some())
+    pub fn may_use_network(&self) -> bool {
+        match self {
+            Self::Copy(copying) => copying.inputs.iter().any(|it| matches!(it, Input::Url(_))),
+            other => matches!(other, Self::Run(_)),
+        }
     }
 
     /// Stands for what it reads of the context.

@@ -1,24 +1,18 @@
 //! `RUN`: a session of the parent, a command in its container, and a base of what that leaves.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use forklog_client::Client;
-use forklog_core::{Error, LeaseId, Result, SessionId};
-use forklog_protocol::api::{At, Base64, BuildEventKind, Create, Delete, Exec, ExecOutcome};
-use forklog_protocol::api::{Fsync, Labels, Piece, ReadOutput, Resume, Saved, When};
+use forklog_core::{Error, LeaseId, Result};
+use forklog_protocol::api::{At, Base64, BuildEventKind, Exec, ExecOutcome};
+use forklog_protocol::api::{Piece, ReadOutput, Saved, When};
 use forklog_server::{BaseFiles, StepName};
-use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::task::JoinSet;
 
-use crate::Digest;
+use super::sessions::{Session, TTL};
 use crate::builder::Builder;
 use crate::dockerfile::Variables;
 
-const LABEL: &str = "forklog-build";
-/// If the server dies, this ends the command.
-const TTL: Duration = Duration::from_secs(60);
 /// How much of a failed command's output its error has.
 const TAIL_BYTES: usize = 4 << 10;
 const TAIL_LINES: usize = 30;
@@ -49,30 +43,17 @@ impl Run {
         parent: &BaseFiles,
         name: &StepName,
     ) -> Result<BaseFiles> {
-        let (client, sessions) = (builder.client, &builder.sessions);
-        let create = Create {
-            labels: sessions.labels.clone(),
-            limits: builder.call.limits.clone(),
-            ..Client::create_call(parent.id)
-        };
-        sessions.deletions.lock().get_or_insert_default();
-        let session = Session { id: client.call(&create).await?.session, builder };
+        let session = Session::create(builder, parent).await?;
         let (draft, Saved { position, .. }) = tokio::try_join!(
             builder.bases.begin(Vec::new()),
-            self.run_and_save(builder, session.id)
+            self.run_and_save(builder, &session)
         )?;
         let at = At { session: session.id, when: When::Exactly(position) };
         builder.bases.commit_step(draft, at, name).await
     }
 
-    async fn run_and_save(&self, builder: &Builder<'_>, session: SessionId) -> Result<Saved> {
-        let resume = Resume {
-            // A step that loses its host starts afresh, so no program's `fsync` is worth a wait.
-            fsync: Fsync::Background,
-            ttl_ms: Some(TTL.as_millis() as u64),
-            ..Client::resume_call(session, Some("any"))
-        };
-        let lease = builder.client.call(&resume).await?.lease;
+    async fn run_and_save(&self, builder: &Builder<'_>, session: &Session<'_>) -> Result<Saved> {
+        let lease = session.mount().await?;
         let work = async {
             if let Some(script) = &self.script {
                 let write = r#"cat > "$1" && chmod 755 "$1""#;
@@ -110,6 +91,7 @@ impl Run {
             ..Client::exec_call(lease, self.command.clone())
         };
         let mut progress = builder.client.call_long_until(&exec, |it| it.started).await?;
+        builder.go_on();
         let mut read = ReadOutput { lease, key: exec.key, stdout_offset: 0, stderr_offset: 0 };
         let (mut stdout, mut stderr, mut tail) = (Vec::new(), Vec::new(), VecDeque::new());
         loop {
@@ -152,42 +134,4 @@ fn judge(outcome: ExecOutcome, output: &str) -> Result<()> {
     } else {
         error.with_hint(format!("its last output was:\n{hint}"))
     })
-}
-
-/// The sessions of one build.
-pub struct Sessions {
-    labels: Labels,
-    /// It is `None` until a session is asked for.
-    deletions: Mutex<Option<JoinSet<()>>>,
-}
-
-impl Sessions {
-    pub fn of_build(id: Digest) -> Self {
-        let labels = Labels::from([(LABEL.into(), blake3::Hash::from(id).to_hex()[..32].into())]);
-        Self { labels, deletions: Mutex::default() }
-    }
-
-    /// The build's last run also looks for those of a run whose server died. An earlier run must
-    /// not, since it would find its successor's.
-    pub async fn delete_all(&self, client: &Client, is_last_run: bool) {
-        let Some(deletions) = self.deletions.lock().take() else { return };
-        deletions.join_all().await;
-        if is_last_run && let Err(error) = client.delete_labelled(&self.labels, true).await {
-            tracing::warn!(%error, "a build has left sessions behind");
-        }
-    }
-}
-
-/// It is deleted however its step ends, while the next step goes ahead.
-struct Session<'a> {
-    id: SessionId,
-    builder: &'a Builder<'a>,
-}
-
-impl Drop for Session<'_> {
-    fn drop(&mut self) {
-        let (client, delete) = (self.builder.client.clone(), Delete::by_id(self.id, true));
-        let deletions = &mut *self.builder.sessions.deletions.lock();
-        deletions.get_or_insert_default().spawn(async move { _ = client.call(&delete).await });
-    }
 }

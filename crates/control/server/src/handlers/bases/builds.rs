@@ -7,22 +7,20 @@ use forklog_core::{BaseId, ChunkRef, Error, ErrorKind, Namespace, Result, Snapsh
 use forklog_core::{Timestamp, WorkBudget};
 use forklog_ledger::bases::{self, Base, Spelling};
 use forklog_ledger::builds::{self, Built};
-use forklog_ledger::keys::IdempotencyKey;
+use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_ledger::pins::Use;
-use forklog_ledger::{Reader, Writer, families, finish, origins};
+use forklog_ledger::{Reader, Writer, families, finish};
 use forklog_log::Txn;
 use forklog_protocol::api::{At, BASES_SHARD, Build, BuildCachePage, BuildProgress};
-use forklog_protocol::api::{CachedStep, ListBuildCache};
+use forklog_protocol::api::{CachedStep, Limits, ListBuildCache, Network};
 use forklog_protocol::{Author, author, namespace, while_wanted};
 use forklog_tree::{PackWriter, Tree};
 use futures::future::BoxFuture;
 
+use super::imports::check_stored;
 use crate::handlers::{NO_FAMILY_LOCK, limits};
 use crate::soft_state::Work;
 use crate::{Routes, ShardLeader};
-
-/// Only builds that end with other files under one name, at one moment, need a second try.
-const NAMING_TRIES: u32 = 8;
 
 /// A build is a client of the server, so it lies outside this crate.
 pub type Builder =
@@ -34,6 +32,8 @@ pub fn register(routes: &mut Routes) {
 }
 
 async fn build(leader: Arc<ShardLeader>, call: Build) -> Result<BuildProgress> {
+    // It has the limits of any key, although it is kept with its request.
+    IdempotencyKey::new(Scope::Shard, &call.key, &call)?;
     let builder = leader.node.builder.get();
     let builder = builder.ok_or_else(|| Error::denied("this server builds no images"))?;
     let bases = BuildBases { leader: leader.clone(), namespace: namespace()?, author: author()? };
@@ -61,7 +61,7 @@ async fn list_cache(leader: Arc<ShardLeader>, call: ListBuildCache) -> Result<Bu
 
 /// The bases of one caller's namespace, as a build reads and makes them.
 pub struct BuildBases {
-    leader: Arc<ShardLeader>,
+    pub(super) leader: Arc<ShardLeader>,
     pub namespace: Namespace,
     pub author: Author,
 }
@@ -97,6 +97,11 @@ impl BuildBases {
     /// Returns once this server's term has ended.
     pub async fn deposed(&self) {
         self.leader.shard.ended().await;
+    }
+
+    /// Succeeds if this server was still the leader at some moment after the call.
+    pub async fn confirm(&self) -> Result<()> {
+        self.leader.shard.confirm().await
     }
 
     /// The base with this id or name.
@@ -174,73 +179,19 @@ impl BuildBases {
         Ok(self.files(finish(txn, made).await?, root))
     }
 
-    /// Lets a build fail before its first step, if it could not give its base this name.
-    pub async fn check_name(&self, name: &str) -> Result<()> {
-        limits::check_base_name(name)?;
-        self.holder_to_replace(&self.leader.shard.view(), name).await.map(drop)
+    /// `Corrupt` if the store lacks a pack that the base needs.
+    pub async fn check_stored(&self, base: &BaseFiles) -> Result<()> {
+        let job = self.work().reserve_shared(Tree::FIRST_REACH_BYTES).await?;
+        let reached = base.tree.reach_within(&job, |_| true).await?;
+        check_stored(&self.leader.node, reached.chunks()).await
     }
 
-    /// Gives `name` to a base with the files of `last`. That is a base of its own, so that freeing the
-    /// cache takes no name away. The same step and name give the same base again.
-    pub async fn name(&self, last: &BaseFiles, name: &str) -> Result<BaseId> {
-        let inputs = format!("{} as {}", last.id, bases::shortest(name));
-        let (key, mut tries) = (builds::key_of(self.namespace, inputs.as_bytes()), 1..NAMING_TRIES);
-        loop {
-            match self.try_to_name(last, name, key).await {
-                Err(error) if error.is_retryable() && tries.next().is_some() => {}
-                outcome => return outcome,
-            }
-        }
-    }
-
-    async fn try_to_name(
-        &self,
-        last: &BaseFiles,
-        name: &str,
-        key: IdempotencyKey,
-    ) -> Result<BaseId> {
-        let leader = &self.leader;
-        let (flight, view) = (leader.in_flight.enter(&key).await?, leader.shard.view());
-        let (made, holder) = (key.lookup(&view).await?, self.holder_to_replace(&view, name).await?);
-        let (id, draft) = match made {
-            Some(id) if made == holder => {
-                drop(flight);
-                return leader.confirmed(Ok(id)).await;
-            }
-            Some(id) => (id, None),
-            None => {
-                self.begin(vec![last.id]).await.map(|it| (BaseId(it.work.id.family), Some(it)))?
-            }
-        };
-        let mut txn = match holder {
-            Some(holder) => leader.begin_unmirrored(holder).await?,
-            None => leader.begin(id.0).await?,
-        };
-        let outcome = async {
-            // The mirrors of a base that has taken the name meanwhile were not revoked.
-            if self.holder_to_replace(&txn, name).await? != holder {
-                return Err(Error::unavailable(format!("{name} has just moved")));
-            }
-            if let Some(BaseDraft { work, .. }) = &draft {
-                let root = last.tree.raw().map().root().expect("a base is stored");
-                builds::publish(&mut txn, (work.id, root), key, None, self.now()).await?;
-            }
-            bases::give_name(&mut txn, id, name).await.map(|()| id)
-        }
-        .await;
-        finish(txn, outcome).await
-    }
-
-    /// The base that has the name now. Only one that a build has made gives its name up.
-    async fn holder_to_replace(&self, from: &impl Reader, name: &str) -> Result<Option<BaseId>> {
-        origins::check_name(from, (self.namespace, name), None, self.author).await?;
-        match bases::holder_of(from, self.namespace, name).await? {
-            Some(id) if from.row::<Built>(id).await?.is_none() => Err(Error::invalid(format!(
-                "base {id} has the name {name:?}, and no build made it"
-            ))
-            .with_hint("choose another name, or delete that base")),
-            holder => Ok(holder),
-        }
+    /// The network that a session of `base` would get now. It is unknown until a host has been heard.
+    pub async fn network_for(&self, base: &BaseFiles, asked: &Limits) -> Result<Option<Network>> {
+        let (node, architecture) = (&self.leader.node, base.tree.architecture().await?);
+        let known = asked.clone().or(&node.default_limits);
+        let usual = node.hosts.usual_limits(&known, architecture.as_deref());
+        Ok(known.or(&usual.unwrap_or_default()).network)
     }
 
     fn files(&self, id: BaseId, root: ChunkRef) -> BaseFiles {

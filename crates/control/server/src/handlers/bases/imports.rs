@@ -252,7 +252,10 @@ async fn check_chunks(
 
 /// Checks that each pack reaches as far as the tree says. One that is stored never changes, so a
 /// write that is still on its way can then neither complete the base nor harm it.
-async fn check_stored(node: &Node, chunks: impl Iterator<Item = &ChunkRef>) -> Result<()> {
+pub(super) async fn check_stored(
+    node: &Node,
+    chunks: impl Iterator<Item = &ChunkRef>,
+) -> Result<()> {
     let mut last_bytes = BTreeMap::<_, ChunkRef>::new();
     for chunk in chunks {
         let offset = chunk.range().end.saturating_sub(1);

@@ -1,5 +1,6 @@
 //! Calls that make, share and delete bases.
 
+mod build_records;
 pub(crate) mod builds;
 pub(crate) mod catalog;
 pub(crate) mod commits;

@@ -8,7 +8,7 @@ use forklog_ledger::answers::Answer;
 use forklog_ledger::bases::{self, Base};
 use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_ledger::{Reader, finish, origins};
-use forklog_protocol::api::{Pull, Pulled, PulledImage};
+use forklog_protocol::api::{Pull, PullMissing, Pulled, PulledImage};
 use forklog_protocol::{Attempt, Call, author, namespace, while_wanted};
 use forklog_tree::Tree;
 use futures::future::BoxFuture;
@@ -23,10 +23,19 @@ pub type Puller =
     Box<dyn Fn(Namespace, Pull) -> BoxFuture<'static, Result<PulledImage>> + Send + Sync>;
 
 pub fn register(routes: &mut Routes) {
-    routes.on_attempt(|_| Scope::Shard, pull);
+    routes.on_attempt(|_| Scope::Shard, |leader, call, attempt| pull(leader, call, attempt, true));
+    routes.on_attempt(
+        |_| Scope::Shard,
+        |leader, PullMissing(call), attempt| pull(leader, call, attempt, false),
+    );
 }
 
-async fn pull(leader: Arc<ShardLeader>, call: Pull, attempt: Attempt) -> Result<Pulled> {
+async fn pull(
+    leader: Arc<ShardLeader>,
+    call: Pull,
+    attempt: Attempt,
+    moves_name: bool,
+) -> Result<Pulled> {
     let (namespace, name) = (namespace()?, call.name.clone().unwrap_or(call.reference.clone()));
     limits::check_base_name(&name)?;
     let answer = Answer::of(namespace, attempt.series, &[Pull::NAME, &call.reference, &name]);
@@ -48,8 +57,17 @@ async fn pull(leader: Arc<ShardLeader>, call: Pull, attempt: Attempt) -> Result<
         is_afresh = true;
         image = while_wanted(puller(namespace, Pull { no_share: true, ..call })).await?;
     }
-    let naming =
-        Naming { leader: &leader, namespace, name, reference, image, is_afresh, answer, last };
+    let naming = Naming {
+        leader: &leader,
+        namespace,
+        name,
+        reference,
+        image,
+        is_afresh,
+        moves_name,
+        answer,
+        last,
+    };
     while !naming.commit().await? {}
     Ok(naming.image.pulled)
 }
@@ -85,6 +103,8 @@ struct Naming<'a> {
     image: PulledImage,
     /// Whether the base was stored afresh, to replace the one that plain pulls have been given.
     is_afresh: bool,
+    /// Whether it takes the name from another base.
+    moves_name: bool,
     answer: Answer,
     last: Arc<LastNamed>,
 }
@@ -99,8 +119,9 @@ impl Naming<'_> {
         let is_overtaken = |last: Option<_>| {
             last.is_some_and(|(other, asked_at)| other != call_key.key && asked_at > image.asked_at)
         };
-        let was_overtaken = is_overtaken(*self.last.lock());
         let holder = bases::holder_of(&leader.shard, *namespace, name).await?;
+        let was_overtaken = is_overtaken(*self.last.lock())
+            || !self.moves_name && holder.is_some_and(|it| it != id);
         let mut txn = match holder.filter(|holder| *holder != id && !was_overtaken) {
             Some(holder) => leader.begin_unmirrored(holder).await?,
             None => leader.begin(id.0).await?,
