@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import os
 import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 from . import _archives, _logins, models
+from ._patterns import Filter, Rules
 from ._servers import Servers
 from .errors import ForklogError, Invalid, NotFound
 
@@ -28,29 +30,54 @@ def read_files(directory: Path, file: Path | None) -> dict[str, str]:
 
 def _read_if_there(file: Path) -> str | None:
     try:
-        return file.read_bytes().decode()
+        # The server lets a zero byte pass in a comment, and refuses any other with its line.
+        return re.sub("[\udc80-\udcff]", "\0", file.read_bytes().decode(errors="surrogateescape"))
     except FileNotFoundError:
         return None
-    except (OSError, UnicodeDecodeError) as cause:
+    except OSError as cause:
         raise Invalid(f"cannot read {file}: {cause}") from None
 
 
-def logins_for(images: Sequence[str]) -> dict[str, dict[str, str]]:
-    found = {image: _logins.docker_login(image) for image in images}
-    return {image: {"username": it[0], "password": it[1]} for image, it in found.items() if it}
+async def logins_for(servers: Servers, images: Sequence[str]) -> dict[str, dict[str, str]]:
+    logins = {}
+    for image in images:
+        try:
+            if found := await asyncio.to_thread(_logins.docker_login, image):
+                logins[image] = {"username": found[0], "password": found[1]}
+        except ForklogError as unreadable:
+            # An image that the cluster has is not pulled, and so needs no login.
+            try:
+                await servers.call("show-base", {"base": image})
+            except NotFound:
+                raise unreadable from None
+    return logins
 
 
-def packer(rules: Sequence[Mapping[str, Any]]) -> Callable[[Path], Iterator[bytes]]:
-    """The server has turned `.dockerignore` into `rules`, of which the last to match decides."""
-    compiled = [(re.compile(rule["pattern"], re.DOTALL), rule) for rule in reversed(rules)]
+def packer(rules: Rules, sources: Rules | None) -> Callable[[Path], Iterator[bytes]]:
+    """The server has made `rules` of `.dockerignore`, and `sources` of what the steps name."""
 
-    def is_sent(name: str, is_directory: bool) -> bool:
-        for pattern, rule in compiled:
-            if (is_directory or not rule["only_directories"]) and pattern.fullmatch(name):
-                return bool(rule["send"])
-        return True
+    def pack(top: Path) -> Iterator[bytes]:
+        kept, named = Filter(rules), Filter(sources or [])
+        if _may_name_a_symlink(top, named):
+            named = Filter([])
+        yield from _archives.pack(top, lambda *path: kept.sends(*path) and named.sends(*path))
 
-    return lambda top: _archives.pack(top, is_sent)
+    return pack
+
+
+def _may_name_a_symlink(top: Path, sources: Filter) -> bool:
+    unread = [""]
+    while unread:
+        prefix = unread.pop()
+        try:
+            with os.scandir(top / prefix) as entries:
+                named = [it for it in entries if sources.names(prefix + it.name)]
+            if any(it.is_symlink() for it in named):
+                return True
+            unread += [f"{prefix}{it.name}/" for it in named if it.is_dir()]
+        except OSError:
+            return True
+    return False
 
 
 async def follow(

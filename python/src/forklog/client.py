@@ -186,10 +186,10 @@ class AsyncClient:
         body = {**asked, **_limiting(limits), "key": key_or_fresh(None), "name": name}
         body |= {"no_cache": no_cache, "refresh_git_index": refresh_git_index}
         plan = await self._call("build/plan", asked)
-        body["logins"] = await asyncio.to_thread(_builds.logins_for, plan["images"])
+        body["logins"] = await _builds.logins_for(self._servers, plan["images"])
         if plan["context"] is None:
             return await _builds.follow(self._servers, body, on_event)
-        pack = _builds.packer(plan["context"])
+        pack = _builds.packer(plan["context"], plan["sources"])
         context = await self._import(top, pack, {"verbatim": "true"}, None)
         try:
             body |= {"context": context, "temporary_context": True}

@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use forklog_build::ContextFilter;
 use forklog_client::{Client, Import, delete_each, fresh_key, stopped_after};
-use forklog_core::{Error, Result};
+use forklog_core::{Error, ErrorKind, Result};
 use forklog_protocol::api::{Build, BuildEvent, BuildEventKind, Built, CachedStep, DeleteBase};
-use forklog_protocol::api::{Deleted, ImageChanges, ListBuildCache, PlanBuild};
+use forklog_protocol::api::{Deleted, ImageChanges, ListBuildCache, Login, PlanBuild, ShowBase};
 use forklog_registry::docker_login;
 use serde_json::json;
 
@@ -75,18 +76,19 @@ impl BuildArgs {
         };
         let mut logins = BTreeMap::new();
         for image in plan.images {
-            // What is no reference can only be a base's name.
-            if let Ok(reference) = image.parse() {
-                logins.extend(docker_login(&reference).await?.map(|login| (image, login)));
-            }
+            logins.extend(login_for(&client, &image).await?.map(|login| (image, login)));
         }
         let mut context = None;
         if let Some(rules) = plan.context {
             let bar = progress_bar("sending the context {wide_bar} {bytes}/{total_bytes} {msg}");
-            let filter = ContextFilter::new(rules)?;
+            let filter = ContextFilter::new(&rules)?;
+            let mut named = ContextFilter::new(&plan.sources.unwrap_or_default())?;
+            if names_a_symlink(&self.dir, &named).unwrap_or(true) {
+                named = ContextFilter::new(&[])?;
+            }
             let import = Import {
                 verbatim: Some(Arc::new(move |path, is_directory| {
-                    filter.sends(path, is_directory)
+                    filter.sends(path, is_directory) && named.sends(path, is_directory)
                 })),
                 progress: show_progress(&bar),
                 ..Import::default()
@@ -142,9 +144,48 @@ impl BuildArgs {
     }
 }
 
+async fn login_for(client: &Client, image: &str) -> Result<Option<Login>> {
+    // What is no reference can only be a base's name.
+    let Ok(reference) = image.parse() else { return Ok(None) };
+    match docker_login(&reference).await {
+        // An image that the cluster has is not pulled, and so needs no login.
+        Err(unreadable) => match client.call(&ShowBase { base: image.into() }).await {
+            Err(error) if error.kind == ErrorKind::NotFound => Err(unreadable),
+            shown => shown.map(|_| None),
+        },
+        found => found,
+    }
+}
+
+/// A source that is a symlink, or leads through one, may need any other file.
+fn names_a_symlink(top: &Path, sources: &ContextFilter) -> io::Result<bool> {
+    let mut unread = vec![PathBuf::new()];
+    while let Some(dir) = unread.pop() {
+        for entry in std::fs::read_dir(top.join(&dir))? {
+            let entry = entry?;
+            let path = dir.join(entry.file_name());
+            if sources.names(path.as_os_str().as_bytes()) {
+                let kind = entry.file_type()?;
+                if kind.is_symlink() {
+                    return Ok(true);
+                }
+                unread.extend(kind.is_dir().then_some(path));
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// What is not UTF-8 becomes a zero byte. The server lets that pass in a comment, and refuses any
+/// other with its line.
+fn text_of(bytes: &[u8]) -> String {
+    let parts = bytes.utf8_chunks();
+    parts.flat_map(|it| [it.valid(), if it.invalid().is_empty() { "" } else { "\0" }]).collect()
+}
+
 fn read_if_there(path: &Path) -> Result<Option<String>> {
-    match std::fs::read_to_string(path) {
-        Ok(text) => Ok(Some(text)),
+    match std::fs::read(path) {
+        Ok(bytes) => Ok(Some(text_of(&bytes))),
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(cause) => Err(Error::invalid(format!("cannot read {path:?}: {cause}"))),
     }

@@ -13,16 +13,20 @@ use forklog_tree::{ImageSettings, Tree, native_architecture, runs_on};
 use parking_lot::Mutex;
 
 use crate::cache::StepTurns;
-use crate::dockerfile::{Place, Written};
+use crate::dockerfile::{Budget, Place, Variables, Written};
 use crate::plan::{Inputs, Origin, Plan};
+use crate::platform::Platform;
 use crate::progress::Progress;
 use crate::steps::{Action, Context, Scope, Session, Sessions};
 use crate::{Digest, at_line, digest_of};
 
 /// Raise it with any change to what a step leaves, so that no earlier result is used.
-const CACHE_VERSION: u32 = 2;
+const CACHE_VERSION: u32 = 3;
 /// A step that keeps losing its host may be what kills them.
 const TRIES: u32 = 4;
+/// For the `ARG`s that all the stages together pass on to later ones.
+const INHERITED_BYTES_MAX: usize = 1 << 20;
+const VARIABLE_COST_BYTES: usize = 100;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Builder<'a> {
@@ -54,7 +58,8 @@ type Found = (BaseFiles, bool);
 /// What the stages so far have made.
 #[derive(Default)]
 struct Done {
-    stages: BTreeMap<usize, (BaseFiles, Scope)>,
+    /// Each with the `ARG`s that it passes on.
+    stages: BTreeMap<usize, (BaseFiles, Variables)>,
     /// Whether each step was cached.
     steps: Vec<bool>,
 }
@@ -222,22 +227,25 @@ impl<'a> Builder<'a> {
     }
 
     async fn build_once(&self, plan: &Plan, context: Option<&Context>) -> Result<Made> {
-        let mut done = Done::default();
+        let (mut done, budget, mut inherited_bytes) = (Done::default(), Budget::default(), 0);
         for (&index, inputs) in &plan.stages {
             let (stage, Done { stages, steps }) = (&plan.file.stages[index], &mut done);
             let start = self.persist(|| self.first_base(inputs, stages, &stage.from.place));
             let mut base = self.reported(&stage.from.place, steps, start).await?;
-            let mut scope = match inputs.from {
-                Origin::Stage(earlier) => stages[&earlier].1.for_next_stage(),
-                _ => Scope::of_image(self.persist(|| settings_of(&base)).await?, plan.file.escape),
+            let inherited = match inputs.from {
+                Origin::Stage(earlier) => stages[&earlier].1.clone(),
+                _ => Variables::new(),
             };
+            let settings = self.persist(|| settings_of(&base)).await?;
+            let mut scope = Scope::new(settings, inherited, plan.file.escape, &budget);
             for Written { place, what } in &stage.steps {
                 let was_cached = steps.last() == Some(&true);
                 let step = async {
                     let mut source = None;
                     if let Some(origin) = inputs.copies.get(&place.line) {
                         let find = || self.find(origin, inputs, stages, place);
-                        source = Some(self.persist(find).await?.0);
+                        let base = source.insert(self.persist(find).await?.0);
+                        self.used.lock().insert(base.id);
                     }
                     match scope.apply(what, source, &self.call.args, &plan.globals)? {
                         Some(action) => {
@@ -248,7 +256,16 @@ impl<'a> Builder<'a> {
                 };
                 base = self.reported(place, steps, step).await?;
             }
-            stages.insert(index, (base, scope));
+            let arguments =
+                if plan.is_continued(index) { scope.into_arguments() } else { Variables::new() };
+            let sizes = arguments.iter().map(|(name, value)| name.len() + value.len());
+            inherited_bytes += sizes.sum::<usize>() + VARIABLE_COST_BYTES * arguments.len();
+            if inherited_bytes > INHERITED_BYTES_MAX {
+                let message =
+                    format!("the stages pass on over {INHERITED_BYTES_MAX} bytes of ARGs");
+                return Err(at_line(stage.from.place.line, Error::invalid(message)));
+            }
+            stages.insert(index, (base, arguments));
         }
         let (_, (last, _)) = done.stages.pop_last().expect("the target is among them");
         if self.has_used_cache.load(Relaxed) {
@@ -273,6 +290,8 @@ impl<'a> Builder<'a> {
     ) -> Result<BaseFiles> {
         self.step.store(steps.len() as u32 + 1, Relaxed);
         self.tell(BuildEventKind::Started, &place.text);
+        // Cached steps never wait, and a build that never waits cannot be stopped.
+        tokio::task::yield_now().await;
         let (base, cached) = step.await.map_err(|error| {
             at_line(place.line, Error { message: format!("{}: {error}", place.text), ..error })
         })?;
@@ -285,12 +304,12 @@ impl<'a> Builder<'a> {
     async fn first_base(
         &self,
         inputs: &Inputs,
-        stages: &BTreeMap<usize, (BaseFiles, Scope)>,
+        stages: &BTreeMap<usize, (BaseFiles, Variables)>,
         place: &Place,
     ) -> Result<Found> {
         let found = self.find(&inputs.from, inputs, stages, place).await?;
         let ImageSettings { details, extras, .. } = settings_of(&found.0).await?;
-        match (details.architecture, &inputs.architecture) {
+        match (details.architecture, inputs.platform.as_ref().map(|it| &it.architecture)) {
             _ if extras.has_triggers => {
                 Err(Error::invalid("the image has ONBUILD instructions, which are not supported"))
             }
@@ -318,24 +337,26 @@ impl<'a> Builder<'a> {
         &self,
         origin: &Origin,
         inputs: &Inputs,
-        stages: &BTreeMap<usize, (BaseFiles, Scope)>,
+        stages: &BTreeMap<usize, (BaseFiles, Variables)>,
         place: &Place,
     ) -> Result<Found> {
-        let architecture = inputs.architecture.as_deref();
+        let platform = inputs.platform.as_ref();
         match origin {
             Origin::Stage(earlier) => Ok((stages[earlier].0.clone(), true)),
-            Origin::Image(image) => self.find_once(image, architecture).await,
+            Origin::Image(image) => self.find_once(image, platform).await,
             Origin::Scratch => {
                 let mut settings = ImageSettings::default();
                 settings.details.architecture =
-                    Some(architecture.unwrap_or(native_architecture()).into());
+                    Some(platform.map_or(native_architecture(), |it| &it.architecture).into());
                 self.take(None, &Action::set(&settings, false), None, place).await
             }
         }
     }
 
     /// A name that moves meanwhile must not give one build two images.
-    async fn find_once(&self, image: &str, architecture: Option<&str>) -> Result<Found> {
+    async fn find_once(&self, image: &str, platform: Option<&Platform>) -> Result<Found> {
+        platform.map_or(Ok(()), Platform::check_usual)?;
+        let architecture = platform.map(|it| &it.architecture);
         let (mut name, mut known) = (image.to_owned(), self.open_image(image).await?);
         let usual = match &known {
             Some(base) => base.tree.architecture().await?,
@@ -350,7 +371,7 @@ impl<'a> Builder<'a> {
         }
         let found = match known {
             Some(base) => (base, true),
-            None => (self.pull(image, &name, architecture).await?, false),
+            None => (self.pull(image, &name, platform).await?, false),
         };
         let key = BuildRecord::digest_of_name(&name);
         if !self.images.lock().contains_key(&key) {
@@ -367,12 +388,17 @@ impl<'a> Builder<'a> {
         self.bases.open(&id.to_string()).await?.ok_or_else(deleted).map(Some)
     }
 
-    async fn pull(&self, image: &str, name: &str, architecture: Option<&str>) -> Result<BaseFiles> {
+    async fn pull(
+        &self,
+        image: &str,
+        name: &str,
+        platform: Option<&Platform>,
+    ) -> Result<BaseFiles> {
         self.tell(BuildEventKind::Note, format!("pulling {image}"));
         let pull = Pull {
             reference: image.into(),
             name: Some(name.into()),
-            platform: architecture.map(|it| format!("linux/{it}")),
+            platform: platform.map(Platform::to_string),
             refresh_git_index: self.call.refresh_git_index,
             no_share: false,
             login: self.call.logins.get(image).cloned(),

@@ -13,6 +13,7 @@ mod cache;
 mod dockerfile;
 mod patterns;
 mod plan;
+mod platform;
 mod progress;
 mod steps;
 
@@ -20,7 +21,7 @@ pub use builds::Builds;
 pub use patterns::ContextFilter;
 pub use plan::describe_plan;
 
-use forklog_core::Error;
+use forklog_core::{Error, Result};
 
 type Digest = [u8; 32];
 
@@ -31,4 +32,12 @@ fn digest_of(value: &impl serde::Serialize) -> Digest {
 
 fn at_line(line: u32, error: Error) -> Error {
     Error { message: format!("Dockerfile line {line}: {}", error.message), ..error }
+}
+
+/// Clients send a zero byte for each that is not UTF-8.
+fn check_text(line: &str) -> Result<()> {
+    match line.contains('\0') {
+        true => Err(Error::invalid("it has a byte that is zero or not UTF-8; save it as UTF-8")),
+        false => Ok(()),
+    }
 }

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_core::{Error, Result};
 use forklog_protocol::api::{BuildPlan, PlanBuild};
-use forklog_tree::{native_architecture, oci_architecture};
 
 use crate::at_line;
+use crate::dockerfile::{Budget, Variables, Written, is_url};
 use crate::dockerfile::{Copy, Dockerfile, Expander, Instruction, Place, Source, Stage};
-use crate::dockerfile::{Variables, Written, is_url};
-use crate::patterns::{ContextFilter, ignore_rules};
+use crate::patterns::{ContextFilter, ignore_rules, source_rules};
+use crate::platform::Platform;
 
 /// As for the environment of an image that is imported.
 const VARIABLES_BYTES_MAX: usize = 256 << 10;
@@ -27,7 +27,7 @@ pub struct Inputs {
     /// What each `COPY --from` reads, by its line.
     pub copies: BTreeMap<u32, Origin>,
     /// The one that was asked for, if any.
-    pub architecture: Option<String>,
+    pub platform: Option<Platform>,
 }
 
 pub enum Origin {
@@ -51,19 +51,21 @@ pub fn describe_plan(call: &PlanBuild) -> Result<BuildPlan> {
         _ => None,
     }));
     let rules = ignore_rules(call.dockerignore.as_deref().unwrap_or_default())?;
-    ContextFilter::new(rules.clone())?;
+    ContextFilter::new(&rules)?;
     Ok(BuildPlan {
         instructions: plan.places().map(|place| place.text.clone()).collect(),
         images: images.into_iter().collect(),
         context: plan.first_use_of_context().map(|_| rules),
+        sources: plan.sources().and_then(|sources| source_rules(&sources)),
     })
 }
 
 impl Plan {
     pub fn new(call: &PlanBuild) -> Result<Self> {
-        let file = Dockerfile::parse(&call.dockerfile)?;
-        let architecture = call.platform.as_deref().map(architecture_of).transpose()?;
-        let globals = globals(&file, &call.args, architecture.as_deref())?;
+        let budget = &Budget::default();
+        let file = Dockerfile::parse(&call.dockerfile, budget)?;
+        let platform = call.platform.as_deref().map(Platform::parse).transpose()?;
+        let globals = globals(&file, &call.args, platform.as_ref(), budget)?;
         let target = match &call.target {
             Some(name) => (file.stage_named(name))
                 .ok_or_else(|| Error::invalid(format!("the Dockerfile has no stage {name:?}")))?,
@@ -72,7 +74,7 @@ impl Plan {
         let mut plan = Self { file, globals, stages: BTreeMap::new() };
         let mut wanted = BTreeSet::from([target]);
         while let Some(index) = wanted.pop_last() {
-            let inputs = plan.inputs_of(index, architecture.clone())?;
+            let inputs = plan.inputs_of(index, platform.clone(), budget)?;
             wanted.extend(inputs.origins().filter_map(|origin| match origin {
                 Origin::Stage(earlier) => Some(*earlier),
                 _ => None,
@@ -91,30 +93,58 @@ impl Plan {
 
     /// The line of the first step that reads the context.
     pub fn first_use_of_context(&self) -> Option<u32> {
-        let is_local = |it: &Source| matches!(it, Source::Path(path) if is_url(path) != Ok(true));
-        let mut copies = self.needed().flat_map(copies_in);
-        copies.find(|(_, it)| it.from.is_none() && it.sources.iter().any(is_local)).map(|it| it.0)
+        self.uses_of_context().next().map(|(line, _)| line)
+    }
+
+    /// What the steps read of the context, unless a variable hides some of it.
+    fn sources(&self) -> Option<Vec<String>> {
+        let budget = &Budget::default();
+        let expander = Expander { escape: self.file.escape, variables: None, budget };
+        let plain =
+            |(_, word): (_, &str)| (!word.contains('$')).then(|| expander.word(word).ok())?;
+        self.uses_of_context().map(plain).collect()
+    }
+
+    /// Each source as it was written, after its line.
+    fn uses_of_context(&self) -> impl Iterator<Item = (u32, &str)> {
+        let copies = self.needed().flat_map(copies_in).filter(|(_, copy)| copy.from.is_none());
+        copies.flat_map(|(line, copy)| {
+            copy.sources.iter().filter_map(move |source| match source {
+                Source::Path(path) if is_url(path) != Ok(true) => Some((line, &**path)),
+                _ => None,
+            })
+        })
+    }
+
+    /// Whether a later stage goes on from this one.
+    pub fn is_continued(&self, stage: usize) -> bool {
+        self.stages.values().any(|it| matches!(it.from, Origin::Stage(from) if from == stage))
     }
 
     fn needed(&self) -> impl Iterator<Item = &Stage> {
         self.stages.keys().map(|index| &self.file.stages[*index])
     }
 
-    fn inputs_of(&self, index: usize, default: Option<String>) -> Result<Inputs> {
+    fn inputs_of(
+        &self,
+        index: usize,
+        default: Option<Platform>,
+        budget: &Budget,
+    ) -> Result<Inputs> {
         let stage = &self.file.stages[index];
         let Written { place, what } = &stage.from;
-        let expander = Expander { escape: self.file.escape, variables: Some(&self.globals) };
+        let expander =
+            Expander { escape: self.file.escape, variables: Some(&self.globals), budget };
         let start = || -> Result<_> {
             let image = expander.word(&what.image)?;
-            let earlier = self.file.stage_named(&image).filter(|it| *it < index);
-            let architecture =
-                match &*expander.word(what.platform.as_deref().unwrap_or_default())? {
-                    "" => default,
-                    platform => Some(architecture_of(platform)?),
-                };
-            Ok((origin(image, earlier)?, architecture))
+            let earlier = self.file.stage_before(index, &image);
+            let platform = match &*expander.word(what.platform.as_deref().unwrap_or_default())? {
+                "" => default,
+                platform => Some(Platform::parse(platform)?),
+            };
+            Ok((origin(image, earlier)?, platform))
         };
-        let (from, architecture) = start().map_err(|error| at_line(place.line, error))?;
+        let (from, platform) = start().map_err(|error| at_line(place.line, error))?;
         let source = |word: &str| {
             let name = expander.word(word)?;
             match name.parse().ok().or(self.file.stage_named(&name)) {
@@ -130,7 +160,7 @@ impl Plan {
                 copies.insert(line, source(word).map_err(|error| at_line(line, error))?);
             }
         }
-        Ok(Inputs { from, copies, architecture })
+        Ok(Inputs { from, copies, platform })
     }
 }
 
@@ -151,22 +181,17 @@ fn origin(name: String, stage: Option<usize>) -> Result<Origin> {
     }
 }
 
-fn architecture_of(platform: &str) -> Result<String> {
-    match Vec::from_iter(platform.to_ascii_lowercase().split('/'))[..] {
-        ["linux"] => Ok(native_architecture().into()),
-        ["linux", name] | ["linux", name, _] | [name] if (1..=32).contains(&name.len()) => {
-            Ok(oci_architecture(name).into())
-        }
-        _ => Err(Error::invalid(format!("{platform:?} is not a platform such as linux/amd64"))),
-    }
-}
-
-fn globals(file: &Dockerfile, given: &Variables, target: Option<&str>) -> Result<Variables> {
-    let (mut globals, native) = (Variables::new(), native_architecture());
-    for (side, architecture) in [("BUILD", native), ("TARGET", target.unwrap_or(native))] {
-        let platform = format!("linux/{architecture}");
+fn globals(
+    file: &Dockerfile,
+    given: &Variables,
+    target: Option<&Platform>,
+    budget: &Budget,
+) -> Result<Variables> {
+    let (mut globals, native) = (Variables::new(), &Platform::native());
+    for (side, platform) in [("BUILD", native), ("TARGET", target.unwrap_or(native))] {
+        let (whole, Platform { architecture, variant }) = (platform.to_string(), platform);
         for (part, value) in
-            [("PLATFORM", &*platform), ("OS", "linux"), ("ARCH", architecture), ("VARIANT", "")]
+            [("PLATFORM", &*whole), ("OS", "linux"), ("ARCH", architecture), ("VARIANT", variant)]
         {
             let name = format!("{side}{part}");
             let value = given.get(&name).map_or(value, String::as_str);
@@ -175,10 +200,10 @@ fn globals(file: &Dockerfile, given: &Variables, target: Option<&str>) -> Result
     }
     for Written { place, what } in &file.preamble {
         for (name, default) in what {
-            let expander = Expander { escape: file.escape, variables: Some(&globals) };
+            let expander = Expander { escape: file.escape, variables: Some(&globals), budget };
             let value = given.get(name).cloned().map(Ok);
             if let Some(value) = value.or_else(|| default.as_ref().map(|it| expander.word(it))) {
-                let defined = value.and_then(|value| define(&mut globals, name, value));
+                let defined = value.and_then(|value| define(&mut globals, name, value, budget));
                 defined.map_err(|error| at_line(place.line, error))?;
             }
         }
@@ -187,8 +212,9 @@ fn globals(file: &Dockerfile, given: &Variables, target: Option<&str>) -> Result
 }
 
 /// Sets a variable, unless they would then take too much room.
-pub fn define(variables: &mut Variables, name: &str, value: String) -> Result<()> {
+pub fn define(variables: &mut Variables, name: &str, value: String, budget: &Budget) -> Result<()> {
     const COUNT_MAX: usize = 4096;
+    budget.spend(value.len() + 4 * variables.len())?;
     variables.insert(name.into(), value);
     let bytes: usize = variables.iter().map(|(name, value)| name.len() + value.len()).sum();
     if bytes > VARIABLES_BYTES_MAX || variables.len() > COUNT_MAX {

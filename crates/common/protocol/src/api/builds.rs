@@ -35,16 +35,31 @@ pub struct BuildPlan {
     pub images: Vec<String>,
     /// Which files to send. It is null if no step reads the context.
     pub context: Option<Vec<ContextRule>>,
+    /// Rules that send only what the steps name. They do not hold if a symlink matches one that sends,
+    /// or is on the way to a match. It is null if a variable hides what a step names.
+    pub sources: Option<Vec<ContextRule>>,
 }
 
-/// The last rule that matches a path decides, and a path that none matches is sent. A directory that
-/// is not sent is not entered.
+/// Each path starts as sent, and the rules are taken in order. A rule applies if it applied to the
+/// path's directory. It also does if it matches the whole path, unless it sends what is sent so far.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ContextRule {
-    /// A regular expression for a whole path, such as `src/main.c`. Its dot matches any character.
-    pub pattern: String,
+    /// They match one after another, in a path such as `src/main.c`.
+    pub parts: Vec<PatternPart>,
     pub send: bool,
-    pub only_directories: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PatternPart {
+    /// One character. Each range has its first code point, and the one after its last.
+    OneOf(Vec<[u32; 2]>),
+    /// Any text that has no slash.
+    Name,
+    /// Any text.
+    Path,
+    /// Nothing, or any text that ends with a slash.
+    Directories,
 }
 
 /// Makes a base of a Dockerfile. It waits up to 5 s for progress. Send it again, with the answer's

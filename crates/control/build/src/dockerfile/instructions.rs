@@ -5,9 +5,11 @@ use std::collections::BTreeMap;
 use forklog_core::{Error, Result};
 use forklog_tree::Healthcheck;
 
-use super::lines::{Line, first_word};
+use super::lines::{Line, first_word, takes_documents};
 use super::words::split_words;
-use super::{Command, Copy, Expander, From, Instruction, Setting, Source, is_url, shortened};
+use super::{
+    Budget, Command, Copy, Expander, From, Instruction, Setting, Source, is_url, shortened,
+};
 use crate::steps::Chmod;
 
 pub enum Parsed {
@@ -15,7 +17,7 @@ pub enum Parsed {
     Step(Instruction),
 }
 
-pub fn parse(line: &Line, escape: char) -> Result<Parsed> {
+pub fn parse(line: &Line, escape: char, budget: &Budget) -> Result<Parsed> {
     let (mut flags, mut rest) = (BTreeMap::new(), &*line.rest);
     while let Some((flag, after)) = rest.starts_with("--").then(|| first_word(rest)) {
         let (name, value) = flag.split_once('=').unwrap_or((flag, ""));
@@ -27,7 +29,8 @@ pub fn parse(line: &Line, escape: char) -> Result<Parsed> {
         }
         rest = after;
     }
-    Arguments { line, flags, rest, checker: Expander { escape, variables: None } }.parse()
+    budget.keep_words(line.documents.len())?;
+    Arguments { line, flags, rest, checker: Expander { escape, variables: None, budget } }.parse()
 }
 
 fn flags_of(keyword: &str) -> &'static [&'static str] {
@@ -74,10 +77,11 @@ impl Arguments<'_> {
             "USER" => Setting::User(self.checked(self.rest)?),
             "SHELL" => {
                 let words = json_list(self.rest).filter(|words| !words.is_empty());
+                self.checker.budget.keep_words(words.as_ref().map_or(0, Vec::len))?;
                 Setting::Shell(words.ok_or_else(|| self.usage(r#"["PROGRAM", "ARGUMENT"…]"#))?)
             }
-            "CMD" => Setting::Cmd(command(self.rest)),
-            "ENTRYPOINT" => Setting::Entrypoint(command(self.rest)),
+            "CMD" => Setting::Cmd(self.command(self.rest)?),
+            "ENTRYPOINT" => Setting::Entrypoint(self.command(self.rest)?),
             "HEALTHCHECK" => Setting::Healthcheck(self.healthcheck()?),
             "EXPOSE" => Setting::Expose(self.list()?),
             "VOLUME" => Setting::Volume(self.list()?),
@@ -90,7 +94,13 @@ impl Arguments<'_> {
     }
 
     fn checked(&self, word: &str) -> Result<String> {
+        self.checker.budget.keep_words(1)?;
         self.checker.word(word).map(|_| word.to_owned())
+    }
+
+    fn command(&self, text: &str) -> Result<Command> {
+        let Some(words) = json_list(text) else { return Ok(Command::Shell(text.to_owned())) };
+        self.checker.budget.keep_words(words.len()).map(|()| Command::Exec(words))
     }
 
     fn flag(&self, name: &str) -> Result<Option<String>> {
@@ -98,7 +108,7 @@ impl Arguments<'_> {
     }
 
     fn words(&self) -> Vec<&str> {
-        split_words(self.rest, self.checker.escape)
+        split_words(self.rest, self.checker.escape, takes_documents(&self.line.keyword))
     }
 
     /// A JSON list, or else words.
@@ -128,7 +138,7 @@ impl Arguments<'_> {
         let argument = |word: &str| match word.split_once('=') {
             Some(("", _)) => Err(self.usage("NAME[=DEFAULT]…")),
             Some((name, default)) => Ok((name.to_owned(), Some(self.checked(default)?))),
-            None => Ok((word.to_owned(), None)),
+            None => self.checker.budget.keep_words(1).map(|()| (word.to_owned(), None)),
         };
         self.words().into_iter().map(argument).collect::<Result<_>>().map(Instruction::Arg)
     }
@@ -146,7 +156,7 @@ impl Arguments<'_> {
     }
 
     fn run(&self) -> Result<Instruction> {
-        Ok(Instruction::Run(match (&self.line.documents[..], command(self.rest)) {
+        Ok(Instruction::Run(match (&self.line.documents[..], self.command(self.rest)?) {
             ([], Command::Exec(words)) if words.is_empty() => return Err(self.usage("COMMAND")),
             ([], command) => command,
             ([only], _) if only.opener == self.rest => match only.text() {
@@ -182,7 +192,7 @@ impl Arguments<'_> {
 
     fn healthcheck(&self) -> Result<Healthcheck> {
         let (kind, rest) = first_word(self.rest);
-        let test = match (&*kind.to_ascii_uppercase(), command(rest)) {
+        let test = match (&*kind.to_ascii_uppercase(), self.command(rest)?) {
             ("NONE", _) if rest.is_empty() => vec!["NONE".into()],
             ("CMD", Command::Exec(words)) if !words.is_empty() => {
                 [vec!["CMD".into()], words].concat()
@@ -213,8 +223,4 @@ impl Arguments<'_> {
 
 fn json_list(text: &str) -> Option<Vec<String>> {
     serde_json::from_str(text).ok()
-}
-
-fn command(text: &str) -> Command {
-    json_list(text).map_or_else(|| Command::Shell(text.to_owned()), Command::Exec)
 }

@@ -3,7 +3,7 @@
 use forklog_core::{Error, Result};
 
 use super::words::split_words;
-use crate::at_line;
+use crate::{at_line, check_text};
 
 /// One instruction, with its continued lines joined.
 pub struct Line {
@@ -53,6 +53,7 @@ impl HereDocument {
             if self.unindented(line) == self.name {
                 return Ok(self);
             }
+            check_text(line)?;
             self.body.extend([line, "\n"]);
         }
         Err(Error::invalid(format!("no line ends the here-document {:?}", self.name)))
@@ -61,9 +62,6 @@ impl HereDocument {
 
 /// Gives the file's escape character, and its instructions.
 pub fn read(text: &str) -> Result<(char, Vec<Line>)> {
-    if text.contains('\0') {
-        return Err(Error::invalid("the Dockerfile has a zero byte").with_hint("save it as UTF-8"));
-    }
     let text = text.trim_start_matches('\u{feff}');
     let (escape, mut found) = (read_directives(text)?, Vec::new());
     let mut lines = (1..).zip(text.lines().map(|line| line.trim_end_matches('\r')));
@@ -75,10 +73,12 @@ pub fn read(text: &str) -> Result<(char, Vec<Line>)> {
             line = lines.find(has_content).map_or("", |(_, line)| line);
         }
         joined += line;
+        check_text(&joined).map_err(|error| at_line(number, error))?;
         let (keyword, rest) = first_word(&joined);
         let (keyword, mut documents) = (keyword.to_ascii_uppercase(), Vec::new());
-        if matches!(&*keyword, "RUN" | "COPY" | "ADD") {
-            for document in split_words(rest, '\\').into_iter().filter_map(HereDocument::opened_by)
+        if takes_documents(&keyword) {
+            for document in
+                split_words(rest, '\\', true).into_iter().filter_map(HereDocument::opened_by)
             {
                 let read = document.read(lines.by_ref().map(|(_, line)| line));
                 documents.push(read.map_err(|error| at_line(number, error))?);
@@ -87,6 +87,10 @@ pub fn read(text: &str) -> Result<(char, Vec<Line>)> {
         found.push(Line { number, keyword, rest: rest.to_owned(), documents });
     }
     Ok((escape, found))
+}
+
+pub fn takes_documents(keyword: &str) -> bool {
+    matches!(keyword, "RUN" | "COPY" | "ADD")
 }
 
 /// The first word and the rest, with no space around either.

@@ -3,6 +3,7 @@
 //! Words stay as they were written, since their variables have values only once the steps before
 //! them have run. Their form is checked here.
 
+mod budget;
 mod instructions;
 mod lines;
 mod words;
@@ -10,6 +11,7 @@ mod words;
 use forklog_core::{Error, Result};
 use forklog_tree::Healthcheck;
 
+pub use self::budget::Budget;
 use self::instructions::{Parsed, parse};
 pub use self::lines::HereDocument;
 pub use self::words::{Expander, Variables};
@@ -98,7 +100,7 @@ pub enum Source {
 }
 
 impl Dockerfile {
-    pub fn parse(text: &str) -> Result<Self> {
+    pub fn parse(text: &str, budget: &Budget) -> Result<Self> {
         if text.len() > TEXT_BYTES_MAX {
             return Err(Error::invalid(format!("a Dockerfile has at most {TEXT_BYTES_MAX} bytes")));
         }
@@ -110,7 +112,7 @@ impl Dockerfile {
         }
         let mut file = Self { escape, preamble: Vec::new(), stages: Vec::new() };
         for line in &lines {
-            file.add(line).map_err(|error| at_line(line.number, error))?;
+            file.add(line, budget).map_err(|error| at_line(line.number, error))?;
         }
         if file.stages.is_empty() {
             return Err(Error::invalid("the Dockerfile has no FROM"));
@@ -118,20 +120,22 @@ impl Dockerfile {
         Ok(file)
     }
 
+    /// Of several stages with one name, the last counts.
     pub fn stage_named(&self, name: &str) -> Option<usize> {
-        let name = Some(name.to_ascii_lowercase());
-        self.stages.iter().position(|stage| stage.from.what.name == name)
+        self.stage_before(self.stages.len(), name)
     }
 
-    fn add(&mut self, line: &lines::Line) -> Result<()> {
+    pub fn stage_before(&self, index: usize, name: &str) -> Option<usize> {
+        let name = Some(name.to_ascii_lowercase());
+        self.stages[..index].iter().rposition(|stage| stage.from.what.name == name)
+    }
+
+    fn add(&mut self, line: &lines::Line, budget: &Budget) -> Result<()> {
         let words =
             Vec::from_iter([&*line.keyword].into_iter().chain(line.rest.split_whitespace()));
         let place = Place { line: line.number, text: shortened(words.join(" ")) };
-        match (parse(line, self.escape)?, self.stages.last_mut()) {
+        match (parse(line, self.escape, budget)?, self.stages.last_mut()) {
             (Parsed::From(what), _) => {
-                if let Some(name) = what.name.as_ref().filter(|it| self.stage_named(it).is_some()) {
-                    return Err(Error::invalid(format!("an earlier stage is named {name:?} too")));
-                }
                 self.stages.push(Stage { from: Written { place, what }, steps: Vec::new() });
             }
             (Parsed::Step(what), Some(stage)) => stage.steps.push(Written { place, what }),
@@ -146,7 +150,7 @@ impl Dockerfile {
 
 fn shortened(mut text: String) -> String {
     if let Some((at, _)) = text.char_indices().nth(SHOWN_CHARACTERS_MAX) {
-        text.replace_range(at.., "…");
+        text = format!("{}…", &text[..at]);
     }
     text
 }

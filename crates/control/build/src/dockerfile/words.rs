@@ -5,22 +5,23 @@ use std::iter::Peekable;
 use std::str::Chars;
 
 use forklog_core::{Error, Result};
-use regex::NoExpand;
+use regex::{NoExpand, Regex};
 
-use crate::patterns::compile;
+use super::Budget;
 
 /// Linux passes no longer variable to a program. A few lines that each double one would otherwise
 /// use up a server's memory.
 const WORD_BYTES_MAX: usize = 128 << 10;
-/// Trimming tries a pattern at every length of the value.
 const MATCHED_BYTES_MAX: usize = 4 << 10;
+/// What compiling a pattern takes of the budget: this once, and again for each of its bytes.
+const COMPILING_WORK: usize = 2 << 10;
 const NESTING_MAX: usize = 16;
 
 pub type Variables = BTreeMap<String, String>;
 
-/// Splits at spaces outside quotes, and leaves each word as it was written. The spaces after a `<<`
-/// belong to its word.
-pub fn split_words(text: &str, escape: char) -> Vec<&str> {
+/// Splits at spaces outside quotes, and leaves each word as it was written. Where there can be
+/// here-documents, the spaces after a `<<` belong to its word.
+pub fn split_words(text: &str, escape: char, takes_documents: bool) -> Vec<&str> {
     let (mut words, mut start, mut quote) = (Vec::new(), None, None);
     let (mut characters, mut follows_opener) = (text.char_indices(), false);
     while let Some((at, character)) = characters.next() {
@@ -29,7 +30,7 @@ pub fn split_words(text: &str, escape: char) -> Vec<&str> {
             continue;
         }
         let word = &text[*start.get_or_insert(at)..at + character.len_utf8()];
-        follows_opener = word.ends_with("<<") || word.ends_with("<<-");
+        follows_opener = takes_documents && (word.ends_with("<<") || word.ends_with("<<-"));
         match (character, quote) {
             (_, None | Some('"')) if character == escape => _ = characters.next(),
             ('"' | '\'', None) => quote = Some(character),
@@ -47,6 +48,7 @@ pub struct Expander<'a> {
     pub escape: char,
     /// With none, only a word's form is checked.
     pub variables: Option<&'a Variables>,
+    pub budget: &'a Budget,
 }
 
 impl Expander<'_> {
@@ -54,9 +56,9 @@ impl Expander<'_> {
         self.expand(text, true)
     }
 
-    /// In a here-document, quotes are ordinary characters.
+    /// In a here-document, quotes are ordinary characters, and the escape is always a backslash.
     pub fn document(self, text: &str) -> Result<String> {
-        self.expand(text, false)
+        Self { escape: '\\', ..self }.expand(text, false)
     }
 
     fn expand(self, text: &str, has_quotes: bool) -> Result<String> {
@@ -77,11 +79,20 @@ struct Scanner<'a> {
 impl Scanner<'_> {
     /// Reads up to one of `stops`, and says which. With none, it reads to the end.
     fn until(&mut self, stops: &[char]) -> Result<(String, Option<char>)> {
+        self.read(stops, false)
+    }
+
+    /// A pattern keeps its escapes, which tell a star from a wildcard.
+    fn read(&mut self, stops: &[char], is_pattern: bool) -> Result<(String, Option<char>)> {
         let mut value = String::new();
         while let Some(character) = self.rest.next() {
             match character {
                 _ if stops.contains(&character) => return Ok((value, Some(character))),
-                _ if character == self.expander.escape => value.extend(self.rest.next()),
+                _ if character == self.expander.escape => {
+                    value.extend(
+                        is_pattern.then_some(character).into_iter().chain(self.rest.next()),
+                    );
+                }
                 '\'' | '"' if self.has_quotes => value += &self.quoted(character)?,
                 '$' => value += &self.variable()?,
                 _ => value.push(character),
@@ -115,7 +126,7 @@ impl Scanner<'_> {
         let value = match (self.rest.next_if_eq(&'{'), self.name()) {
             (Some(_), name) => self.braced(&name)?,
             (None, name) if name.is_empty() => "$".into(),
-            (None, name) => self.value_of(&name).unwrap_or_default(),
+            (None, name) => self.value_of(&name)?.unwrap_or_default(),
         };
         self.depth -= 1;
         let too_long = || Error::invalid(format!("a value is over {WORD_BYTES_MAX} bytes"));
@@ -133,13 +144,14 @@ impl Scanner<'_> {
         std::iter::from_fn(|| self.rest.next_if(belongs)).collect()
     }
 
-    fn value_of(&self, name: &str) -> Option<String> {
-        self.expander.variables?.get(name).cloned()
+    fn value_of(&self, name: &str) -> Result<Option<String>> {
+        let value = self.expander.variables.and_then(|variables| variables.get(name));
+        self.expander.budget.spend(value.map_or(0, String::len)).map(|()| value.cloned())
     }
 
     fn braced(&mut self, name: &str) -> Result<String> {
         let has_colon = self.rest.next_if_eq(&':').is_some();
-        let value = self.value_of(name).filter(|it| !(has_colon && it.is_empty()));
+        let value = self.value_of(name)?.filter(|it| !(has_colon && it.is_empty()));
         match (self.rest.next().ok_or_else(|| unclosed("${"))?, has_colon) {
             _ if name.is_empty() => Err(Error::invalid("a ${ is followed by no name")),
             ('}', false) => Ok(value.unwrap_or_default()),
@@ -163,31 +175,41 @@ impl Scanner<'_> {
     /// Takes a pattern off the start or the end of `value`, or replaces it.
     fn edit(&mut self, operator: char, value: &str) -> Result<String> {
         let is_doubled = self.rest.next_if_eq(&operator).is_some();
-        let (pattern, stop) = self.until(if operator == '/' { &['/', '}'] } else { &['}'] })?;
+        let (pattern, stop) =
+            self.read(if operator == '/' { &['/', '}'] } else { &['}'] }, true)?;
         let new = if stop == Some('/') { self.until(&['}'])?.0 } else { String::new() };
         if value.len().max(pattern.len()).max(new.len()) > MATCHED_BYTES_MAX {
             return Err(Error::invalid(format!("patterns take up to {MATCHED_BYTES_MAX} bytes")));
         }
-        let pattern = String::from_iter(pattern.chars().map(|character| match character {
-            '*' => ".*".into(),
-            '?' => ".".into(),
-            _ => regex::escape(&character.to_string()),
-        }));
-        if operator == '/' {
-            let limit = usize::from(!is_doubled);
-            return Ok(compile(&pattern)?.replacen(value, limit, NoExpand(&new)).into());
-        }
-        let whole = compile(&format!("^(?:{pattern})$"))?;
-        let cuts = (0..=value.len()).filter_map(|at| value.split_at_checked(at));
-        let cuts =
-            cuts.map(|(start, end)| if operator == '#' { (start, end) } else { (end, start) });
-        let rests = cuts.filter(|(taken, _)| whole.is_match(taken)).map(|(_, rest)| rest);
-        let rest = match is_doubled {
-            true => rests.min_by_key(|rest| rest.len()),
-            false => rests.max_by_key(|rest| rest.len()),
+        self.expander.budget.spend((pattern.len() + 1) * (value.len() + COMPILING_WORK))?;
+        let pattern =
+            expression(&pattern, if (operator, is_doubled) == ('#', false) { ".*?" } else { ".*" });
+        let compile = |expression: String| {
+            Regex::new(&format!("(?s){expression}"))
+                .map_err(|_| Error::invalid("a pattern is too large"))
         };
-        Ok(rest.unwrap_or(value).into())
+        let edited = match (operator, is_doubled) {
+            ('#', _) => compile(format!("^{pattern}"))?.replace(value, ""),
+            ('%', true) => compile(format!("{pattern}$"))?.replace(value, ""),
+            ('%', false) => compile(format!("^(.*){pattern}$"))?.replace(value, "$1"),
+            _ => compile(pattern)?.replacen(value, usize::from(!is_doubled), NoExpand(&new)),
+        };
+        Ok(edited.into())
     }
+}
+
+/// The regular expression for a shell's pattern.
+fn expression(pattern: &str, star: &str) -> String {
+    let (mut expression, mut rest) = (String::new(), pattern.chars());
+    while let Some(character) = rest.next() {
+        match character {
+            '*' => expression += star,
+            '?' => expression += ".",
+            '\\' => expression += &regex::escape(&rest.next().unwrap_or('\\').to_string()),
+            _ => expression += &regex::escape(&character.to_string()),
+        }
+    }
+    expression
 }
 
 fn unclosed(what: &str) -> Error {

@@ -4,15 +4,18 @@
 //! what the build's network allows, and no server decompresses a caller's file. Only the files that
 //! were asked for are then copied out of it, so the container leaves no trace in the step's base.
 
+use std::collections::{BTreeMap, HashMap};
+
 use bytes::Bytes;
 use forklog_core::{Error, Result};
 use forklog_server::{BaseFiles, StepName};
-use forklog_tree::Kind;
+use forklog_tree::{Entry, Ino, Kind, Tree};
+use percent_encoding::percent_decode_str;
 
 use super::copy::{Copying, Item};
 use super::paths::Way;
 use super::run::Run;
-use super::sources::{Files, Member};
+use super::sources::{Files, LISTING_BYTES, Member};
 use crate::builder::Builder;
 use crate::dockerfile::Variables;
 
@@ -29,67 +32,112 @@ fi
 chmod 600 "$2""#;
 
 /// It makes no output for a compressed file that is not an archive.
-const UNPACK: &str = r#"set -e
+const UNPACK: &str = r#"set -ef
 for it in tar ${3% *}; do
     command -v $it > /dev/null || { echo "ADD of this file needs $it in the image"; exit 127; }
 done
-$3 < "$1" 2> /dev/null | tar -tf - 2> /dev/null | read -r first || exit 0
+if ! $3 < "$1" 2> /dev/null | tar -tf - 2> /dev/null | read -r first; then
+    [ "$3" = cat ] || exit 0
+    echo "the image's tar cannot read this archive"; exit 1
+fi
+xattrs='--xattrs --xattrs-include=user.* --xattrs-include=security.capability'
+if ! tar $xattrs --version > /dev/null 2>&1; then
+    xattrs=
+    $3 < "$1" | grep -qE '[0-9] SCHILY\.xattr\.(user\.|security\.capability=)' && found=0 || found=$?
+    [ $found = 1 ] || { echo 'ADD needs GNU tar in the image, or grep and an archive with no xattrs'; exit 127; }
+fi
 mkdir "$2"
 umask 477
-$3 < "$1" | tar -xpf - --numeric-owner -C "$2""#;
+$3 < "$1" | tar -xpf - --numeric-owner $xattrs -C "$2""#;
 
 /// Under that script's umask, tar gives this to a directory that the archive does not list. The mark
 /// keeps an archive of only `tmp/a` from changing the mode of the image's `/tmp`.
 pub const IMPLIED_DIRECTORY_MODE: u16 = 0o300;
 
-/// Where a format has its mark, and the command that turns it into plain bytes.
-const FORMATS: [(usize, &[u8], &str); 5] = [
-    (0, b"\x1f\x8b\x08", "gzip -dc"),
-    (0, b"BZh", "bzip2 -dc"),
-    (0, b"\xfd7zXZ\0", "xz -dc"),
-    (0, b"\x28\xb5\x2f\xfd", "zstd -dc"),
-    (257, b"ustar", "cat"),
+/// How each format starts, and the command that turns it into plain bytes.
+const COMPRESSIONS: [(&[u8], &str); 4] = [
+    (b"\x1f\x8b\x08", "gzip -dc"),
+    (b"BZh", "bzip2 -dc"),
+    (b"\xfd7zXZ\0", "xz -dc"),
+    (b"\x28\xb5\x2f\xfd", "zstd -dc"),
 ];
+const TAR_HEADER_BYTES: usize = 512;
+
+/// What a command has made, and the tree that has it.
+type Output = (Tree, Member);
 
 pub async fn download(
     builder: &Builder<'_>,
     parent: &BaseFiles,
     url: &str,
-    env: Variables,
-    step: &StepName,
-) -> Result<Item<'static>> {
-    let (base, file) =
-        output_of(builder, parent, Run::as_root(DOWNLOAD, &[url, OUTPUT], env), step).await?;
-    let file = file.ok_or_else(|| Error::invalid("the download left no file"))?;
-    let name = url.split(['?', '#']).next().and_then(|it| it.split('/').skip(3).last());
-    let name = Bytes::from(name.filter(|it| !it.is_empty()).unwrap_or("download").to_owned());
-    Ok(Item::InBase(base, Member { name, ..file }))
-}
-
-/// Gives the file itself, unless it is an archive. As in Docker, its bytes decide, and not its name.
-pub async fn unpack<'a>(
-    builder: &Builder<'_>,
-    parent: &BaseFiles,
-    files: Files<'a>,
-    file: Member,
     env: &Variables,
     step: &StepName,
-) -> Result<Item<'a>> {
-    let itself = || Item::InContext(files, file.clone());
-    if file.entry.kind != Kind::File {
-        return Ok(itself());
+) -> Result<Output> {
+    let run = Run::as_root(DOWNLOAD, &[url, OUTPUT], env.clone());
+    let output = output_of(builder, parent, run, step).await?;
+    let (tree, file) = output.ok_or_else(|| Error::invalid("the download left no file"))?;
+    Ok((tree, Member { name: file_name(url), ..file }))
+}
+
+fn file_name(url: &str) -> Bytes {
+    let path = url.split(['?', '#']).next().and_then(|it| it.splitn(4, '/').nth(3));
+    let path = Vec::from_iter(percent_decode_str(path.unwrap_or_default()));
+    let last = path.rsplit(|it| *it == b'/').find(|name| !name.is_empty());
+    Bytes::copy_from_slice(last.unwrap_or(b"__unnamed__"))
+}
+
+/// Gives the contents of each archive among the sources, by the archive's inode.
+pub async fn unpack_all(
+    builder: &Builder<'_>,
+    parent: &BaseFiles,
+    files: Files<'_>,
+    sources: &[&str],
+    env: &Variables,
+    step: &StepName,
+) -> Result<HashMap<Ino, Output>> {
+    let (job, mut candidates) =
+        (builder.bases.work().reserve(LISTING_BYTES).await?, BTreeMap::new());
+    for source in sources {
+        for Member { entry, .. } in files.matches(source, &job).await? {
+            if entry.kind == Kind::File {
+                let start = files.tree.read(entry.ino, 0, TAR_HEADER_BYTES).await?;
+                candidates.extend(decoder_for(&start).map(|decoder| (entry.ino, decoder)));
+            }
+        }
     }
-    let start = files.tree.read(file.entry.ino, 0, 512).await?;
-    let has = |at: usize, mark| start.get(at..).is_some_and(|it| it.starts_with(mark));
-    let Some((.., decoder)) = FORMATS.into_iter().find(|(at, mark, _)| has(*at, mark)) else {
-        return Ok(itself());
-    };
-    let (copying, name) = (Copying::to(INPUT.into()), builder.unique_name(step));
-    let with_archive = copying.place(builder, parent, vec![itself()], &name).await?;
-    builder.discard_later(with_archive.id);
-    let run = Run::as_root(UNPACK, &[INPUT, OUTPUT, decoder], env.clone());
-    let (base, top) = output_of(builder, &with_archive, run, step).await?;
-    Ok(top.map_or_else(itself, |top| Item::Unpacked(base, top)))
+    drop(job);
+    let (copying, mut unpacked) =
+        (Copying { destination: INPUT.into(), ..Copying::default() }, HashMap::new());
+    for (ino, decoder) in candidates {
+        let mut copier = copying.start(builder, parent).await?;
+        copier.add(Item::Member(files, unnamed(Entry { ino, kind: Kind::File }))).await?;
+        let with_archive = copier.publish(&builder.unique_name(step)).await?;
+        builder.discard_later(with_archive.id);
+        let run = Run::as_root(UNPACK, &[INPUT, OUTPUT, decoder], env.clone());
+        unpacked.extend(output_of(builder, &with_archive, run, step).await?.map(|it| (ino, it)));
+    }
+    Ok(unpacked)
+}
+
+/// It is `None` for what cannot be an archive. As in Docker, a file's bytes decide, and not its name.
+fn decoder_for(start: &[u8]) -> Option<&'static str> {
+    let compression = COMPRESSIONS.into_iter().find(|(mark, _)| start.starts_with(mark));
+    compression.map(|(_, decoder)| decoder).or(is_tar_header(start).then_some("cat"))
+}
+
+/// The oldest format has no mark, but every header has the sum of its bytes.
+fn is_tar_header(start: &[u8]) -> bool {
+    let Some(header) = start.first_chunk::<TAR_HEADER_BYTES>() else { return false };
+    let counted = [&header[..148], &[b' '; 8], &header[156..]].concat();
+    let stated = String::from_utf8_lossy(&header[148..156]);
+    // Some old programs took the bytes as signed.
+    let sums = [i32::from, |it: u8| it.cast_signed().into()]
+        .map(|value| counted.iter().copied().map(value).sum());
+    i32::from_str_radix(stated.trim_matches([' ', '\0']), 8).is_ok_and(|sum| sums.contains(&sum))
+}
+
+fn unnamed(entry: Entry) -> Member {
+    Member { name: Bytes::new(), path: Vec::new(), entry, depth: 0 }
 }
 
 async fn output_of(
@@ -97,12 +145,9 @@ async fn output_of(
     parent: &BaseFiles,
     run: Run,
     step: &StepName,
-) -> Result<(BaseFiles, Option<Member>)> {
+) -> Result<Option<Output>> {
     let base = run.perform(builder, parent, &builder.unique_name(step)).await?;
     builder.discard_later(base.id);
-    let way = Way::to(&base.tree, OUTPUT.as_bytes()).await?;
-    Ok((
-        base,
-        way.end().map(|entry| Member { name: Bytes::new(), path: way.path(), entry, depth: 0 }),
-    ))
+    let found = Way::to(&base.tree, OUTPUT.as_bytes()).await?.end();
+    Ok(found.map(|entry| (base.tree, unnamed(entry))))
 }

@@ -1,7 +1,7 @@
 //! `COPY`, and the last part of `ADD`.
 //!
-//! Data from another base is only pointed to. The context's is stored again, since the context is
-//! deleted after the build, and since reading it checks the hashes from which the step's key was made.
+//! All data is stored again. So the step keeps neither the context nor another stage from being freed,
+//! and reading the data checks the hashes from which the step's key was made.
 
 use std::collections::HashMap;
 
@@ -11,26 +11,27 @@ use forklog_server::{BaseFiles, StepName};
 use forklog_tree::{Entry, Extent, Ino, Inode, Key, Kind, Link, Tree};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use serde::{Serialize, Serializer};
+use serde::Serialize;
 
-use super::add::{IMPLIED_DIRECTORY_MODE, download, unpack};
+use super::add::{IMPLIED_DIRECTORY_MODE, download, unpack_all};
 use super::context::Context;
 use super::editor::Editor;
 use super::ownership::{Chmod, Overrides, ROOT, owner_in};
 use super::paths::Way;
-use super::sources::{Files, LISTING_BYTES, Member};
+use super::sources::{Files, Member};
 use crate::builder::Builder;
 use crate::dockerfile::Variables;
 
-/// How much of the context is read at once.
+/// How much data is read at once.
 const BATCH_BYTES: u64 = 8 << 20;
 /// A batch, and the packs that are not yet stored.
 const BUFFER_BYTES: u64 = 64 << 20;
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub struct Copying {
     pub inputs: Vec<Input>,
-    #[serde(serialize_with = "by_id")]
+    /// The step's key has the files that are copied from it.
+    #[serde(skip)]
     pub from: Option<BaseFiles>,
     /// It is absolute.
     pub destination: String,
@@ -40,10 +41,6 @@ pub struct Copying {
     pub chmod: Option<String>,
     /// For an `ADD`, the variables of the commands that download and unpack.
     pub add: Option<Variables>,
-}
-
-fn by_id<S: Serializer>(base: &Option<BaseFiles>, to: S) -> Result<S::Ok, S::Error> {
-    base.as_ref().map(|base| base.id).serialize(to)
 }
 
 #[derive(Serialize)]
@@ -63,24 +60,23 @@ pub enum Item<'a> {
         name: &'a str,
         text: &'a str,
     },
-    InContext(Files<'a>, Member),
-    InBase(BaseFiles, Member),
+    Member(Files<'a>, Member),
     /// The directory into which an archive has been unpacked.
-    Unpacked(BaseFiles, Member),
+    Unpacked(&'a Tree, Member),
 }
 
 impl Copying {
-    /// A copy of whatever is given to [`Self::place`], with no flag.
-    pub fn to(destination: String) -> Self {
-        Self {
-            inputs: Vec::new(),
-            from: None,
-            destination,
-            is_into_directory: false,
-            chown: None,
-            chmod: None,
-            add: None,
-        }
+    pub fn sources(&self) -> Vec<&str> {
+        Vec::from_iter(self.inputs.iter().filter_map(|input| match input {
+            Input::Files(source) => Some(&**source),
+            _ => None,
+        }))
+    }
+
+    /// The tree that its sources are in, if it has any.
+    pub fn files<'a>(&'a self, context: Option<&'a Context>) -> Option<Files<'a>> {
+        let other = self.from.as_ref().map(|base| Files { tree: &base.tree, filter: None });
+        other.or(context.map(Context::files)).filter(|_| !self.sources().is_empty())
     }
 
     pub async fn perform(
@@ -90,75 +86,72 @@ impl Copying {
         context: Option<&Context>,
         step: &StepName,
     ) -> Result<BaseFiles> {
-        let mut items = Vec::new();
+        // The commands come first, so that no memory is reserved while they run.
+        let (files, mut downloads, mut unpacked) =
+            (self.files(context), HashMap::new(), HashMap::new());
         for input in &self.inputs {
-            match (input, &self.from) {
-                (Input::Text { name, text }, _) => items.push(Item::Text { name, text }),
-                (Input::Url(url), _) => {
-                    let env = self.add.clone().unwrap_or_default();
-                    items.push(download(builder, parent, url, env, step).await?);
+            if let (Input::Url(url), Some(env)) = (input, &self.add) {
+                downloads.insert(url, download(builder, parent, url, env, step).await?);
+            }
+        }
+        if let (Some(files), Some(env)) = (files, &self.add) {
+            unpacked = unpack_all(builder, parent, files, &self.sources(), env, step).await?;
+        }
+        let mut copier = self.start(builder, parent).await?;
+        for input in &self.inputs {
+            match input {
+                Input::Text { name, text } => copier.add(Item::Text { name, text }).await?,
+                Input::Url(url) => {
+                    let (tree, file) = &downloads[url];
+                    copier.add(Item::Member(Files { tree, filter: None }, file.clone())).await?;
                 }
-                (Input::Files(source), Some(from)) => {
-                    let found =
-                        find(builder, Files { tree: &from.tree, filter: None }, source).await?;
-                    items.extend(found.into_iter().map(|it| Item::InBase(from.clone(), it)));
-                }
-                (Input::Files(source), None) => {
-                    let files = context.ok_or_else(|| Error::invalid("it has no context"))?.files();
-                    for member in find(builder, files, source).await? {
-                        items.push(match &self.add {
-                            Some(env) => unpack(builder, parent, files, member, env, step).await?,
-                            None => Item::InContext(files, member),
-                        });
+                Input::Files(source) => {
+                    let files = files.ok_or_else(|| Error::invalid("it has no context"))?;
+                    for member in files.matches(source, &copier.editor.job).await? {
+                        let item = match unpacked.get(&member.entry.ino) {
+                            Some((tree, top)) => Item::Unpacked(tree, top.clone()),
+                            None => Item::Member(files, member),
+                        };
+                        copier.add(item).await?;
                     }
                 }
             }
         }
-        self.place(builder, parent, items, step).await
+        copier.publish(step).await
     }
 
-    pub async fn place(
-        &self,
-        builder: &Builder<'_>,
+    pub async fn start<'a>(
+        &'a self,
+        builder: &Builder<'a>,
         parent: &BaseFiles,
-        items: Vec<Item<'_>>,
-        step: &StepName,
-    ) -> Result<BaseFiles> {
+    ) -> Result<Copier<'a>> {
         let owner = match &self.chown {
             Some(who) => Some(owner_in(&parent.tree, who).await?),
             None => None,
         };
         let asked =
             Overrides { owner, chmod: self.chmod.as_deref().map(Chmod::parse).transpose()? };
-        let others = Vec::from_iter(items.iter().filter_map(|item| match item {
-            Item::InBase(base, _) | Item::Unpacked(base, _) => Some(base.id),
-            Item::Text { .. } | Item::InContext(..) => None,
-        }));
-        let editor = Editor::open(builder.bases, Some(parent), others).await?;
-        let is_one_of_several = items.len() > 1;
-        let mut copier =
-            Copier { copying: self, editor, asked, is_one_of_several, unread: Unread::default() };
-        for item in items {
-            copier.add(item).await?;
-        }
-        copier.store_unread().await?;
-        copier.editor.publish(step).await
+        let editor = Editor::open(builder.bases, Some(parent)).await?;
+        Ok(Copier {
+            copying: self,
+            editor,
+            asked,
+            is_destination_a_file: false,
+            unread: Unread::default(),
+        })
     }
 }
 
-async fn find(builder: &Builder<'_>, files: Files<'_>, source: &str) -> Result<Vec<Member>> {
-    files.matches(source, &builder.bases.work().reserve(LISTING_BYTES).await?).await
-}
-
-struct Copier<'a> {
+pub struct Copier<'a> {
     copying: &'a Copying,
     editor: Editor<'a>,
     asked: Overrides,
-    is_one_of_several: bool,
+    /// Whether a source has taken the destination's own name.
+    is_destination_a_file: bool,
     unread: Unread,
 }
 
-/// The context's extents that have yet to be stored again. Small files share their reads this way.
+/// The extents that have yet to be stored again. Small files share their reads this way.
 #[derive(Default)]
 struct Unread {
     extents: Vec<((Ino, u64), Extent)>,
@@ -167,7 +160,10 @@ struct Unread {
 }
 
 impl Copier<'_> {
-    async fn add(&mut self, item: Item<'_>) -> Result<()> {
+    pub async fn add(&mut self, item: Item<'_>) -> Result<()> {
+        if self.is_destination_a_file {
+            return Err(Error::invalid("with several sources, the destination must end with /"));
+        }
         let asked = self.asked.clone();
         match item {
             Item::Text { name, text } => {
@@ -178,18 +174,20 @@ impl Copier<'_> {
                 let ino = self.editor.create(dir, name, inode).await?;
                 self.editor.write(vec![(ino, 0)], vec![text.to_owned().into()]).await
             }
-            Item::InContext(files, top) => {
-                let overrides = Overrides { owner: asked.owner.or(Some(ROOT)), ..asked };
-                self.add_tree(files, top, &overrides, false).await
+            Item::Member(files, top) => {
+                let owner = asked.owner.or(files.filter.map(|_| ROOT));
+                self.add_tree(files, top, &Overrides { owner, ..asked }, false).await
             }
-            Item::InBase(BaseFiles { tree, .. }, top) => {
-                self.add_tree(Files { tree: &tree, filter: None }, top, &asked, false).await
-            }
-            Item::Unpacked(BaseFiles { tree, .. }, top) => {
+            Item::Unpacked(tree, top) => {
                 let overrides = Overrides { chmod: None, ..asked };
-                self.add_tree(Files { tree: &tree, filter: None }, top, &overrides, true).await
+                self.add_tree(Files { tree, filter: None }, top, &overrides, true).await
             }
         }
+    }
+
+    pub async fn publish(mut self, step: &StepName) -> Result<BaseFiles> {
+        self.store_unread().await?;
+        self.editor.publish(step).await
     }
 
     /// The directory and the name that a source which is no directory gets.
@@ -197,12 +195,10 @@ impl Copier<'_> {
         let mut way = Way::to(&self.editor.tree, self.copying.destination.as_bytes()).await?;
         let is_directory = way.end().is_some_and(|it| it.kind == Kind::Directory);
         let name = match way.0.pop_if(|_| !is_directory && !self.copying.is_into_directory) {
-            Some(_) if self.is_one_of_several => {
-                return Err(Error::invalid(
-                    "with several sources, the destination must end with /",
-                ));
+            Some((name, _)) => {
+                self.is_destination_a_file = true;
+                name
             }
-            Some((name, _)) => name,
             None => own_name,
         };
         Ok((self.editor.make_directories(&way.path(), &self.asked).await?, name))
@@ -215,7 +211,8 @@ impl Copier<'_> {
         overrides: &Overrides,
         is_unpacked: bool,
     ) -> Result<()> {
-        let (mut dirs, mut copies) = (Vec::new(), HashMap::new());
+        let (mut dirs, mut copies, mut dates) = (Vec::new(), HashMap::new(), Vec::new());
+        let for_parents = Overrides { owner: self.asked.owner, chmod: overrides.chmod.clone() };
         for Member { name, entry, depth, .. } in files.walk(top, &self.editor.job).await? {
             dirs.truncate(depth);
             let (dir, name) = match dirs.last() {
@@ -223,7 +220,7 @@ impl Copier<'_> {
                 // Of a directory that is itself a source, only the contents are copied.
                 None if entry.kind == Kind::Directory => {
                     let path = self.copying.destination.as_bytes();
-                    dirs.push(self.editor.make_directories(path, &self.asked).await?);
+                    dirs.push(self.editor.make_directories(path, &for_parents).await?);
                     continue;
                 }
                 None => self.place_for_file(name).await?,
@@ -231,7 +228,8 @@ impl Copier<'_> {
             let inode = overrides.apply(files.tree.named_inode(entry.ino).await?);
             let ino = if entry.kind == Kind::Directory {
                 let is_implied = is_unpacked && inode.mode == IMPLIED_DIRECTORY_MODE;
-                let ino = self.add_directory(dir, name, inode, is_implied).await?;
+                let ino = self.add_directory(dir, name, inode, is_implied, &for_parents).await?;
+                dates.extend((!is_implied).then_some((ino, inode.mtime)));
                 dirs.push(ino);
                 ino
             } else if let Some(&ino) = copies.get(&entry.ino) {
@@ -245,6 +243,10 @@ impl Copier<'_> {
             };
             self.add_xattrs(files.tree, entry.ino, ino).await?;
         }
+        // Each new name has dated its directory.
+        for (ino, mtime) in dates {
+            self.editor.change(ino, |dir| Inode { mtime, ..dir }).await?;
+        }
         Ok(())
     }
 
@@ -254,6 +256,7 @@ impl Copier<'_> {
         name: Bytes,
         model: Inode,
         is_implied: bool,
+        for_parents: &Overrides,
     ) -> Result<Ino> {
         let Inode { mode, uid, gid, mtime, .. } = model;
         match self.editor.tree.lookup(dir, &name).await? {
@@ -269,7 +272,7 @@ impl Copier<'_> {
             // A symlink, such as `/bin` in many images, leads to the directory that gets the files.
             Some(_) => {
                 let path = self.editor.tree.path_of(&Link { parent: dir, name }).await?;
-                self.editor.make_directories(&path, &self.asked).await
+                self.editor.make_directories(&path, for_parents).await
             }
         }
     }
@@ -297,7 +300,7 @@ impl Copier<'_> {
         let mut pages = files.tree.extent_pages(source.ino, 0..size);
         while let Some(page) = pages.try_next().await? {
             for (offset, extent) in page {
-                let Some(chunk) = extent.chunk().filter(|_| files.filter.is_some()) else {
+                let Some(chunk) = extent.chunk() else {
                     self.editor.set_extent(ino, offset, &extent).await?;
                     continue;
                 };

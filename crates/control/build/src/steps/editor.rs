@@ -1,7 +1,7 @@
 //! Makes a step's base by editing its parent's stored tree, with no mount.
 
 use bytes::Bytes;
-use forklog_core::{BaseId, Error, Reservation, Result, Timestamp};
+use forklog_core::{Error, Reservation, Result, Timestamp};
 use forklog_server::{BaseDraft, BaseFiles, BuildBases, StepName};
 use forklog_tree::{Entry, Extent, Ino, Inode, Key, Kind, Numbering, Quoted, Tree, is_name};
 
@@ -13,6 +13,7 @@ const FIRST_BYTES: u64 = 4 << 20;
 /// What an edit costs until it is stored, besides twice its own bytes.
 const EDIT_COST_BYTES: usize = 300;
 const NAME_BYTES_MAX: usize = 255;
+const SETGID: u16 = 0o2000;
 const KEYS_PER_PAGE: usize = 1024;
 
 pub struct Editor<'a> {
@@ -25,14 +26,10 @@ pub struct Editor<'a> {
 }
 
 impl<'a> Editor<'a> {
-    /// The new base may name the chunks of its parent, and those of the `others`.
-    pub async fn open(
-        bases: &'a BuildBases,
-        parent: Option<&BaseFiles>,
-        mut others: Vec<BaseId>,
-    ) -> Result<Self> {
-        others.extend(parent.map(|base| base.id));
-        let (draft, now) = (bases.begin(others).await?, bases.now());
+    /// The new base may name the chunks of its parent.
+    pub async fn open(bases: &'a BuildBases, parent: Option<&BaseFiles>) -> Result<Self> {
+        let shared = Vec::from_iter(parent.map(|base| base.id));
+        let (draft, now) = (bases.begin(shared).await?, bases.now());
         let root = Overrides::default().apply(Inode::new(Kind::Directory, 0o755, now));
         let empty = || Tree::empty(draft.writer.chunks().clone(), &root);
         let tree = parent.map_or_else(empty, |base| base.tree.clone());
@@ -68,7 +65,14 @@ impl<'a> Editor<'a> {
                     let (name, path) = (Quoted(&name), Quoted(path));
                     return Err(Error::invalid(format!("{name} in {path} is not a directory")));
                 }
-                None => self.create(dir, name, inode).await?,
+                None => {
+                    let (above, mut inode) = (self.tree.named_inode(dir).await?, inode);
+                    if above.mode & SETGID != 0 {
+                        inode.mode |= SETGID;
+                        inode.gid = if overrides.owner.is_some() { inode.gid } else { above.gid };
+                    }
+                    self.create(dir, name, inode).await?
+                }
             };
         }
         Ok(dir)

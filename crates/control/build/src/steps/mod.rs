@@ -3,6 +3,7 @@
 mod add;
 mod context;
 mod copy;
+mod digest;
 mod editor;
 mod ownership;
 mod paths;
@@ -53,18 +54,15 @@ impl Action {
         }
     }
 
-    /// Stands for what it reads of the context.
+    /// Stands for the files that it copies.
     pub async fn digest_of_files(
         &self,
         builder: &Builder<'_>,
         context: Option<&Context>,
     ) -> Result<Option<Digest>> {
-        match (self, context) {
-            (Self::Copy(copying), Some(context)) if copying.from.is_none() => {
-                context.digest(builder, &copying.inputs).await.map(Some)
-            }
-            _ => Ok(None),
-        }
+        let Self::Copy(copying) = self else { return Ok(None) };
+        let Some(files) = copying.files(context) else { return Ok(None) };
+        digest::of_sources(builder, files, &copying.sources()).await.map(Some)
     }
 
     /// Only `FROM scratch` has no parent.
@@ -77,17 +75,20 @@ impl Action {
     ) -> Result<BaseFiles> {
         match (self, parent) {
             (Self::Set { settings, makes_working_dir }, _) => {
-                let mut editor = Editor::open(builder.bases, parent, Vec::new()).await?;
+                let mut editor = Editor::open(builder.bases, parent).await?;
                 editor.tree.set_image_settings(settings)?;
                 if *makes_working_dir {
-                    let owner = Some(owner_in(&editor.tree, &settings.config.user).await?);
+                    let owner = match &*settings.config.user {
+                        "" => None,
+                        user => Some(owner_in(&editor.tree, user).await?),
+                    };
                     let path = settings.config.working_dir.as_bytes();
                     editor.make_directories(path, &Overrides { owner, chmod: None }).await?;
                 }
                 editor.publish(name).await
             }
             (Self::Renumber, Some(_)) => {
-                let mut editor = Editor::open(builder.bases, parent, Vec::new()).await?;
+                let mut editor = Editor::open(builder.bases, parent).await?;
                 editor.renumber().await?;
                 editor.publish(name).await
             }

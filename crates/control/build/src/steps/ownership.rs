@@ -45,7 +45,7 @@ pub async fn owner_in(tree: &Tree, who: &str) -> Result<Owner> {
         }
     };
     match number(group) {
-        _ if group.is_empty() => {}
+        _ if !who.contains(':') => {}
         Some(id) => owner.gid = id,
         None => owner.gid = field(&read_text(tree, "/etc/group").await?, group, 2)?,
     }

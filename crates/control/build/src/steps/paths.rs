@@ -22,6 +22,7 @@ impl Way {
         }
         let (mut way, mut names, mut links) = (Self(Vec::new()), backwards(path), 0..LINKS_MAX);
         while let Some(name) = names.pop() {
+            tokio::task::coop::consume_budget().await;
             let entry = match (&name[..], way.end()) {
                 (b"" | b".", _) => continue,
                 (b"..", _) => {

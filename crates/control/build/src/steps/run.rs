@@ -13,6 +13,8 @@ use super::sessions::{Session, TTL};
 use crate::builder::Builder;
 use crate::dockerfile::Variables;
 
+/// A command gets these arguments with no `ARG`. As in BuildKit, they are no part of its step's key.
+const PROXIES: [&str; 5] = ["http_proxy", "https_proxy", "ftp_proxy", "no_proxy", "all_proxy"];
 /// How much of a failed command's output its error has.
 const TAIL_BYTES: usize = 4 << 10;
 const TAIL_LINES: usize = 30;
@@ -84,7 +86,7 @@ impl Run {
         let exec = Exec {
             cwd: self.is_roots.then(|| "/".into()),
             user: self.is_roots.then(|| "0:0".into()),
-            env: self.env.clone(),
+            env: proxies(&builder.call.args).chain(self.env.clone()).collect(),
             // A step may make the directory of a `VOLUME` itself, so it must not find one.
             no_services: true,
             stdin_base64: input.map(|it| Base64::new(it.as_bytes())),
@@ -108,6 +110,16 @@ impl Run {
             progress = builder.client.call_long(&read).await?;
         }
     }
+}
+
+/// Each is set in both cases, since programs differ in which they read.
+fn proxies(given: &Variables) -> impl Iterator<Item = (String, String)> {
+    let names = PROXIES.into_iter().flat_map(|name| [name.to_owned(), name.to_uppercase()]);
+    names.filter_map(|name| {
+        let in_any_case = || Some(given.iter().find(|(it, _)| it.eq_ignore_ascii_case(&name))?.1);
+        let value = given.get(&name).or_else(in_any_case)?;
+        Some((name, value.clone()))
+    })
 }
 
 /// A piece may end within a character, whose start then waits in `unfinished`.

@@ -7,38 +7,47 @@ use forklog_tree::ImageSettings;
 use super::Action;
 use super::copy::{Copying, Input};
 use super::run::Run;
-use crate::dockerfile::{Command, Copy, Expander, Instruction, Setting, Source, Variables, is_url};
+use crate::dockerfile::{Budget, Command, Copy, Expander, Instruction, Setting, Source};
+use crate::dockerfile::{Variables, is_url};
 use crate::patterns::names_in;
 use crate::plan::define;
 
 const DEFAULT_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
-/// A command gets these arguments, in either case, with no `ARG`.
-const PROXIES: [&str; 5] = ["http_proxy", "https_proxy", "ftp_proxy", "no_proxy", "all_proxy"];
 /// For all the words of one instruction, once their variables are filled in.
 const EXPANDED_BYTES_MAX: usize = 1 << 20;
 
-#[derive(Clone)]
-pub struct Scope {
+pub struct Scope<'a> {
     settings: ImageSettings,
     /// Those of `ENV` and of `ARG`. As in BuildKit, the later instruction wins.
     variables: Variables,
     /// An `ENTRYPOINT` drops only a command that the stage has inherited.
     has_own_cmd: bool,
     escape: char,
+    budget: &'a Budget,
 }
 
-impl Scope {
-    pub fn of_image(mut settings: ImageSettings, escape: char) -> Self {
+impl<'a> Scope<'a> {
+    /// `inherited` has the arguments of the stage that this one goes on from.
+    pub fn new(
+        mut settings: ImageSettings,
+        inherited: Variables,
+        escape: char,
+        budget: &'a Budget,
+    ) -> Self {
         if !settings.config.env.iter().any(|it| it.starts_with("PATH=")) {
             settings.config.set_variable("PATH", DEFAULT_PATH);
         }
         let pairs = settings.config.env.iter().filter_map(|it| it.split_once('='));
-        let variables = pairs.map(|(name, value)| (name.into(), value.into())).collect();
-        Self { settings, variables, has_own_cmd: false, escape }
+        let variables =
+            pairs.map(|(name, value)| (name.into(), value.into())).chain(inherited).collect();
+        Self { settings, variables, has_own_cmd: false, escape, budget }
     }
 
-    pub fn for_next_stage(&self) -> Self {
-        Self { has_own_cmd: false, ..self.clone() }
+    /// The variables that the stage's base does not have.
+    pub fn into_arguments(mut self) -> Variables {
+        let stored = Self::new(self.settings, Variables::new(), self.escape, self.budget).variables;
+        self.variables.retain(|name, value| stored.get(name) != Some(value));
+        self.variables
     }
 
     /// `from` is what its `--from` names. An `ARG` changes no base, and so has no action.
@@ -57,16 +66,16 @@ impl Scope {
                         (None, Some(default), _) => self.expander().word(default)?,
                         (None, None, None) => continue,
                     };
-                    define(&mut self.variables, name, value)?;
+                    define(&mut self.variables, name, value, self.budget)?;
                 }
                 return Ok(None);
             }
-            Instruction::Run(command) => Action::Run(self.run(command, given)),
+            Instruction::Run(command) => Action::Run(self.run(command)),
             Instruction::RunScript(document) => {
-                let run = self.run(&Command::Shell(Run::SCRIPT_PATH.into()), given);
+                let run = self.run(&Command::Shell(Run::SCRIPT_PATH.into()));
                 Action::Run(Run { script: Some(document.text()), ..run })
             }
-            Instruction::Copy(copy) => Action::Copy(self.copy(copy, from, given)?.into()),
+            Instruction::Copy(copy) => Action::Copy(self.copy(copy, from)?.into()),
             Instruction::Set(setting) => {
                 self.set(setting)?;
                 Action::set(&self.settings, matches!(setting, Setting::Workdir(_)))
@@ -75,10 +84,10 @@ impl Scope {
     }
 
     fn expander(&self) -> Expander<'_> {
-        Expander { escape: self.escape, variables: Some(&self.variables) }
+        Expander { escape: self.escape, variables: Some(&self.variables), budget: self.budget }
     }
 
-    fn words<'a>(&self, words: impl IntoIterator<Item = &'a String>) -> Result<Vec<String>> {
+    fn words<'w>(&self, words: impl IntoIterator<Item = &'w String>) -> Result<Vec<String>> {
         let mut room = EXPANDED_BYTES_MAX;
         words.into_iter().map(|word| fitted(self.expander().word(word)?, &mut room)).collect()
     }
@@ -97,7 +106,7 @@ impl Scope {
             Setting::Env(pairs) => {
                 for (name, value) in self.pairs(pairs)? {
                     self.settings.config.set_variable(&name, &value);
-                    define(&mut self.variables, &name, value)?;
+                    define(&mut self.variables, &name, value, self.budget)?;
                 }
             }
             Setting::Label(pairs) => {
@@ -146,16 +155,11 @@ impl Scope {
         }
     }
 
-    fn environment(&self, given: &Variables) -> Variables {
-        let proxies = given.iter().filter(|(name, _)| PROXIES.contains(&&*name.to_lowercase()));
-        proxies.chain(&self.variables).map(|(name, value)| (name.clone(), value.clone())).collect()
+    fn run(&self, command: &Command) -> Run {
+        Run { command: self.command(command), env: self.variables.clone(), ..Run::default() }
     }
 
-    fn run(&self, command: &Command, given: &Variables) -> Run {
-        Run { command: self.command(command), env: self.environment(given), ..Run::default() }
-    }
-
-    fn copy(&self, copy: &Copy, from: Option<BaseFiles>, given: &Variables) -> Result<Copying> {
+    fn copy(&self, copy: &Copy, from: Option<BaseFiles>) -> Result<Copying> {
         let (expander, mut room) = (self.expander(), EXPANDED_BYTES_MAX);
         let input = |source: &Source| match source {
             Source::Path(word) => match fitted(expander.word(word)?, &mut room)? {
@@ -179,7 +183,7 @@ impl Scope {
             destination: self.absolute(&destination),
             chown: flag(&copy.chown)?,
             chmod: flag(&copy.chmod)?,
-            add: copy.is_add.then(|| self.environment(given)),
+            add: copy.is_add.then(|| self.variables.clone()),
         })
     }
 }

@@ -32,18 +32,26 @@ pub struct Member {
 impl Files<'_> {
     /// What a source stands for. As in BuildKit, one with wildcards may stand for nothing.
     pub async fn matches(self, source: &str, job: &Reservation) -> Result<Vec<Member>> {
-        let mut paths = vec![Vec::new()];
+        if source.len() > PATH_BYTES_MAX {
+            return Err(too_long());
+        }
+        let (mut paths, mut follows_symlinks) = (vec![Vec::new()], true);
         for name in names_in(source) {
+            // As in BuildKit, the way from a wildcard to the last name leads through no symlink.
+            if !follows_symlinks {
+                paths = self.directories_among(paths).await?;
+            }
             if !has_wildcard(name) {
                 paths = paths.iter().map(|dir| join(dir, name.as_bytes())).collect();
                 continue;
             }
-            let pattern = wildcard(name)?;
+            let is_match = wildcard(name)?;
+            follows_symlinks = false;
             for path in std::mem::take(&mut paths) {
                 let Some(dir) = Way::to(self.tree, &path).await?.end() else { continue };
                 let cost = NAME_COST_BYTES + (path.len() + source.len()) as u64;
                 let mut entries = self.tree.entries_within(dir.ino, job, cost).await?;
-                entries.retain(|it| pattern.is_match(&String::from_utf8_lossy(&it.name)));
+                entries.retain(|it| is_match(&it.name));
                 paths.extend(entries.iter().map(|it| join(&path, &it.name)));
             }
         }
@@ -67,6 +75,24 @@ impl Files<'_> {
         Ok(found)
     }
 
+    async fn directories_among(self, paths: Vec<Vec<u8>>) -> Result<Vec<Vec<u8>>> {
+        let mut directories = Vec::new();
+        for path in paths {
+            let (above, name) =
+                path.split_at(path.iter().rposition(|it| *it == b'/').map_or(0, |at| at + 1));
+            if let Some(dir) = Way::to(self.tree, above).await?.end()
+                && self
+                    .tree
+                    .lookup(dir.ino, name)
+                    .await?
+                    .is_some_and(|it| it.kind == Kind::Directory)
+            {
+                directories.push(path);
+            }
+        }
+        Ok(directories)
+    }
+
     async fn is_kept(self, member: &Member, job: &Reservation) -> Result<bool> {
         Ok(self.keeps(&member.path) || !self.walk(member.clone(), job).await?.is_empty())
     }
@@ -84,9 +110,7 @@ impl Files<'_> {
             tokio::task::coop::consume_budget().await;
             let (path, depth) = (&member.path, member.depth);
             if path.len() > PATH_BYTES_MAX {
-                return Err(Error::invalid(format!(
-                    "a source's path is over {PATH_BYTES_MAX} bytes"
-                )));
+                return Err(too_long());
             }
             let is_kept = self.keeps(path);
             if member.is_directory()
@@ -108,6 +132,10 @@ impl Files<'_> {
         }
         Ok(found)
     }
+}
+
+fn too_long() -> Error {
+    Error::invalid(format!("a source's path is over {PATH_BYTES_MAX} bytes"))
 }
 
 impl Member {
