@@ -48,6 +48,11 @@ FORMS = {
     "escaped star": (r"ARG V=a*b" "\n" r"ENV W=${V#*\*}", "echo $W", "b"),
     "arrows": ("ENV A=<< B=2", 'echo "$A,$B"', "<<,2"),
     "empty group": ("COPY --chown=ann: file /", "stat -c %U:%g /file", "ann:0"),
+    "job in the background": (
+        "RUN (while [ -e /proc/$$ ]; do :; done; sleep 1.5; touch /late) &",
+        "test -e /late || echo killed",
+        "killed",
+    ),
     "oldest tar": ("ADD old.tar /x/", "ls /x", "file"),
     "repeated name": (
         "ARG A=1\nFROM base AS base\nENV B=2\nFROM base\nRUN echo $A$B > /x",

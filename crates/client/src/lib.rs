@@ -133,6 +133,7 @@ impl Client {
             time_limit: None,
             timeout: None,
             spares_daemons: false,
+            kills_daemons: false,
             no_services: false,
             image: None,
             stdin_base64: None,

@@ -93,6 +93,7 @@ impl ExecArgs {
                 stdin_base64: None,
                 stdin_open: has_input(),
                 spares_daemons: false,
+                kills_daemons: false,
                 no_services,
                 terminal: tty.then(terminal::size),
             };

@@ -44,6 +44,9 @@ pub struct Exec {
     /// Whether the time limit kills only the command's process group, as `timeout` does.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub spares_daemons: bool,
+    /// Whether the command's other processes are killed when its first exits, as a build's are.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub kills_daemons: bool,
     /// Whether it leaves the session's services, and the making of its image's volumes, to a later command.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub no_services: bool,

@@ -89,6 +89,7 @@ impl Run {
             env: proxies(&builder.call.args).chain(self.env.clone()).collect(),
             // A step may make the directory of a `VOLUME` itself, so it must not find one.
             no_services: true,
+            kills_daemons: true,
             stdin_base64: input.map(|it| Base64::new(it.as_bytes())),
             ..Client::exec_call(lease, self.command.clone())
         };

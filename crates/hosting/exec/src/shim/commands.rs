@@ -258,8 +258,11 @@ impl Commands {
                 }
                 prepared => prepared?,
             };
-        let launched = Launched::new(&container, request, has_input, self.containers.clock(limits))
-            .map_err(|cause| Error::unavailable(format!("cannot start the command: {cause}")))?;
+        let mut launched =
+            Launched::new(&container, request, has_input, self.containers.clock(limits)).map_err(
+                |cause| Error::unavailable(format!("cannot start the command: {cause}")),
+            )?;
+        launched.kills_daemons = call.kills_daemons;
         let command = Command::new(asked, attempt, &launched, input);
         table.by_key.insert(key, command.clone());
         table.running += 1;

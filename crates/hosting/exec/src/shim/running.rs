@@ -77,6 +77,7 @@ impl State {
 
 /// A command that has been handed to its container.
 pub struct Launched {
+    pub kills_daemons: bool,
     tenancy: Tenancy,
     supervisor: Arc<Supervisor>,
     clock: Clock,
@@ -105,7 +106,15 @@ impl Launched {
         // A command can hand its work to an earlier one's server, so the whole container counts.
         clock.watch(Some(container.process));
         let tenancy = container.start(socket, theirs, kind)?;
-        Ok(Self { tenancy, supervisor: supervisor.into(), clock, started, input, outputs })
+        Ok(Self {
+            kills_daemons: false,
+            tenancy,
+            supervisor: supervisor.into(),
+            clock,
+            started,
+            input,
+            outputs,
+        })
     }
 }
 
@@ -221,6 +230,7 @@ impl Command {
         on_end: impl FnOnce(),
     ) {
         let Launched {
+            kills_daemons,
             tenancy,
             supervisor,
             mut clock,
@@ -257,6 +267,7 @@ impl Command {
         match &ending {
             Ok(Ending::Killed(outcome)) if outcome.timed_out && clock.spares_daemons() => {}
             Ok(Ending::Killed(_)) | Err(_) => tenancy.kill_rest(),
+            Ok(_) if kills_daemons => tenancy.kill_rest(),
             Ok(_) => {}
         }
         *self.controls.lock() = VecDeque::new();
@@ -264,7 +275,10 @@ impl Command {
         // The host looks at the lease, as it passes the outcome on.
         let (mut evidence, peak_memory_bytes) = tenancy.end(ending).await;
         let mut output_open = false;
-        if matches!(evidence.ending, Ok(Ending::Exited(_))) && evidence.verdict().is_ok() {
+        if matches!(evidence.ending, Ok(Ending::Exited(_)))
+            && evidence.verdict().is_ok()
+            && !kills_daemons
+        {
             let late = self.await_late_output([&mut stdout, &mut stderr], &mut clock).await;
             evidence.ending = late.and(evidence.ending);
             output_open = stdout.has_writer() || stderr.has_writer();

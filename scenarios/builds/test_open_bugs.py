@@ -1,0 +1,73 @@
+"""What builds still get wrong."""
+
+import os
+
+from harness import TRIGGER, Cluster, Scene, known_issue, promise, within
+
+from .tools import GATE, build, context, request, stored, waiting_step
+
+
+@known_issue(
+    harm="wrong answer",
+    text="In an image whose `tar` is busybox's, `ADD` gives an archive's directories the"
+    " build's time.",
+)
+def test_add_keeps_the_times_of_directories_with_any_tar(cluster: Cluster) -> None:
+    cluster.image("", "--name=busybox")
+    files = f"mkdir a; touch {'a/' * TRIGGER}b; touch -d @1500000000 a; tar cf a.tar a"
+    build(cluster, context("FROM busybox\nADD a.tar /", files)).ok()
+    promise((cluster.resume(cluster.create("built")).path / "a").stat().st_mtime == 1500000000)
+
+
+@known_issue(
+    harm="other",
+    text="A `RUN` that signals its own shell, as `kill 0` does, fails. Under Docker that shell is"
+    " process 1 and lives on.",
+)
+def test_a_step_outlives_its_own_sigterm(cluster: Cluster) -> None:
+    cluster.image("", "--name=busybox")
+    done = build(cluster, context(f"FROM busybox\nRUN sleep 30 & kill $! {'$$' * TRIGGER}; true"))
+    assert done.code == 0 or "exited with 143" in done.out
+    promise(done.code == 0)
+
+
+@known_issue(
+    harm="other",
+    text="After `build-cache --free`, the space of a build of over 16 steps takes several `gc`s.",
+)
+def test_one_gc_frees_the_steps_of_a_long_build(scene: Scene) -> None:
+    cluster, steps = scene.up(), "".join(f"ENV A={n}\n" for n in range(40 if TRIGGER else 4))
+    files = "head -c 8000000 /dev/urandom > large; echo > small"
+    build(cluster, context(f"FROM scratch\nCOPY large /a\nCOPY small /a\n{steps}", files)).ok()
+    cluster.call("build-cache", "--free")
+    promise((left := cluster.call("gc")["bytes_stored"]) < 4_000_000, left)
+
+
+@known_issue(
+    harm="other",
+    text="If a source of `COPY` has a variable or a symlink, the whole context is read, and a file"
+    " that changes meanwhile fails the build.",
+)
+def test_a_source_with_a_variable_needs_no_other_file(scene: Scene) -> None:
+    (cluster, proxy), writes = scene.up_behind_proxy(), []
+    directory = context(f"FROM scratch\nARG A=a\nCOPY {'$A' if TRIGGER else 'a'} /", "touch a")
+    (directory / "log").write_bytes(log := os.urandom(20_000))
+    proxy.rule = lambda write: writes.append(write.body)
+    build(cluster, directory).ok()
+    promise(not any(log[:16] in it for it in writes))
+
+
+@known_issue(
+    harm="other",
+    text="A build that loses both its server and its caller leaves a session and its context.",
+)
+def test_a_build_that_nobody_knows_of_leaves_nothing(cluster: Cluster) -> None:
+    cluster.image("", "--name=busybox")
+    before, text = stored(cluster), f"FROM busybox\n{GATE}\nCOPY file /"
+    cluster.post("build", json=request("k", text, context=cluster.base(), temporary_context=True))
+    with cluster.client() as client:
+        waiting_step(client)
+    if TRIGGER:
+        cluster.call("cluster", "kill", "server-0")
+        cluster.call("cluster", "restart", "server-0")
+    promise(within(80, lambda: stored(cluster) == before), stored(cluster))
