@@ -37,7 +37,15 @@ impl PullArgs {
         let Self { reference, name, platform, refresh_git_index, no_share } = self;
         let (login, client) = (docker_login(&reference.parse()?).await?, cx.client()?);
         let platform = platform.map(|it| it.to_string());
-        let call = Pull { reference, name, platform, refresh_git_index, no_share, login };
+        let call = Pull {
+            reference,
+            name,
+            platform,
+            refresh_git_index,
+            no_share,
+            spares_name: false,
+            login,
+        };
         let _bar = progress_bar("pulling {spinner} {elapsed}");
         let pulled = client.call_long(&call).await?;
         Ok(Report::new(&pulled, pulled.base))

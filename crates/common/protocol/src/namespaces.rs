@@ -27,7 +27,6 @@ const SELF_CONFINING: &[&str] = &[
     OpenFiles::NAME,
     PlanBuild::NAME,
     Pull::NAME,
-    PullMissing::NAME,
     ReadChunks::NAME,
     ReadFile::NAME,
     ReadPack::NAME,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use forklog_client::{Client, fresh_key};
 use forklog_core::{BaseId, Error, ErrorKind, Result};
 use forklog_protocol::api::{Build, BuildEvent, BuildEventKind, Built, BuiltStep, DeleteBase};
-use forklog_protocol::api::{Limits, PlanBuild, Pull, PullMissing};
+use forklog_protocol::api::{Limits, PlanBuild, Pull};
 use forklog_server::{BaseFiles, BuildBases, BuildId, BuildRecord, Made, StepName};
 use forklog_tree::{ImageSettings, Tree, native_architecture, runs_on};
 use parking_lot::Mutex;
@@ -401,9 +401,10 @@ impl<'a> Builder<'a> {
             platform: platform.map(Platform::to_string),
             refresh_git_index: self.call.refresh_git_index,
             no_share: false,
+            spares_name: true,
             login: self.call.logins.get(image).cloned(),
         };
-        let pulled = self.client.call_long(&PullMissing(pull)).await?.base.to_string();
+        let pulled = self.client.call_long(&pull).await?.base.to_string();
         let deleted = || Error::unavailable(format!("base {pulled} has just been deleted"));
         self.bases.open(&pulled).await?.ok_or_else(deleted)
     }

@@ -135,6 +135,9 @@ pub struct Pull {
     /// Makes a new base, and stores every byte afresh.
     #[serde(default)]
     pub no_share: bool,
+    /// Leaves the name with any other base that has it by the end, as a build's pull does.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub spares_name: bool,
     /// By default the server's own for that registry, if it has one.
     pub login: Option<Login>,
 }

@@ -9,7 +9,7 @@ use forklog_core::BaseId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Limits, Login, Pull, Pulled};
+use super::{Limits, Login};
 use crate::call;
 
 /// Reads a Dockerfile as `build` would, and says what that needs. It runs nothing.
@@ -153,11 +153,6 @@ pub struct BuiltStep {
     /// Whether this build was spared the work.
     pub cached: bool,
 }
-
-/// A build's pull, which leaves the name with any base that has got it meanwhile.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PullMissing(pub Pull);
-call!(PullMissing => Pulled, "build/pull", Json, Write);
 
 /// A page of the steps that builds have cached. `delete-base` frees one, and harms no other base.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

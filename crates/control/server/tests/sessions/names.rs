@@ -29,7 +29,15 @@ async fn holder(rig: &Rig) -> BaseId {
 
 fn pull(no_share: bool) -> Pull {
     let (reference, name) = ("task:1".into(), Some("best".into()));
-    Pull { reference, name, platform: None, refresh_git_index: false, no_share, login: None }
+    Pull {
+        reference,
+        name,
+        platform: None,
+        refresh_git_index: false,
+        no_share,
+        spares_name: false,
+        login: None,
+    }
 }
 
 /// Stands in for a registry. It has the import of the image that the tag names, and how long a pull

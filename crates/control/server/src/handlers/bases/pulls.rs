@@ -8,7 +8,7 @@ use forklog_ledger::answers::Answer;
 use forklog_ledger::bases::{self, Base};
 use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_ledger::{Reader, finish, origins};
-use forklog_protocol::api::{Pull, PullMissing, Pulled, PulledImage};
+use forklog_protocol::api::{Pull, Pulled, PulledImage};
 use forklog_protocol::{Attempt, Call, author, namespace, while_wanted};
 use forklog_tree::Tree;
 use futures::future::BoxFuture;
@@ -23,19 +23,12 @@ pub type Puller =
     Box<dyn Fn(Namespace, Pull) -> BoxFuture<'static, Result<PulledImage>> + Send + Sync>;
 
 pub fn register(routes: &mut Routes) {
-    routes.on_attempt(|_| Scope::Shard, |leader, call, attempt| pull(leader, call, attempt, true));
-    routes.on_attempt(
-        |_| Scope::Shard,
-        |leader, PullMissing(call), attempt| pull(leader, call, attempt, false),
-    );
+    routes.on_attempt(|_| Scope::Shard, pull);
 }
 
-async fn pull(
-    leader: Arc<ShardLeader>,
-    call: Pull,
-    attempt: Attempt,
-    moves_name: bool,
-) -> Result<Pulled> {
+async fn pull(leader: Arc<ShardLeader>, mut call: Pull, attempt: Attempt) -> Result<Pulled> {
+    // Pulls that differ only in this share their work.
+    let moves_name = !std::mem::take(&mut call.spares_name);
     let (namespace, name) = (namespace()?, call.name.clone().unwrap_or(call.reference.clone()));
     limits::check_base_name(&name)?;
     let answer = Answer::of(namespace, attempt.series, &[Pull::NAME, &call.reference, &name]);
