@@ -80,10 +80,14 @@ impl Launcher<'_> {
             breach = watch(sandbox.clone()) => return Err(breach),
         };
         let mut surroundings = Ok(());
+        let is_kill_certain = sandbox.is_some() && matches!(ending, Ending::Unconfirmed(_));
         if let Some(sandbox) = sandbox.clone() {
             let is_unexplained = matches!(ending, Ending::Unknown);
             let check = move |_: &LeaseMount| {
                 sandbox.check_view()?;
+                if is_kill_certain {
+                    sandbox.end();
+                }
                 if is_unexplained { sandbox.check_alive() } else { Ok(()) }
             };
             surroundings = self.ask(check).await;
@@ -96,7 +100,7 @@ impl Launcher<'_> {
             Ending::NotStarted(_, line) => _ = std::io::stderr().write_all(line.as_bytes()),
             _ => {}
         }
-        Ok(Evidence { surroundings, ..Evidence::of(Ok(ending)) })
+        Ok(Evidence { surroundings, is_kill_certain, ..Evidence::of(Ok(ending)) })
     }
 
     async fn wait(

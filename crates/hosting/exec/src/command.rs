@@ -27,6 +27,9 @@ use crate::supervisor::{Ending, Supervisor};
 use crate::view::make_home_private;
 use crate::{LeaseMount, Sandbox, User, init};
 
+/// The caller sees every process of the machine, so these leave out the numbers that containers count.
+const NUMBERS: std::ops::Range<u64> = 1 << 32..1 << 52;
+
 pub struct Invocation {
     /// Its words, and all of its variables: none is inherited. It inherits every descriptor that an
     /// `exec` keeps, and gets an empty input if that is not among them.
@@ -65,7 +68,7 @@ impl Invocation {
             directory: self.cwd.clone(),
             ids,
             terminal: None,
-            number: None,
+            number: Some(rand::random_range(NUMBERS)),
         }
     }
 
@@ -124,8 +127,9 @@ impl Running {
         let mut clock = Clock::start(self.registry.clone(), self.lease, limits, false);
         clock.watch(Some(self.joiner));
         let waits = clock.meter_waits();
+        let helper = None::<fn(UnixStream) -> io::Result<()>>;
         let ending =
-            self.supervisor.wait(&mut clock, Streams::default, async {}, stop, |_| Ok(())).await;
+            self.supervisor.wait(&mut clock, Streams::default, async {}, stop, helper).await;
         let mut ending = ending.inspect_err(|_| reap(self.joiner))?;
         match &mut ending {
             Ending::Exited(outcome) | Ending::Killed(outcome) | Ending::NotStarted(outcome, _) => {

@@ -96,20 +96,11 @@ impl Sandbox {
         };
         if !sandbox.is_new {
             sandbox.check_view()?;
-        } else if File::create_new(sandbox.trace()).is_err_and(|it| it.kind() == AlreadyExists) {
-            return Err(Error::interrupted(
-                "the sandbox or its network was killed since its last command",
-            )
-            .with_hint("do not score the command; the lease's next one gets a new sandbox"));
+        } else {
+            let _ = File::create_new(trace(mount));
         }
         let shows = |path: &Path| Inside::of(&sandbox.init).is_ok_and(|it| it.has_machines(path));
         sandbox.description.sharing.check_gives(sharing, mount.lease, shows).map(|()| sandbox)
-    }
-
-    /// A file that is there from a sandbox's start until a command is told of its death. Later commands
-    /// rely on what earlier ones have left in it.
-    fn trace(&self) -> PathBuf {
-        self.mount.registration().join(format!("{}.made", geteuid().as_raw()))
     }
 
     /// Blocks.
@@ -117,7 +108,7 @@ impl Sandbox {
         if self.is_alive() {
             return Ok(());
         }
-        let _ = fs::remove_file(self.trace());
+        let _ = fs::remove_file(trace(&self.mount));
         Err(Error::interrupted("the sandbox or its network was killed under the command")
             .with_hint("do not score it; the lease's next command makes a new one"))
     }
@@ -133,12 +124,17 @@ impl Sandbox {
             // A sandbox that has died shows nothing, and its commands hear of that by themselves.
             Ok(None) | Err(_) => return Ok(()),
         };
-        let _ = fs::remove_file(self.trace());
+        self.end();
+        Err(Error::interrupted(format!("the sandbox was ended, since {why}"))
+            .with_hint("do not score the command; the lease's next one makes a new sandbox"))
+    }
+
+    /// Kills all that runs in it, and tells no later command of that. Blocks.
+    pub fn end(&self) {
+        let _ = fs::remove_file(trace(&self.mount));
         let _ = pidfd_send_signal(&self.init, Signal::KILL);
         // The next command must not find it still listening.
         let _ = poll(&mut [PollFd::new(&self.init, PollFlags::IN)], Some(&END_TIMEOUT));
-        Err(Error::interrupted(format!("the sandbox was ended, since {why}"))
-            .with_hint("do not score the command; the lease's next one makes a new sandbox"))
     }
 
     /// Whether this caller made it, and so chose what is shared.
@@ -168,6 +164,13 @@ impl Sandbox {
         let (socket, listener) = connect_or_listen(&dir).map_err(unreachable)?;
         let is_new = listener.is_some();
         if let Some(listener) = listener {
+            // A command that does not run must not choose what the next sandbox shares.
+            if fs::remove_file(trace(mount)).is_ok() {
+                return Err(Error::interrupted(
+                    "the sandbox or its network was killed since its last command",
+                )
+                .with_hint("do not score the command; the lease's next one gets a new sandbox"));
+            }
             start(mount, wanted, secrets, listener)?;
         }
         let (description, init) = greet(socket).map_err(unreachable)?;
@@ -195,6 +198,12 @@ pub async fn try_out() -> Result<Option<String>> {
     registry.mark_ending(lease);
     registry.kill(lease).await;
     Ok(opened.map_err(|cause| Error::internal(cause.to_string()))??.description.offline)
+}
+
+/// A file that is there from a sandbox's start until a command is told of its death. Later commands
+/// rely on what earlier ones have left in it.
+fn trace(mount: &LeaseMount) -> PathBuf {
+    mount.registration().join(format!("{}.made", geteuid().as_raw()))
 }
 
 fn own_address(registration: &File) -> PathBuf {

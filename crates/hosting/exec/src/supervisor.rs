@@ -9,12 +9,13 @@ use std::time::Duration;
 use forklog_core::{Error, Result};
 use forklog_init::{Found, Killer, Order, Report, Request, Step};
 use forklog_protocol::api::ExecOutcome;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rustix::net::{Shutdown, shutdown};
 use tokio::net::UnixStream;
 use tokio::sync::SetOnce;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::clock::{Clock, Streams};
 
@@ -29,6 +30,7 @@ const UNSENT_BYTES_MAX: usize = 8 << 20;
 /// As a shell has them.
 const EXIT_CANNOT_RUN: u8 = 126;
 const EXIT_NOT_FOUND: u8 = 127;
+const KILLED: u8 = libc::SIGKILL as u8;
 
 /// Dropping it kills every process of a command that has not exited.
 pub struct Supervisor {
@@ -74,21 +76,24 @@ impl Supervisor {
         self.send_some();
     }
 
-    /// Waits for the command, and kills it when its `clock` runs out or at `stop`. `start_helper` starts
-    /// another supervisor beside this one, on the socket that it is given. `streams` may lag, and
-    /// `measured` brings it up to date.
+    /// Waits for the command, and kills it when its `clock` runs out or at `stop`. Either is final,
+    /// whatever is reported later, since a command can hold its supervisor up.
+    ///
+    /// `start_helper` is for processes that are out of this one's sight, as under gVisor. It starts
+    /// another supervisor beside them, on the socket that it is given. `streams` may lag, and `measured`
+    /// brings it up to date.
     pub async fn wait(
         &self,
         clock: &mut Clock,
         streams: impl Fn() -> Streams,
         measured: impl Future<Output = ()>,
         stop: impl Future<Output = ()>,
-        start_helper: impl FnOnce(std::os::unix::net::UnixStream) -> io::Result<()>,
+        start_helper: Option<impl FnOnce(std::os::unix::net::UnixStream) -> io::Result<()>>,
     ) -> Result<Ending> {
-        let mut report = std::pin::pin!(self.report());
+        let report = self.report().shared();
         let mut verdict = tokio::select! {
             biased;
-            report = &mut report => return match self.interpret(report)? {
+            report = report.clone() => return match self.interpret(report)? {
                 ending @ Ending::Exited(ExecOutcome { cpu_seconds, .. }) => {
                     if clock.has_credit() {
                         measured.await;
@@ -96,14 +101,16 @@ impl Supervisor {
                     let Some(limit) = clock.settle_credit(streams()) else { return Ok(ending) };
                     let verdict =
                         limit.map(|()| ExecOutcome { cpu_seconds, ..ExecOutcome::at_time_limit() });
-                    let kill = async {
-                        self.kill_from_outside().await || self.kill_from_inside(start_helper).await
-                    };
-                    match timeout(KILL_TIMEOUT, kill).await {
+                    match timeout(KILL_TIMEOUT, self.kill_rest(start_helper)).await {
                         Ok(true) => verdict.map(Ending::Killed),
                         _ => Ok(Ending::Unconfirmed(verdict)),
                     }
                 }
+                // A command that has killed its supervisor must not outlive it, and so its clock.
+                Ending::Unknown => match timeout(KILL_TIMEOUT, self.kill_from_outside()).await {
+                    Ok(_) => Ok(Ending::Unknown),
+                    Err(_) => Ok(Ending::Unconfirmed(Ok(ExecOutcome::of_signal(KILLED)))),
+                },
                 ending => Ok(ending),
             },
             () = stop => Ok(ExecOutcome::of_kill()),
@@ -116,11 +123,11 @@ impl Supervisor {
             let signal_group = |signal: i32| self.order(Order::SignalGroup(signal as u8));
             [libc::SIGTERM, libc::SIGCONT].into_iter().for_each(signal_group);
             let ended = tokio::select! {
-                report = &mut report => Some(report),
+                report = report.clone() => Some(report),
                 grace = clock.run_until(clock.elapsed() + GRACE, &streams) => {
                     verdict = grace.map(|()| outcome);
                     signal_group(libc::SIGKILL);
-                    timeout(SPARING_TIMEOUT, &mut report).await.ok()
+                    timeout(SPARING_TIMEOUT, report.clone()).await.ok()
                 }
             };
             // Only the kill of all its processes can do without the supervisor.
@@ -134,24 +141,36 @@ impl Supervisor {
             }
         }
         let _ = shutdown(&self.socket, Shutdown::Write);
-        let confirmed = async {
-            match timeout(HELP_AFTER, &mut report).await {
-                Ok(report) => report,
-                // Whatever is reported from here on may be the doing of this process.
-                Err(_) if self.kill_from_outside().await => None,
-                Err(_) => report.await,
+        let by_supervisor = async {
+            match report.await {
+                Some(Report::Killed { cpu_microseconds }) => Some(Some(cpu_microseconds)),
+                Some(
+                    Report::Exited { cpu_microseconds, .. }
+                    | Report::Signalled { cpu_microseconds, .. },
+                ) => self.kill_rest(start_helper).await.then_some(Some(cpu_microseconds)),
+                // A container has then died, but in a sandbox the supervisor may have died alone.
+                _ => {
+                    self.kill_from_outside().await;
+                    Some(None)
+                }
             }
         };
-        match timeout(KILL_TIMEOUT, confirmed).await {
-            Ok(Some(Report::Killed { cpu_microseconds })) => {
+        let from_outside = async {
+            sleep(HELP_AFTER).await;
+            self.kill_from_outside().await
+        };
+        let confirmed = tokio::select! {
+            biased;
+            confirmed = by_supervisor => confirmed,
+            true = from_outside => Some(None),
+            () = sleep(KILL_TIMEOUT) => None,
+        };
+        match confirmed {
+            Some(Some(cpu_microseconds)) => {
                 Ok(Ending::Killed(with_cpu(verdict?, cpu_microseconds)))
             }
-            // It has ended by itself at the last moment.
-            Ok(report @ Some(Report::Exited { .. } | Report::Signalled { .. })) => {
-                self.interpret(report)
-            }
-            Ok(_) => verdict.map(Ending::Killed),
-            Err(_) => Ok(Ending::Unconfirmed(verdict)),
+            Some(None) => verdict.map(Ending::Killed),
+            None => Ok(Ending::Unconfirmed(verdict)),
         }
     }
 
@@ -176,10 +195,14 @@ impl Supervisor {
     }
 
     /// For a command whose own supervisor has gone. Returns whether the kill is confirmed.
-    async fn kill_from_inside(
+    async fn kill_rest(
         &self,
-        start: impl FnOnce(std::os::unix::net::UnixStream) -> io::Result<()>,
+        start_helper: Option<impl FnOnce(std::os::unix::net::UnixStream) -> io::Result<()>>,
     ) -> bool {
+        let Some(start) = start_helper else {
+            self.kill_from_outside().await;
+            return true;
+        };
         let helper = Self::new(Request { number: self.request.number, ..Request::default() });
         match helper.and_then(|(helper, socket)| start(socket).map(|()| helper)) {
             Ok(helper) => matches!(helper.report().await, Some(Report::Killed { .. })),

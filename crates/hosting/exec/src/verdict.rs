@@ -68,7 +68,7 @@ impl Evidence {
                 return Err(Error::unavailable(
                     "the command was to be killed, but may still be running",
                 )
-                .with_hint("do not score it; pause the session to end its sandbox"));
+                .with_hint("do not score it; pause the session to take its files away"));
             }
             // A command may kill its own supervisor, as `kill -9 -1` does, and then dies with it.
             Ending::Unknown => {

@@ -21,8 +21,9 @@ pub struct Request {
     pub ids: Option<Ids>,
     /// Puts a terminal of this size between a detached command and its input and output.
     pub terminal: Option<Size>,
-    /// It marks the processes of a detached command, and no other in the container may have it.
-    pub number: Option<u32>,
+    /// It marks the command's processes, so no other command that its caller can see may have it. It is
+    /// below 2^52.
+    pub number: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -40,7 +41,7 @@ impl Request {
     /// For [`Killer::kill_marked`](crate::Killer::kill_marked). As a limit it is too large to matter,
     /// and a shell that reads it in kibibytes and sets it again keeps it.
     pub fn mark(&self) -> Option<u64> {
-        self.number.map(|number| (1 << 62) + (u64::from(number) << 10))
+        self.number.map(|number| (1 << 62) + (number << 10))
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -53,6 +53,15 @@ impl Children {
     }
 }
 
+/// The process of the shim's namespace whose first argument is `name`.
+pub fn find(name: &str) -> Option<Pid> {
+    std::fs::read_dir("/proc").ok()?.flatten().find_map(|entry| {
+        let id = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
+        let words = std::fs::read(entry.path().join("cmdline")).ok()?;
+        (words.split(|byte| *byte == 0).next()? == name.as_bytes()).then_some(id)
+    })
+}
+
 #[derive(Clone)]
 pub struct Exits {
     log: watch::Receiver<Log>,

@@ -28,7 +28,7 @@ use tokio::sync::{Mutex, OnceCell};
 use super::accounts::Account;
 use super::bundle::{self, BUNDLE, Layout, WORKSPACE};
 use super::cgroups;
-use super::children::Children;
+use super::children::{self, Children, Exits};
 use super::images;
 use super::rooted::Root;
 use super::runtime::{Runtime, no_runtime};
@@ -43,6 +43,8 @@ use crate::shim::process::Settings;
 use crate::shim::running::terminal_size;
 
 const INIT: &str = "/tmp/init";
+/// gVisor's file server.
+const GOFER: &str = "runsc-gofer";
 const IMAGE: &str = "/tmp/image";
 const LAYER: &str = "/tmp/layer";
 /// What a full layer leaves of the container's memory, for its processes and `/dev/shm`.
@@ -371,10 +373,14 @@ impl Containers {
             let (mut channel, inits_end) = Channel::new()?;
             // gVisor gives its streams to the user that it runs as, so none may be `/dev/null`.
             run.arg("run").stdin(inits_end).stdout(log.stream()?).stderr(log.stream()?);
+            let exits = self.children.later_exits();
             let started = self.detach(run, id).await?.ok_or_else(|| log.error())?;
             channel.greeted().await.map_err(|_| log.error())?;
+            let is_gvisor = runtime.is_gvisor();
+            let gofer = is_gvisor.then(|| children::find(GOFER)).flatten();
+            let gofers_exit = gofer.map(|gofer| follow(exits, gofer));
             let container =
-                Arc::new(Container::new(id, started, channel, network, runtime.is_gvisor())?);
+                Arc::new(Container::new(id, started, gofers_exit, channel, network, is_gvisor)?);
             tokio::spawn(container.clone().watch_signals());
             container.depend_on_network().map(|()| container)
         };
@@ -392,10 +398,7 @@ impl Containers {
         }
         let process = fs::read_to_string(&pid_file)?.trim().parse().ok().and_then(Pid::from_raw);
         let process = process.ok_or_else(|| io::Error::other("the runtime named no process"))?;
-        let exit = exits.of(process).boxed().shared();
-        // It must keep up with the log of exits, whether or not anyone is waiting.
-        tokio::spawn(exit.clone());
-        Ok(Some((process, exit)))
+        Ok(Some((process, follow(exits, process))))
     }
 
     async fn delete(&self, id: &str) {
@@ -412,6 +415,13 @@ impl Containers {
         drop(command);
         Ok(exits.of(child).await.exit_status() == Some(0))
     }
+}
+
+fn follow(exits: Exits, process: Pid) -> Exit {
+    let exit = exits.of(process).boxed().shared();
+    // It must keep up with the log of exits, whether or not anyone is waiting.
+    tokio::spawn(exit.clone());
+    exit
 }
 
 /// A container that has died may still be running the last copy.

@@ -12,6 +12,7 @@ pub(crate) mod lifecycle;
 pub(crate) mod limits;
 pub(crate) mod rooted;
 pub(crate) mod runtime;
+mod scheduling;
 pub(crate) mod seccomp;
 pub(crate) mod spec;
 pub(crate) mod tenancy;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use forklog_core::{Error, Result};
 use forklog_init::Request;
 use forklog_protocol::api::ExecOutcome;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, Shared, join};
 use parking_lot::Mutex;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::process::{Pid, Signal, WaitStatus, kill_process};
@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use super::command_cgroups::Tenant;
 use super::counters::{Counters, Counts};
+use super::scheduling::Scheduling;
 use super::termination::{OwnSigterms, Sender, sender_of_sigterm};
 use crate::greeting;
 use crate::network::ContainerNetwork;
@@ -84,6 +85,14 @@ pub struct Container {
     /// Under gVisor it only stands for the init, which is a process of another kernel.
     pub process: Pid,
     pub exit: Exit,
+    /// It tells this container from the lease's others, also from those of another shim.
+    pub instance: u64,
+    /// That of gVisor's file server.
+    gofers_exit: Option<Exit>,
+    /// What its init started with. Under gVisor no command can change that of the machine's process.
+    scheduling: Option<Scheduling>,
+    /// Whether this process has killed it. It may take seconds to die.
+    is_killed: AtomicBool,
     pub counters: Arc<Counters>,
     channel: Channel,
     /// How many commands have started.
@@ -104,6 +113,7 @@ impl Container {
     pub fn new(
         id: &str,
         (process, exit): (Pid, Exit),
+        gofers_exit: Option<Exit>,
         channel: Channel,
         network: Option<ContainerNetwork>,
         is_gvisor: bool,
@@ -115,6 +125,10 @@ impl Container {
             id: id.to_owned(),
             process,
             exit,
+            instance: rand::random(),
+            gofers_exit,
+            scheduling: (!is_gvisor).then(|| Scheduling::of(process)),
+            is_killed: AtomicBool::new(false),
             counters,
             channel,
             started: AtomicU64::new(0),
@@ -126,7 +140,14 @@ impl Container {
     }
 
     pub fn is_alive(&self) -> bool {
-        self.exit.peek().is_none() && has_writer(&self.channel.0) && !self.is_cut_off()
+        let is_doomed = self.is_killed.load(Relaxed) || self.is_cut_off();
+        !is_doomed && self.exit.peek().is_none() && has_writer(&self.channel.0)
+    }
+
+    /// Whether it is alive, and nothing from outside has told its processes to stop.
+    pub async fn is_undisturbed(&self) -> bool {
+        self.end_if_terminated().await;
+        self.is_alive()
     }
 
     /// Whether the machine has failed it, although its init may still be running.
@@ -157,6 +178,7 @@ impl Container {
     }
 
     pub fn kill(&self) {
+        self.is_killed.store(true, Relaxed);
         if self.exit.peek().is_none() {
             let _ = kill_process(self.process, Signal::KILL);
         }
@@ -229,10 +251,14 @@ impl Container {
     }
 
     /// Linux keeps a container's signals from its first process. gVisor does not, and then exits with
-    /// the status that a shell would give, whereas a kill from outside shows as a signal.
+    /// the status that a shell would give, whereas a kill from outside shows as a signal. It exits in the
+    /// same way when it loses its file server, which otherwise follows it, with success.
     async fn was_killed_from_inside(&self) -> bool {
-        let exit = timeout(DEATH_TIMEOUT, self.exit.clone()).await;
-        exit.is_ok_and(|status| status.exit_status() == Some((128 + KILLED).into()))
+        let Some(gofers) = self.gofers_exit.clone() else { return false };
+        let exits = timeout(DEATH_TIMEOUT, join(self.exit.clone(), gofers)).await;
+        exits.is_ok_and(|(own, gofers)| {
+            (own.exit_status(), gofers.exit_status()) == (Some((128 + KILLED).into()), Some(0))
+        })
     }
 
     fn death(&self, when: &str) -> Error {
@@ -246,8 +272,8 @@ impl Container {
     }
 
     /// No two of its commands have the same.
-    pub fn next_number(&self) -> u32 {
-        self.started.load(Relaxed) as u32
+    pub fn next_number(&self) -> u64 {
+        self.started.load(Relaxed)
     }
 
     /// Has the init start a supervisor on `socket`, with the command's standard `streams`.
@@ -257,6 +283,9 @@ impl Container {
         streams: [OwnedFd; 3],
         input: InputKind,
     ) -> io::Result<Tenancy> {
+        if let Some(scheduling) = self.scheduling.as_ref().filter(|_| self.is_alive()) {
+            scheduling.restore();
+        }
         let cell = self.counters.take_cell()?;
         let (mut fds, counts) = (vec![socket.as_fd()], self.counters.counts());
         fds.extend(streams.iter().map(AsFd::as_fd));
@@ -286,11 +315,13 @@ impl Tenancy {
         self.container.counters.cpu.throttled().saturating_sub(self.throttled)
     }
 
-    /// Has the init start one more supervisor on `socket`, which runs no command.
-    pub fn start_helper(&self, socket: UnixStream) -> io::Result<()> {
-        let (unused, _) = io::pipe()?;
-        let fds = [socket.as_fd(), unused.as_fd(), unused.as_fd(), unused.as_fd()];
-        greeting::send(&self.container.channel.0, &InputKind::Pipe, &fds)
+    /// What has the init start one more supervisor, which runs no command. Only gVisor needs one.
+    pub fn helper(&self) -> Option<impl FnOnce(UnixStream) -> io::Result<()>> {
+        self.container.tracing.is_none().then_some(|socket: UnixStream| {
+            let (unused, _) = io::pipe()?;
+            let fds = [socket.as_fd(), unused.as_fd(), unused.as_fd(), unused.as_fd()];
+            greeting::send(&self.container.channel.0, &InputKind::Pipe, &fds)
+        })
     }
 
     /// Whether one of the command's processes has been killed for memory.
@@ -308,10 +339,10 @@ impl Tenancy {
     /// Finds out what befell the container under the command. Also returns its peak of memory.
     pub async fn end(self, ending: Result<Ending>) -> (Evidence, Option<u64>) {
         let container @ Container { counters, .. } = &*self.container;
+        container.end_if_terminated().await;
         if let Ok(Ending::Unconfirmed(_)) = ending {
             container.kill();
         }
-        container.end_if_terminated().await;
         let now = counters.counts();
         if container.is_alive() {
             *container.judged.lock() = now;

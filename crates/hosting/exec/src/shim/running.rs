@@ -253,8 +253,7 @@ impl Command {
                 }
             };
             let (measured, killed) = (stdin.measure(), self.killed.cancelled());
-            let waiting = supervisor
-                .wait(&mut clock, streams, measured, killed, |socket| tenancy.start_helper(socket));
+            let waiting = supervisor.wait(&mut clock, streams, measured, killed, tenancy.helper());
             let mut waiting = std::pin::pin!(waiting);
             tokio::select! {
                 biased;

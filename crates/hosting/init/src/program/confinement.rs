@@ -6,7 +6,8 @@
 //!
 //! It also gets no file lease, which the host would break with `SIGIO` when it opens the file to save it.
 //!
-//! A second filter keeps a container's command that has no cgroup from shedding its mark.
+//! A second filter keeps a command that has no cgroup from shedding its mark, and a third from changing
+//! the limits of its sandbox's init.
 
 use super::sys::{self, Instruction, Result};
 
@@ -24,17 +25,47 @@ struct Convention {
     add_key: u32,
     /// A 32-bit program also has `fcntl64`.
     fcntl: [u32; 2],
+    setrlimit: u32,
+    prlimit: u32,
 }
 
 const CONVENTIONS: [Convention; 2] = if cfg!(target_arch = "x86_64") {
     [
-        Convention { architecture: 0xc000_003e, ioctl: [16, 514], add_key: 248, fcntl: [72, 72] },
-        Convention { architecture: 0x4000_0003, ioctl: [54, 54], add_key: 286, fcntl: [55, 221] },
+        Convention {
+            architecture: 0xc000_003e,
+            ioctl: [16, 514],
+            add_key: 248,
+            fcntl: [72, 72],
+            setrlimit: 160,
+            prlimit: 302,
+        },
+        Convention {
+            architecture: 0x4000_0003,
+            ioctl: [54, 54],
+            add_key: 286,
+            fcntl: [55, 221],
+            setrlimit: 75,
+            prlimit: 340,
+        },
     ]
 } else {
     [
-        Convention { architecture: 0xc000_00b7, ioctl: [29, 29], add_key: 217, fcntl: [25, 25] },
-        Convention { architecture: 0x4000_0028, ioctl: [54, 54], add_key: 309, fcntl: [55, 221] },
+        Convention {
+            architecture: 0xc000_00b7,
+            ioctl: [29, 29],
+            add_key: 217,
+            fcntl: [25, 25],
+            setrlimit: 164,
+            prlimit: 261,
+        },
+        Convention {
+            architecture: 0x4000_0028,
+            ioctl: [54, 54],
+            add_key: 309,
+            fcntl: [55, 221],
+            setrlimit: 75,
+            prlimit: 369,
+        },
     ]
 };
 const X32_BIT: u32 = 0x4000_0000;
@@ -69,14 +100,22 @@ pub fn confine() -> Result {
 /// still succeeds, since `su` would give up otherwise, and no kernel enforces that limit anyway. Only a
 /// call that also wants the old limit is refused, because a filter cannot give that.
 ///
-/// Only gVisor lets a container do this, and it has no other conventions than the native one.
-pub fn keep_mark() -> Result {
+/// A sandbox lets a process do this, but of the runtimes only gVisor does.
+pub fn keep_mark(flags: usize) -> Result {
+    const FILTER: [[Instruction; 21]; 3] =
+        [mark_part(&CONVENTIONS[0]), mark_part(&CONVENTIONS[1]), [step(RETURN, ALLOW); 21]];
+    sys::add_call_filter(FILTER.as_flattened(), flags).map(drop)
+}
+
+const fn mark_part(convention: &Convention) -> [Instruction; 21] {
     const RLIMIT_RSS: u32 = 5;
     const PRETEND: u32 = 0x5_0000;
-    const CALLS: [u32; 2] = if cfg!(target_arch = "x86_64") { [160, 302] } else { [164, 261] };
-    let [setrlimit, prlimit] = CALLS;
-    let filter = [
+    let Convention { architecture, setrlimit, prlimit, .. } = *convention;
+    [
+        step(LOAD, ARCHITECTURE_AT),
+        jump(IF_EQUAL, architecture, 0, 19),
         step(LOAD, NUMBER_AT),
+        step(AND, !X32_BIT),
         jump(IF_EQUAL, setrlimit, 0, 2),
         argument(0, 0),
         jump(IF_EQUAL, RLIMIT_RSS, 11, 12),
@@ -95,8 +134,35 @@ pub fn keep_mark() -> Result {
         step(RETURN, PRETEND),
         step(RETURN, ALLOW),
         step(RETURN, REFUSE),
-    ];
-    sys::add_call_filter(&filter, 0).map(drop)
+    ]
+}
+
+/// From now on, no limit of process 1 can be set. With no descriptors it would answer no later command.
+///
+/// A container's init needs only a group of its own for that. But a sandbox's root has the power to
+/// pass over it, and an ordinary user's sandbox has no second group.
+pub fn shield_init() -> Result {
+    const FILTER: [[Instruction; 13]; 3] =
+        [init_part(&CONVENTIONS[0]), init_part(&CONVENTIONS[1]), [step(RETURN, ALLOW); 13]];
+    sys::add_call_filter(FILTER.as_flattened(), FLAG_SPEC_ALLOW).map(drop)
+}
+
+const fn init_part(convention: &Convention) -> [Instruction; 13] {
+    [
+        step(LOAD, ARCHITECTURE_AT),
+        jump(IF_EQUAL, convention.architecture, 0, 11),
+        step(LOAD, NUMBER_AT),
+        step(AND, !X32_BIT),
+        jump(IF_EQUAL, convention.prlimit, 0, 6),
+        argument(0, 0),
+        jump(IF_EQUAL, 1, 0, 4),
+        argument(2, 0),
+        jump(IF_EQUAL, 0, 0, 3),
+        argument(2, 1),
+        jump(IF_EQUAL, 0, 0, 1),
+        step(RETURN, ALLOW),
+        step(RETURN, REFUSE),
+    ]
 }
 
 /// A call of another convention goes on past its end.

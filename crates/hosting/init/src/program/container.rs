@@ -21,6 +21,7 @@ const NULL: Fd = 1;
 /// More than a lease may run, since a killed command keeps its slot until its processes are gone.
 const SLOTS: usize = 128;
 const KILL_PAUSE_MS: u32 = 20;
+const WAKE_INTERVAL_MS: u64 = 250;
 const NO_GROUP: u32 = 65534;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,7 +68,8 @@ struct Init {
     is_sigterm_reported: bool,
 }
 
-/// Returns when the shim closes the channel. Until then it has the directory `kept_open` open.
+/// Returns when the shim closes the channel. Until then it has the directory `kept_open` open,
+/// which it is given under gVisor alone.
 pub fn serve(kept_open: Option<&CStr>) -> Result {
     // `prlimit` reaches only a process whose three group ids all equal the caller's. So no command can
     // take away the descriptors or the memory that this process and the supervisors need.
@@ -79,7 +81,11 @@ pub fn serve(kept_open: Option<&CStr>) -> Result {
     let nowhere = sys::open(sys::AT_FDCWD, c"/dev/null", sys::O_RDWR_NOCTTY)?;
     (1..3).try_for_each(|stream| sys::dup_to(nowhere, stream))?;
     sys::close(nowhere);
-    kept_open.map(|dir| sys::open(sys::AT_FDCWD, dir, sys::O_RDONLY)).transpose()?;
+    if let Some(dir) = kept_open {
+        sys::open(sys::AT_FDCWD, dir, sys::O_RDONLY)?;
+        // gVisor lets any process stop this one, which would then start no command and keep no limit.
+        sys::repeat_signal(sys::SIGCONT, WAKE_INTERVAL_MS)?;
+    }
     let mut init = Init {
         slots: [Slot::Free; SLOTS],
         // SAFETY: zeroes are valid numbers.

@@ -7,7 +7,7 @@
 use core::sync::atomic::AtomicI32;
 
 use super::command::prefer_as_memory_victim;
-use super::confinement::confine;
+use super::confinement::{confine, shield_init};
 use super::job::{Job, leave_callers_group};
 use super::sandbox::give_up_network_powers;
 use super::supervisor::{Attachment, Will, supervise};
@@ -33,13 +33,15 @@ fn try_join(caller: Fd, sandbox: Option<(Fd, usize)>) -> Result {
         sys::prctl(sys::PR_SET_DUMPABLE, 0)?;
         give_up_network_powers()?;
         confine()?;
+        shield_init()?;
     }
     let signals = ChildSignals::with(u64::MAX)?;
     let supervisor = sys::fork(&AtomicI32::new(0))?;
     if supervisor == 0 {
         leave_callers_group()?;
         let let_go = |own| sys::close_all_but(caller, own);
-        supervise(caller, Attachment::Attached, (&Will::default(), None), let_go);
+        let will = Will { has_only_mark: sandbox.is_some().into(), ..Will::default() };
+        supervise(caller, Attachment::Attached, (&will, None), let_go);
     }
     let mut job = Job::new(supervisor, signals.0);
     loop {

@@ -9,7 +9,7 @@ use core::sync::atomic::Ordering::SeqCst;
 use core::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 
 use super::command::Command;
-use super::confinement::keep_mark;
+use super::confinement::{FLAG_SPEC_ALLOW, keep_mark};
 use super::process_tree::{Found, Killer, Process, mark_as};
 use super::sys::{self, Change, Child, ChildSignals, Fd, Pid, Polled, Result};
 use super::terminal::Terminal;
@@ -33,7 +33,7 @@ pub struct Will {
     /// The command's id, until its end is reported.
     pub command: AtomicI32,
     pub mark: AtomicU64,
-    /// The init sets this for a command that has no cgroup to be found by.
+    /// It is set for a command that has no cgroup to be found by.
     pub has_only_mark: AtomicBool,
 }
 
@@ -53,7 +53,8 @@ pub fn supervise(
         will.mark.store(command.mark(), SeqCst);
         mark_as(command.mark());
         if will.has_only_mark.load(SeqCst) {
-            let _ = keep_mark();
+            // gVisor refuses the flag.
+            let _ = keep_mark(if attachment == Attachment::Attached { FLAG_SPEC_ALLOW } else { 0 });
         }
         // Older releases of gVisor have no subreapers. Orphans are then known only by their mark.
         let _ = sys::prctl(sys::PR_SET_CHILD_SUBREAPER, 1);
@@ -80,10 +81,6 @@ pub fn supervise(
     let command = told.load(SeqCst);
     told.store(0, SeqCst);
     let _ = sys::changed_child(Some(command), 0);
-    if attachment == Attachment::Detached {
-        // gVisor lets a command stop the init, which would then start no other.
-        sys::kill(1, sys::SIGCONT);
-    }
     sys::exit(0)
 }
 

@@ -44,6 +44,7 @@ const MSG_DONTWAIT: usize = 0x40;
 const MSG_NOSIGNAL: usize = 0x4000;
 const MSG_CMSG_CLOEXEC: usize = 0x4000_0000;
 const SIGNAL_SET_BYTES: usize = 8;
+const CLOCK_MONOTONIC: usize = 1;
 
 /// Names each call's number on x86-64 and on AArch64.
 macro_rules! numbers {
@@ -96,6 +97,8 @@ numbers! {
     SYS_capset = 126, 91;
     SYS_prctl = 157, 167;
     SYS_getdents64 = 217, 61;
+    SYS_timer_create = 222, 107;
+    SYS_timer_settime = 223, 110;
     SYS_clock_gettime = 228, 113;
     SYS_exit_group = 231, 94;
     SYS_waitid = 247, 95;
@@ -213,10 +216,19 @@ pub fn set_soft_resident_limit(bytes: u64) -> Result {
 
 /// Since some moment in the past.
 pub fn milliseconds() -> u64 {
-    const CLOCK_MONOTONIC: usize = 1;
     let mut time = [0u64; 2];
     let _ = syscall!(SYS_clock_gettime, CLOCK_MONOTONIC, &raw mut time);
     time[0] * 1000 + time[1] / 1_000_000
+}
+
+/// Has the kernel send `signal` to this process again and again. No child inherits that.
+pub fn repeat_signal(signal: i32, milliseconds: u64) -> Result {
+    // In a `sigevent` the signal follows a value of 8 bytes, and zeroes ask for plain delivery.
+    let (mut event, mut timer) = ([0i32; 16], 0i32);
+    event[2] = signal;
+    syscall!(SYS_timer_create, CLOCK_MONOTONIC, &raw const event, &raw mut timer)?;
+    let times = [[milliseconds / 1000, milliseconds % 1000 * 1_000_000]; 2];
+    syscall!(SYS_timer_settime, timer, 0, &raw const times).map(drop)
 }
 
 pub fn prctl(option: usize, value: usize) -> Result {
