@@ -19,7 +19,10 @@ pub fn routes(mount_dir: PathBuf, credentials: Credentials) -> axum::Router {
         let Query(ForwardPort { lease, port }) = Query::try_from_uri(request.uri())
             .map_err(|cause| Error::invalid(format!("malformed query: {cause}")))?;
         let asked = StreamRequest::of(&mut request)?;
-        let port = tcp_stream(LeaseMount { lease, mount_dir }.connect_to_port(port).await?)?;
+        let mount = LeaseMount { lease, mount_dir };
+        let (socket, container) = mount.connect_to_port(port).await?;
+        let lives = async move { mount.confirm_container(&container).await };
+        let port = tcp_stream(socket)?.ending_only_if(lives);
         Ok(asked.accept(async move |server| _ = server.splice(port).await))
     };
     axum::Router::new().route(&format!("/v{NODE_VERSION}/{}", ForwardPort::TO_HOST), get(connect))

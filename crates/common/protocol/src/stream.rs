@@ -4,13 +4,19 @@
 //! as a node's death or a drop, is a failure, so no receiver takes a part for the whole. A stream buffers
 //! a few pieces at most, and then its sender waits.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::{Error, Result};
+use futures::future::BoxFuture;
 use tokio::sync::SetOnce;
+use tokio::time::timeout;
 
 /// The most that one message of a stream carries.
 pub const STREAM_PIECE_BYTES_MAX: usize = 64 << 10;
+/// For how long a slow reader may hold a stream that is over.
+pub const CLOSING_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Stream {
     pub sender: Box<dyn Sender>,
@@ -43,6 +49,11 @@ pub trait Receiver: Send {
 }
 
 impl Stream {
+    /// The end of what it receives is a failure, unless `check` succeeds after it.
+    pub fn ending_only_if(self, check: impl Future<Output = Result<()>> + Send + 'static) -> Self {
+        Self { receiver: Box::new(Checked(self.receiver, Some(Box::pin(check)))), ..self }
+    }
+
     /// Passes the bytes of each stream to the other, until both directions have ended or one fails.
     pub async fn splice(self, other: Self) -> Result<()> {
         self.splice_unless(other, std::future::pending()).await
@@ -74,17 +85,53 @@ impl Stream {
     }
 }
 
+struct Checked(Box<dyn Receiver>, Option<BoxFuture<'static, Result<()>>>);
+
+#[async_trait]
+impl Receiver for Checked {
+    async fn receive(&mut self) -> Result<Option<Bytes>> {
+        let data = self.0.receive().await?;
+        if let Some(check) = self.1.take_if(|_| data.is_none()) {
+            check.await?;
+        }
+        Ok(data)
+    }
+
+    async fn failure(&mut self) -> Error {
+        self.0.failure().await
+    }
+
+    async fn linger(&mut self) {
+        self.0.linger().await;
+    }
+}
+
 async fn pump(
     from: &mut dyn Receiver,
     to: &mut dyn Sender,
     done: &SetOnce<()>,
     opposite_done: &SetOnce<()>,
 ) -> Result<()> {
-    while let Some(data) = from.receive().await? {
-        to.send(data).await?;
-    }
-    to.finish().await?;
+    let sent = loop {
+        let Some(data) = from.receive().await? else { break to.finish().await };
+        if let Err(failure) = to.send(data).await {
+            break Err(failure);
+        }
+    };
     let _ = done.set(());
+    if sent.is_err() {
+        // A peer that takes no more may have answered first. Its caller may read only once it has sent all.
+        let discard = async {
+            while from.receive().await?.is_some() {}
+            Result::<()>::Err(from.failure().await)
+        };
+        tokio::select! {
+            biased;
+            _ = opposite_done.wait() => {}
+            _ = timeout(CLOSING_TIMEOUT, discard) => {}
+        }
+        return sent;
+    }
     // A peer that dies after its half-close would otherwise hold an idle stream open for ever.
     tokio::select! {
         biased;

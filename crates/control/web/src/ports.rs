@@ -15,7 +15,7 @@ use axum::response::Response;
 use axum::routing::get;
 use bytes::Bytes;
 use forklog_core::retry::retry;
-use forklog_core::{Error, LeaseId, Result};
+use forklog_core::{Error, LeaseId, Namespace, Result};
 use forklog_net::{Credentials, Refusal, StreamRequest, authorize};
 use forklog_protocol::api::ForwardPort;
 use forklog_protocol::node::FindHolder;
@@ -26,8 +26,10 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-/// Each takes two descriptors, and about half a mebibyte if both its directions are backed up.
+/// Each takes two descriptors. If it is backed up it takes half a mebibyte, and its sockets' buffers.
 const CONNECTIONS_MAX: usize = 2048;
+/// These come on top, for namespaces that have fewer than one lease may, so that none shuts out another.
+const KEPT_CONNECTIONS: usize = 512;
 const CONNECTIONS_PER_LEASE_MAX: usize = 64;
 /// An outage of the leader or the store that lasts longer breaks the connection.
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(30);
@@ -42,7 +44,35 @@ struct Ports {
 #[derive(Default)]
 struct Counts {
     all: usize,
+    by_namespace: HashMap<Namespace, usize>,
     by_lease: HashMap<LeaseId, usize>,
+}
+
+impl Counts {
+    /// Returns false if there is no room.
+    fn add(&mut self, lease: LeaseId) -> bool {
+        let namespace = lease.session.family.namespace();
+        let is_few = |count: Option<&usize>| count < Some(&CONNECTIONS_PER_LEASE_MAX);
+        let kept = if is_few(self.by_namespace.get(&namespace)) { KEPT_CONNECTIONS } else { 0 };
+        let has_room = self.all < CONNECTIONS_MAX + kept && is_few(self.by_lease.get(&lease));
+        if has_room {
+            self.all += 1;
+            *self.by_namespace.entry(namespace).or_default() += 1;
+            *self.by_lease.entry(lease).or_default() += 1;
+        }
+        has_room
+    }
+
+    fn remove(&mut self, lease: LeaseId) {
+        fn lower<K: Eq + std::hash::Hash>(counts: &mut HashMap<K, usize>, key: K) {
+            if let Some(count @ 2..) = counts.remove(&key) {
+                counts.insert(key, count - 1);
+            }
+        }
+        self.all -= 1;
+        lower(&mut self.by_namespace, lease.session.family.namespace());
+        lower(&mut self.by_lease, lease);
+    }
 }
 
 /// `calls` are the server's own, and `net` reaches its hosts.
@@ -104,18 +134,12 @@ enum Standing {
 
 impl Connection {
     fn count(ports: Arc<Ports>, call: ForwardPort, headers: HeaderMap) -> Result<Self> {
-        let mut open = ports.open.lock();
-        if open.all == CONNECTIONS_MAX
-            || open.by_lease.get(&call.lease) == Some(&CONNECTIONS_PER_LEASE_MAX)
-        {
+        if !ports.open.lock().add(call.lease) {
             return Err(Error::unavailable(format!(
                 "a server forwards at most {CONNECTIONS_MAX} connections, \
                  and {CONNECTIONS_PER_LEASE_MAX} to one lease"
             )));
         }
-        open.all += 1;
-        *open.by_lease.entry(call.lease).or_default() += 1;
-        drop(open);
         Ok(Self { ports, call, headers })
     }
 
@@ -151,11 +175,7 @@ impl Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        let (open, lease) = (&mut *self.ports.open.lock(), self.call.lease);
-        open.all -= 1;
-        if let Some(count @ 2..) = open.by_lease.remove(&lease) {
-            open.by_lease.insert(lease, count - 1);
-        }
+        self.ports.open.lock().remove(self.call.lease);
     }
 }
 

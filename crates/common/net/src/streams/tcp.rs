@@ -3,24 +3,59 @@
 use std::io;
 use std::net::Shutdown;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::{Buf, Bytes};
-use forklog_core::{Error, Result};
-use forklog_protocol::stream::{Receiver, STREAM_PIECE_BYTES_MAX, Sender, Stream};
-use socket2::SockRef;
+use forklog_core::{Error, ErrorKind, Result};
+use forklog_protocol::stream::{CLOSING_TIMEOUT, Receiver, STREAM_PIECE_BYTES_MAX, Sender, Stream};
+use rustix::ioctl::{Getter, Opcode, ioctl};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::Interest;
 use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+/// Only a probe tells a peer that has closed its socket from one that has ended its side.
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+const FLUSH_PAUSE: Duration = Duration::from_millis(10);
 
 /// Tokio's own halves would send a FIN when dropped, which would pass a failure off as the end.
-struct Half(Arc<TcpStream>);
+///
+/// The flag says that a write was told of a reset. The kernel tells it only once, and a read then finds
+/// what looks like the end.
+#[derive(Clone)]
+struct Half(Arc<TcpStream>, Arc<AtomicBool>);
 
 pub fn tcp_stream(socket: TcpStream) -> Result<Stream> {
     socket.set_nodelay(true).map_err(broken)?;
     // The connection is then reset even if this process is killed.
     SockRef::from(&socket).set_linger(Some(Duration::ZERO)).map_err(broken)?;
-    let socket = Arc::new(socket);
-    Ok(Stream { sender: Box::new(Half(socket.clone())), receiver: Box::new(Half(socket)) })
+    let probes = TcpKeepalive::new().with_time(PROBE_INTERVAL).with_interval(PROBE_INTERVAL);
+    SockRef::from(&socket).set_tcp_keepalive(&probes).map_err(broken)?;
+    let half = Half(Arc::new(socket), Arc::default());
+    Ok(Stream { sender: Box::new(half.clone()), receiver: Box::new(half) })
+}
+
+impl Half {
+    fn has_unsent(&self) -> bool {
+        const SIOCOUTQNSD: Opcode = 0x894b;
+        // SAFETY: that request writes one `int`.
+        let bytes = unsafe { ioctl(&*self.0, Getter::<SIOCOUTQNSD, std::ffi::c_int>::new()) };
+        // A socket that was reset keeps its count, but has no peer.
+        bytes.is_ok_and(|bytes| bytes > 0) && self.0.peer_addr().is_ok()
+    }
+
+    /// Returns once the kernel has sent all that it was given, which a reset would drop.
+    async fn flush(&mut self) {
+        while self.has_unsent() {
+            // The peer may read only once it has sent all.
+            if let Ok(Ok(None) | Err(_)) = timeout(FLUSH_PAUSE, self.receive()).await {
+                sleep(FLUSH_PAUSE).await;
+            }
+        }
+    }
 }
 
 #[async_trait]
@@ -30,7 +65,11 @@ impl Sender for Half {
             self.0.writable().await.map_err(broken)?;
             match self.0.try_write(&data) {
                 Err(cause) if cause.kind() == io::ErrorKind::WouldBlock => {}
-                written => data.advance(written.map_err(broken)?),
+                Err(cause) => {
+                    self.1.fetch_or(cause.kind() != io::ErrorKind::BrokenPipe, Relaxed);
+                    return Err(broken(cause));
+                }
+                Ok(len) => data.advance(len),
             }
         }
         Ok(())
@@ -41,8 +80,13 @@ impl Sender for Half {
     }
 
     async fn close(&mut self, outcome: &Result<()>) {
-        if outcome.is_ok() {
-            let _ = SockRef::from(&*self.0).set_linger(None);
+        match outcome {
+            Ok(()) => _ = SockRef::from(&*self.0).set_linger(None),
+            // A program has broken the connection, and what it had sent before still counts.
+            Err(Error { kind: ErrorKind::Interrupted, .. }) => {
+                let _ = timeout(CLOSING_TIMEOUT, self.flush()).await;
+            }
+            Err(_) => {}
         }
     }
 }
@@ -58,6 +102,11 @@ impl Receiver for Half {
                 read => return Ok((read.map_err(broken)? > 0).then(|| data.into())),
             }
         }
+    }
+
+    async fn failure(&mut self) -> Error {
+        let _ = self.0.ready(Interest::ERROR).await;
+        broken(io::ErrorKind::ConnectionReset.into())
     }
 }
 

@@ -2,14 +2,13 @@
 //! message is an error, as in a call's refusal.
 
 use std::fmt::Display;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use forklog_core::{Error, Result};
-use forklog_protocol::stream::{Receiver, STREAM_PIECE_BYTES_MAX, Sender, Stream};
+use forklog_protocol::stream::{CLOSING_TIMEOUT, Receiver, STREAM_PIECE_BYTES_MAX, Sender, Stream};
 use futures::stream::{SplitSink, SplitStream};
 use futures::{SinkExt, StreamExt};
 use hyper::header::{
@@ -29,8 +28,6 @@ use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 
 use crate::Refusal;
 
-/// For how long a slow reader may hold a stream that is over.
-const CLOSING_TIMEOUT: Duration = Duration::from_secs(30);
 /// Every open stream has this much, and a busy one grows it to a whole piece.
 const READ_BUFFER_BYTES: usize = 16 << 10;
 const VERSION: &str = "13";

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
+use std::net::Ipv4Addr;
 use std::os::fd::AsRawFd;
 use std::path::Path;
 
@@ -150,9 +151,13 @@ fn keep_tmp(root: &Path) -> io::Result<Mount> {
     Ok(spec::bind(KEPT_TMP, "/tmp", "rw"))
 }
 
+pub fn own_address(network: &Network) -> Ipv4Addr {
+    if *network == Network::None { [127, 0, 1, 1].into() } else { OWN_ADDRESS }
+}
+
 /// Images leave these to whoever runs them.
 fn name_service_files(network: &Network) -> io::Result<Vec<Mount>> {
-    let own = if *network == Network::None { [127, 0, 1, 1].into() } else { OWN_ADDRESS };
+    let own = own_address(network);
     let files = [
         ("hostname", format!("{HOSTNAME}\n")),
         ("hosts", format!("{STANDARD_HOSTS}{own}\t{HOSTNAME}\n")),

@@ -4,12 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File};
 use std::io;
+use std::net::Ipv4Addr;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -40,6 +41,7 @@ use crate::mount::{check_all_told, check_undamaged};
 use crate::process::ErrorLog;
 use crate::shim::metrics::Event;
 use crate::shim::process::Settings;
+use crate::shim::record::{Fact, Record};
 use crate::shim::running::terminal_size;
 
 const INIT: &str = "/tmp/init";
@@ -56,7 +58,7 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 const IMAGE_NAMES_MAX: usize = 64;
 
 /// Says that the host has given the lease an image, as the root for a workspace that is not one.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct UseImage {
     /// As the command names it.
     pub name: String,
@@ -79,6 +81,7 @@ pub struct Launch<'a> {
 }
 
 pub struct Containers {
+    pub record: Arc<Record>,
     settings: Settings,
     registry: Arc<File>,
     children: Children,
@@ -92,6 +95,8 @@ pub struct Containers {
     told_damage: Arc<AtomicU64>,
     /// What the next command must be told.
     loss: parking_lot::Mutex<Option<Error>>,
+    /// Whether there has ever been such a loss.
+    has_lost: AtomicBool,
     /// It is set once the session's working directory has been made.
     workdir: OnceCell<()>,
     /// It is set once the directories of the image's volumes have been made.
@@ -99,10 +104,11 @@ pub struct Containers {
 }
 
 impl Containers {
-    pub fn new(settings: Settings, registry: File) -> io::Result<Arc<Self>> {
+    pub fn new(settings: Settings, registry: File, record: Arc<Record>) -> io::Result<Arc<Self>> {
         let children = Children::watch()?;
         let (image, mounting_image, image_names, current, loss) = Default::default();
         Ok(Arc::new(Self {
+            record,
             settings,
             registry: registry.into(),
             children,
@@ -112,6 +118,7 @@ impl Containers {
             current,
             told_damage: Arc::default(),
             loss,
+            has_lost: AtomicBool::new(false),
             workdir: OnceCell::new(),
             volumes: OnceCell::new(),
         }))
@@ -134,6 +141,11 @@ impl Containers {
         self.layout().map(drop)
     }
 
+    /// The address that a container's host name stands for.
+    pub fn own_address(&self) -> Result<Ipv4Addr> {
+        Ok(bundle::own_address(&self.settings.container_limits()?.network))
+    }
+
     pub fn report(&self, event: &Event) {
         event.send(&self.registry);
     }
@@ -143,7 +155,30 @@ impl Containers {
         self.current.try_lock().ok()?.clone().filter(|container| container.is_alive())
     }
 
+    /// The last container to have started, which may have died.
+    pub async fn last(&self) -> Option<Arc<Container>> {
+        self.current.lock().await.clone()
+    }
+
     pub async fn use_image(self: Arc<Self>, call: UseImage) -> Result<Done> {
+        if !self.image_names.lock().contains(&call.name) {
+            self.take_image(call.clone()).await?;
+            self.record.note(&Fact::Image(call.into()))?;
+        }
+        Ok(Done {})
+    }
+
+    /// Carries on with the image of the lease's earlier shims, whose base may be gone by now.
+    pub async fn recall_image(self: &Arc<Self>) -> Result<()> {
+        for fact in &self.record.facts {
+            if let Fact::Image(image) = fact {
+                self.take_image((**image).clone()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn take_image(self: &Arc<Self>, call: UseImage) -> Result<()> {
         let (UseImage { name, config, volumes }, this) = (call, self.clone());
         blocking(move || this.mount_image(config, volumes)).await?;
         let names = &mut *self.image_names.lock();
@@ -151,7 +186,7 @@ impl Containers {
             names.truncate(IMAGE_NAMES_MAX - 1);
             names.push_front(name);
         }
-        Ok(Done {})
+        Ok(())
     }
 
     /// Blocks.
@@ -207,8 +242,8 @@ impl Containers {
         if let Some(container) = current.as_ref() {
             // This also reads the last counts of a dead one, for which its commands may yet ask.
             let (is_alive, loss) = container.untold_loss().await;
-            if loss.is_some() {
-                *self.loss.lock() = loss;
+            if let Some(loss) = loss {
+                self.note_loss(loss);
             }
             if is_alive {
                 return Ok(container.clone());
@@ -254,9 +289,10 @@ impl Containers {
             if !call.no_services {
                 self.make_volumes().await?;
             }
-            if cwd.is_none_or(|it| Path::new(it).is_relative()) {
-                let make = || self.make_directory(self.settings.start.startup.workdir.as_ref());
-                self.workdir.get_or_try_init(make).await?;
+            let workdir = self.settings.start.startup.workdir.as_ref();
+            let is_within = |cwd: &Path| workdir.is_some_and(|it| cwd.starts_with(it));
+            if cwd.map(Path::new).is_none_or(|it| it.is_relative() || is_within(it)) {
+                self.workdir.get_or_try_init(|| self.make_directory(workdir)).await?;
             }
             Ok((container, request))
         };
@@ -314,6 +350,12 @@ impl Containers {
 
     pub fn note_loss(&self, loss: Error) {
         *self.loss.lock() = Some(loss);
+        self.has_lost.store(true, Relaxed);
+    }
+
+    /// Whether the machine has ever failed the lease's processes.
+    pub async fn has_lost(&self) -> Result<bool> {
+        self.running().await.map(|_| self.has_lost.load(Relaxed))
     }
 
     /// Fails once after processes that earlier commands left were lost, since later ones rely on them.

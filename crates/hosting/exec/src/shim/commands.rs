@@ -267,9 +267,14 @@ impl Commands {
         table.by_key.insert(key, command.clone());
         table.running += 1;
         table.history.note_start(&call.command, command.clone());
-        let (this, run) = (self.clone(), command.clone());
+        self.containers.record.note_turn(&call.key);
+        let (this, run, name) = (self.clone(), command.clone(), call.key.clone());
         tokio::spawn(async move {
-            run.run(launched, &this.containers, || this.retire(key, &run)).await
+            let on_end = || {
+                this.containers.record.note_turn(&name);
+                this.retire(key, &run);
+            };
+            run.run(launched, &this.containers, on_end).await
         });
         Ok(command)
     }

@@ -15,11 +15,11 @@ pub(crate) mod metrics;
 mod pipes;
 mod ports;
 pub(crate) mod process;
+pub(crate) mod record;
 pub(crate) mod refusals;
 pub(crate) mod relay;
 pub(crate) mod running;
 mod services;
-pub(crate) mod spent_keys;
 pub(crate) mod streams;
 
 use std::time::Duration;

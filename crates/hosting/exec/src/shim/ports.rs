@@ -10,10 +10,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
-use forklog_protocol::Call;
 use forklog_protocol::api::{Done, ForwardPort};
+use forklog_protocol::{Call, call};
 use rustix::process::{PidfdFlags, pidfd_open};
 use rustix::thread::{ThreadNameSpaceType, move_into_thread_name_spaces};
+use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream, UnixStream};
 use tokio::time::{sleep, timeout};
@@ -27,6 +28,13 @@ use crate::registry::greeted;
 use crate::{LeaseMount, greeting};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+/// Asks whether the container to which a connection was made is still running.
+#[derive(Serialize, Deserialize)]
+pub struct ConfirmContainer {
+    instance: u64,
+}
+call!(ConfirmContainer => Done, "confirm-container", Json, Admin);
 
 /// The shim's side.
 pub struct Ports {
@@ -43,14 +51,21 @@ impl Ports {
         self.containers.check_is_reachable().map(|()| Done {})
     }
 
+    pub async fn confirm(self: Arc<Self>, call: ConfirmContainer) -> Result<Done> {
+        match self.containers.last().await.filter(|it| it.instance == call.instance) {
+            Some(container) if container.is_undisturbed().await => Ok(Done {}),
+            _ => Err(container_died()),
+        }
+    }
+
     /// The answer is a byte that says whether it succeeded, and then the socket or the error.
     pub async fn answer(self: Arc<Self>, call: &str, mut host: UnixStream) -> io::Result<()> {
         let connect = async { self.connect(ForwardPort::WIRE.decode(call.as_bytes())?).await };
         let is_slow = |_| Err(Error::unavailable("the container has not taken the connection yet"));
         match timeout(WAIT_MAX, connect).await.unwrap_or_else(is_slow) {
-            Ok(socket) => {
+            Ok((socket, instance)) => {
                 host.write_u8(true.into()).await?;
-                greeting::send(&host, &(), &[socket.as_fd()])
+                greeting::send(&host, &ConfirmContainer { instance }, &[socket.as_fd()])
             }
             Err(error) => {
                 host.write_u8(false.into()).await?;
@@ -59,7 +74,7 @@ impl Ports {
         }
     }
 
-    async fn connect(self: Arc<Self>, call: ForwardPort) -> Result<TcpStream> {
+    async fn connect(self: Arc<Self>, call: ForwardPort) -> Result<(TcpStream, u64)> {
         self.check(call)?;
         let (this, port) = (self.clone(), call.port);
         // A container's start must not be dropped halfway.
@@ -72,8 +87,8 @@ impl Ports {
         });
         let container = starting.await.map_err(|panic| Error::internal(panic.to_string()))??;
         loop {
-            match connect_within(&container, port).await {
-                Ok(Some(socket)) => return Ok(socket),
+            match connect_within(&container, self.containers.own_address()?, port).await {
+                Ok(Some(socket)) => return Ok((socket, container.instance)),
                 Ok(None) if self.services.are_starting() => sleep(RETRY_PAUSE).await,
                 Ok(None) => {
                     let message = format!("nothing listens on port {port} of the container");
@@ -88,19 +103,26 @@ impl Ports {
     }
 }
 
-/// A program that listens on `localhost` may have chosen either address.
-async fn connect_within(container: &Container, port: u16) -> io::Result<Option<TcpStream>> {
+/// A program that listens on `localhost` may have chosen either address, and one that listens on its
+/// host's name has `own`.
+async fn connect_within(
+    container: &Container,
+    own: Ipv4Addr,
+    port: u16,
+) -> io::Result<Option<TcpStream>> {
     let init = pidfd_open(container.process, PidfdFlags::empty())?;
     // A dead one's id may have gone to a process that is in the machine's own network.
     if !container.is_alive() {
         return Err(io::Error::other("the container has died"));
     }
-    let (v4, v6) = in_new_thread(|| {
+    let (v4, v6, named) = in_new_thread(|| {
         move_into_thread_name_spaces(init.as_fd(), ThreadNameSpaceType::NETWORK)?;
-        Ok((TcpSocket::new_v4()?, TcpSocket::new_v6().ok()))
+        Ok((TcpSocket::new_v4()?, TcpSocket::new_v6().ok(), TcpSocket::new_v4()?))
     })?;
     let v6 = v6.map(|socket| (socket, IpAddr::from(Ipv6Addr::LOCALHOST)));
-    for (socket, address) in [(v4, Ipv4Addr::LOCALHOST.into())].into_iter().chain(v6) {
+    for (socket, address) in
+        [(v4, Ipv4Addr::LOCALHOST.into())].into_iter().chain(v6).chain([(named, own.into())])
+    {
         match socket.connect((address, port).into()).await {
             // A socket that happens to be given the very port that it calls connects to itself.
             Ok(socket) if socket.local_addr()?.port() == port => {}
@@ -115,7 +137,7 @@ async fn connect_within(container: &Container, port: u16) -> io::Result<Option<T
 
 impl LeaseMount {
     /// The host's side. The call `forward` must have come first, since that starts the shim.
-    pub async fn connect_to_port(&self, port: u16) -> Result<TcpStream> {
+    pub async fn connect_to_port(&self, port: u16) -> Result<(TcpStream, ConfirmContainer)> {
         let call = ForwardPort::WIRE.encode(&ForwardPort { lease: self.lease, port });
         let ask = async {
             let mut shim = relay::call_shim(self, ForwardPort::TO_HOST, &call).await?;
@@ -124,11 +146,23 @@ impl LeaseMount {
                 shim.read_to_end(&mut error).await?;
                 return Ok(Err(serde_json::from_slice(&error)?));
             }
-            let ((), socket) = greeted(&shim).await?;
-            TcpStream::from_std(socket.into()).map(Ok)
+            let (container, socket) = greeted(&shim).await?;
+            TcpStream::from_std(socket.into()).map(|socket| Ok((socket, container)))
         };
         ask.await.map_err(|cause| {
             Error::unavailable(format!("cannot reach the shim of {}: {cause}", self.lease))
         })?
     }
+
+    /// The kernel closes a killed process's connections in the ordinary way, so an end counts only
+    /// if this succeeds after it.
+    pub async fn confirm_container(&self, call: &ConfirmContainer) -> Result<()> {
+        let body = ConfirmContainer::WIRE.encode(call);
+        let answer = relay::ask_running_shim(self, ConfirmContainer::NAME, &body).await;
+        answer.map_err(|_| container_died())?.map(drop)
+    }
+}
+
+fn container_died() -> Error {
+    Error::unavailable("the container has died under the connection")
 }

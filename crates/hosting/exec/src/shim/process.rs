@@ -28,8 +28,8 @@ use tokio::net::UnixStream;
 use super::commands::Commands;
 use super::files::Files;
 use super::ports::Ports;
+use super::record::Record;
 use super::services::Services;
-use super::spent_keys::SpentKeys;
 use crate::container::bundle::{COVERED_PATHS, WORKSPACE};
 use crate::container::lifecycle::Containers;
 use crate::container::limits::ContainerLimits;
@@ -110,7 +110,7 @@ struct Shim {
     listener: UnixListener,
     registry: File,
     host: OwnedFd,
-    keys: Arc<SpentKeys>,
+    record: Arc<Record>,
 }
 
 impl Shim {
@@ -132,7 +132,7 @@ impl Shim {
         // The socket gets its name once it listens, so one that refuses a call is a dead shim's.
         let unnamed = format!("{SOCKET}-{}", rand::random::<u64>());
         let listener = listen(&address(&registration, &unnamed))?;
-        let Some(keys) = SpentKeys::take_over(&registration, &unnamed)? else {
+        let Some(record) = Record::take_over(&registration, &unnamed)? else {
             return std::fs::remove_file(address(&registration, &unnamed)).map(|()| None);
         };
         listener.set_nonblocking(true)?;
@@ -142,23 +142,27 @@ impl Shim {
             listener,
             registry,
             host: host.process,
-            keys: keys.into(),
+            record: record.into(),
         }))
     }
 
     async fn serve(self) -> io::Result<()> {
-        let Self { settings, workspace, listener, registry, host, keys } = self;
+        let Self { settings, workspace, listener, registry, host, record } = self;
         let (listener, lease) = (tokio::net::UnixListener::from_std(listener)?, settings.lease);
         let mut router = Router::default();
         let root = if settings.image.is_some() { Path::new("/") } else { &settings.fixed_path };
         let runtime = settings.runtime.as_ref().filter(|_| settings.image.is_some());
         let covered = runtime.map_or_else(Vec::new, |_| COVERED_PATHS.to_vec());
         Files::new(workspace, root.to_owned(), covered).register(&mut router);
-        let containers = Containers::new(settings, registry.try_clone()?)?;
+        let containers = Containers::new(settings, registry.try_clone()?, record.clone())?;
+        // If this fails, the next call starts another shim.
+        containers.recall_image().await.map_err(io::Error::other)?;
         let services = Services::new(containers.clone());
         Commands::new(containers.clone(), services.clone()).register(&mut router);
         let ports = Arc::new(Ports { containers: containers.clone(), services: services.clone() });
         router.on(move |call| services.clone().answer(call));
+        let checker = ports.clone();
+        router.on(move |call| checker.clone().confirm(call));
         let checker = ports.clone();
         router.on(move |call| std::future::ready(checker.check(call)));
 
@@ -170,7 +174,7 @@ impl Shim {
                     continue;
                 };
                 let _ = greeting::send(&caller, &NODE_VERSION, &[own.as_fd()]);
-                tokio::spawn(answer(router.clone(), keys.clone(), ports.clone(), caller));
+                tokio::spawn(answer(router.clone(), record.clone(), ports.clone(), caller));
             }
         };
         tokio::select! {
@@ -185,7 +189,7 @@ impl Shim {
 /// A call is its name, a line break and its JSON. The host has checked the caller's rights.
 async fn answer(
     router: Arc<Router>,
-    keys: Arc<SpentKeys>,
+    record: Arc<Record>,
     ports: Arc<Ports>,
     mut host: UnixStream,
 ) -> io::Result<()> {
@@ -201,7 +205,7 @@ async fn answer(
     let incoming = Incoming { caller: Caller::Admin, name, body: body.as_bytes() };
     let reply: Result<_> = tokio::select! {
         biased;
-        reply = async { keys.admit(name, body)?; router.answer(incoming).await } => reply,
+        reply = async { record.admit(name, body)?; router.answer(incoming).await } => reply,
         // An answer that nobody gets must not count as sent.
         Ok(()) = hung_up(&host) => return Ok(()),
     };

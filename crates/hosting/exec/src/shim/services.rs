@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use super::WAIT_MAX;
 use super::pipes::{Reader, Writer};
+use super::record::Fact;
 use super::running::give_streams;
 use crate::clock::{Limits, Streams};
 use crate::container::bundle::WORKSPACE;
@@ -53,6 +54,8 @@ enum Phase {
     /// Nothing has acted on the session's files or on its container yet, so a failure is their own.
     OnTrial,
     InUse,
+    /// They were started by a shim that has been killed, and all that it knew of them is gone.
+    Lost,
 }
 
 #[derive(Default)]
@@ -92,9 +95,10 @@ impl States {
 
 impl Services {
     pub fn new(containers: Arc<Containers>) -> Arc<Self> {
+        let are_lost = containers.record.facts.iter().any(|it| matches!(it, Fact::ServicesStarted));
         Arc::new(Self {
             containers,
-            phase: Mutex::new(Phase::NotStarted),
+            phase: Mutex::new(if are_lost { Phase::Lost } else { Phase::NotStarted }),
             start: OnceLock::new(),
             states: watch::Sender::default(),
         })
@@ -109,7 +113,13 @@ impl Services {
                 self.await_early_failure().await;
             }
         }
-        if let Some(failure) = self.states.borrow().failure().filter(|_| *phase == Phase::OnTrial) {
+        if *phase != Phase::OnTrial {
+            return Ok(());
+        }
+        let failure = self.states.borrow().failure();
+        if let Some(failure) = failure
+            && !self.containers.has_lost().await?
+        {
             return Err(Error::invalid(failure).with_hint(
                 "`exec --no-services` runs a command all the same, \
                  and `fork --service` replaces the service",
@@ -131,6 +141,12 @@ impl Services {
         let starting = tokio::spawn(async move {
             let phase = &mut *this.phase.lock().await;
             match this.start.get() {
+                None if *phase == Phase::Lost => {
+                    let lost = "the lease's shim was killed, and its services with it";
+                    return Err(
+                        Error::interrupted(lost).with_hint("pause and resume to start them")
+                    );
+                }
                 None => *phase = this.start_all(changes).await?,
                 Some((_, first)) if changes.is_empty() || changes == *first => {}
                 Some(_) => {
@@ -172,6 +188,7 @@ impl Services {
         }
         if !planned.is_empty() {
             let _ = spawn_blocking(|| take_in_stores(WORKSPACE.as_ref())).await;
+            containers.record.note(&Fact::ServicesStarted)?;
         }
         for (name, (container, request), service) in planned {
             self.update(name, |_| {});
@@ -188,9 +205,12 @@ impl Services {
                 }
             }
         }
+        // A caller who brings services of its own has made the files ready for them.
+        let is_as_given = !containers.record.has_acted() || !changes.services.is_empty();
+        let is_on_trial = containers.session_start().is_first && is_as_given;
         self.start.get_or_init(|| (Instant::now(), changes));
         self.states.send_modify(|states| states.revision += 1);
-        Ok(if containers.session_start().is_first { Phase::OnTrial } else { Phase::InUse })
+        Ok(if is_on_trial { Phase::OnTrial } else { Phase::InUse })
     }
 
     /// No command may be scored as though the task had kept a service from starting, if it had not.
