@@ -1,7 +1,7 @@
 //! `put` and `get`: files in and out of a mounted workspace, from any machine.
 
 use std::fmt::Display;
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io::{self, Read, Seek, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
@@ -89,38 +89,31 @@ struct Upload {
 impl Upload {
     async fn run(mut self, source: PathBuf, destination: PathBuf) -> Result<u64> {
         let top = source.metadata().map_err(unusable(&source))?;
-        let mut last = Vec::new();
+        let (found, mut last) = (walk(source, destination.clone(), top.clone())?, Vec::new());
         if top.is_dir() && top.mode() & PERMISSION_BITS != DIRECTORY_MODE {
             last.extend(self.make_top(&destination, top.mode() & PERMISSION_BITS).await?);
         }
-        // The order is fixed, so that the same key sends the same batches.
-        let (mut pending, mut dirs) = (vec![(source, destination, top)], Vec::new());
-        while let Some((source, destination, status)) = pending.pop() {
+        let mut dirs = Vec::new();
+        for (source, destination, status) in found {
             let mode = Some(status.mode() & PERMISSION_BITS);
             if status.is_symlink() {
                 let target = fs::read_link(&source).map_err(unusable(&source))?;
                 self.add(entry(&destination, PutKind::Symlink, target.as_os_str().as_bytes()))
                     .await?;
             } else if status.is_dir() {
-                for name in names_in(&source).map_err(unusable(&source))? {
-                    let child = source.join(&name);
-                    let status = child.symlink_metadata().map_err(unusable(&child))?;
-                    pending.push((child, destination.join(name), status));
-                }
                 // The top may be the workspace's root or its `/tmp`, whose mode should stay.
                 let mode = mode.filter(|_| !dirs.is_empty());
                 let dir = entry(&destination, PutKind::Directory, &[]);
-                // It goes before its files, so that they do not follow a link that has its name.
-                self.add(dir.clone()).await?;
+                // It goes before its files, so that they do not follow a link that has its name,
+                // and so that no user sees them who may not.
+                self.add(PutFile { mode: mode.map(|it| it | OWNERS_BITS), ..dir.clone() }).await?;
                 dirs.push(PutFile { mode, ..dir });
-            } else if status.is_file() || dirs.is_empty() {
-                self.add_file(&source, &destination, mode.filter(|_| status.is_file())).await?;
             } else {
-                return Err(Error::invalid(format!("{} is a special file", source.display())));
+                self.add_file(&source, &destination, mode.filter(|_| status.is_file())).await?;
             }
         }
-        // Modes come last, since one may forbid the writes.
-        for dir in dirs.into_iter().rev().filter(|dir| dir.mode.is_some()) {
+        let forbids_writes = |dir: &PutFile| dir.mode.is_some_and(|it| it | OWNERS_BITS != it);
+        for dir in dirs.into_iter().rev().filter(forbids_writes) {
             self.add(dir).await?;
         }
         self.send(LAST_CALL).await?;
@@ -198,6 +191,29 @@ impl Upload {
         (self.batches, self.batch_bytes) = (number + 1, 0);
         self.send_part(format!("{number}{mark}"), files).await
     }
+}
+
+/// Lists all before any is sent, so that a special file leaves nothing half done. The order is fixed, so
+/// that the same key sends the same batches.
+fn walk(
+    source: PathBuf,
+    destination: PathBuf,
+    top: Metadata,
+) -> Result<Vec<(PathBuf, PathBuf, Metadata)>> {
+    let (mut pending, mut found) = (vec![(source, destination, top)], Vec::new());
+    while let Some((source, destination, status)) = pending.pop() {
+        if status.is_dir() {
+            for name in names_in(&source).map_err(unusable(&source))? {
+                let child = source.join(&name);
+                let status = child.symlink_metadata().map_err(unusable(&child))?;
+                pending.push((child, destination.join(name), status));
+            }
+        } else if !(status.is_file() || status.is_symlink() || found.is_empty()) {
+            return Err(Error::invalid(format!("{} is a special file", source.display())));
+        }
+        found.push((source, destination, status));
+    }
+    Ok(found)
 }
 
 /// Only the last piece shows that they are all of one version, so `file` gets none before then.

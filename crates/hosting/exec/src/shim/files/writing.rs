@@ -153,7 +153,11 @@ impl DonePuts {
             let name = shorten(blake3::hash(&path));
             let begun = unfinished.filter(|it| it.0 == name).map(|it| it.1);
             let written = writer.write(&path, file, &data, begun, goes_on);
-            let begun = written.map_err(|cause| refusal("write", &file.path, &cause))?;
+            // Whatever is missing is made, so only a program of the lease can have taken it away.
+            let begun = written.map_err(|cause| match refusal("write", &file.path, &cause) {
+                Error { kind: ErrorKind::NotFound, message, .. } => Error::invalid(message),
+                refusal => refusal,
+            })?;
             let may_go_on = goes_on || data.len() >= PIECE_BYTES_MAX;
             unfinished = begun.filter(|_| may_go_on).map(|begun| (name, begun));
         }
