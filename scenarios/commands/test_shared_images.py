@@ -1,7 +1,8 @@
-"""An `--image` is one lazy mount that a host's leases share."""
+"""An `--image` is a lazy mount, and the leases that name the same one do not hold each other up."""
 
 import hashlib
 import os
+import re
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
@@ -14,7 +15,6 @@ from harness import (
     Request,
     Scene,
     eventually,
-    known_issue,
     promise,
 )
 from harness.processes import Marked
@@ -88,11 +88,6 @@ def test_a_wait_in_an_image_is_excused_and_outlasts_an_upgrade(scene: Scene) -> 
     promise(cluster.exec(cluster.resume(), "md5sum /data", flag).out.startswith(digest))
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A command that sleeps can outlast its time limit and be scored, while another lease on"
-    " its host waits for the store in the same `--image`.",
-)
 def test_a_siblings_wait_in_an_image_extends_no_time_limit(scene: Scene) -> None:
     cluster, proxy = scene.up_behind_proxy("--runtime=runc")
     image, mark, _ = image_with_data(scene, cluster)
@@ -106,11 +101,6 @@ def test_a_siblings_wait_in_an_image_extends_no_time_limit(scene: Scene) -> None
     promise(done.code == 124, done)
 
 
-@known_issue(
-    harm="crash or hang",
-    text="Of two processes that wait for the store in one lookup of an `--image`, the second"
-    " cannot be killed until the first is answered, and so outlives the pause of its lease.",
-)
 def test_a_siblings_lookup_in_an_image_keeps_no_process_alive(scene: Scene) -> None:
     cluster, proxy = scene.up_behind_proxy("--runtime=runc")
     # Long targets spread the inodes over more blocks than a container's start fetches.
@@ -125,11 +115,10 @@ def test_a_siblings_lookup_in_an_image_keeps_no_process_alive(scene: Scene) -> N
         assert caller.stdout and caller.stdout.readline()
         probes.append((caller, Path(f"/proc/{probe.pids()[0]}")))
     proxy.rule, _, _ = holding(scene, b"")
-    for (caller, process), place in zip(
-        probes * TRIGGER, ["request_wait", "d_alloc_par"], strict=False
-    ):
+    places = "request_wait|d_alloc_par"
+    for caller, process in probes * TRIGGER:
         assert caller.stdin
         os.write(caller.stdin.fileno(), b"\n")
-        eventually(lambda: place in (process / "stack").read_text())  # noqa: B023
+        eventually(lambda: re.search(places, (process / "stack").read_text()))  # noqa: B023
     cluster.call("pause", mounts[1].lease)
     promise(not probe.pids())

@@ -3,7 +3,7 @@
 //! | module | its job |
 //! |---|---|
 //! | `mounter`, `mount`, `blanks`, `handover` | making a mount, carrying it through an upgrade, and removing it |
-//! | `lower` | the read-only mount of a base that leases share |
+//! | `lower` | the read-only mount of a lease's `--image` |
 //! | `attach` | a mount's place in the machine: its directory, its loop device and the mount table |
 //! | `fuse` | the kernel's messages, and the device that carries them |
 //! | `connection` | serving one mount's requests |

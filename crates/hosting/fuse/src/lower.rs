@@ -1,13 +1,13 @@
-//! A *lower*: one read-only mount of a base, which a host's leases share under their overlays.
+//! A *lower*: a read-only mount of a base, which a lease has under its overlay.
 //!
-//! It fetches lazily and checks each chunk's hash, as a lease's mount does, and the kernel keeps one
-//! copy of its pages for all. It is in no mount table: each user is given a mount of its own for the
-//! same superblock. So nobody can reach it by a path, and a dead host leaves nothing to clear.
+//! It fetches lazily and checks each chunk's hash, as a lease's mount does. It is in no mount table: the
+//! lease's shim is given a mount of its own for the same superblock. So nobody can reach it by a path,
+//! and a dead host leaves nothing to clear.
 //!
-//! The kernel does not say for whom it reads a shared page. So whatever a lower waits for, and any
-//! damage that it meets, counts for every lease that uses it.
+//! The kernel does not say for whom it reads a page, so leases that shared a lower would share its waits
+//! and its damage. Only those that a host of 0.6 has handed over still do.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -30,10 +30,6 @@ use crate::fuse::Device;
 use crate::handover::{inherit, inherit_path};
 use crate::mount::{blocking, check_descriptors, failed};
 
-/// How many lowers keep their cached pages after their last lease has ended.
-const UNUSED_MAX: usize = 4;
-
-/// Namespaces share no lower, since its cache would show one what another has read.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Key {
     namespace: Namespace,
@@ -45,7 +41,7 @@ struct Lower {
     files: Workspace,
     connection: Arc<Connection>,
     reader: Reader,
-    /// A mount that keeps the superblock, and so the kernel's caches, while no lease has one.
+    /// A mount that keeps the superblock, while the lease has no shim.
     anchor: OwnedFd,
     /// The count of its errors for damage when the last hand-over began.
     damage_handed_over: AtomicU64,
@@ -178,15 +174,17 @@ pub struct Lowers {
 
 #[derive(Default)]
 struct State {
-    /// The one that was last asked for comes first.
-    all: VecDeque<Arc<Lower>>,
+    all: Vec<Arc<Lower>>,
     uses: HashMap<LeaseId, Use>,
     is_frozen: bool,
 }
 
 impl State {
-    fn leases_of(&self, key: Key) -> impl Iterator<Item = LeaseId> {
-        self.uses.iter().filter(move |(_, it)| it.lower.key == key).map(|(lease, _)| *lease)
+    fn leases_of(&self, lower: &Arc<Lower>) -> impl Iterator<Item = LeaseId> {
+        self.uses
+            .iter()
+            .filter(move |(_, it)| Arc::ptr_eq(&it.lower, lower))
+            .map(|(lease, _)| *lease)
     }
 }
 
@@ -195,7 +193,7 @@ impl Lowers {
         Arc::new(Self { context, state: Mutex::default() })
     }
 
-    /// Gives a lease the lower of the base with this `root` until its `workspace` ends. The lease's
+    /// Gives a lease a lower of the base with this `root` until its `workspace` ends. The lease's
     /// family must have pinned the base. It returns false if the lease has another lower. Blocks.
     pub fn give(
         self: &Arc<Self>,
@@ -212,10 +210,8 @@ impl Lowers {
         if state.is_frozen {
             return Err(Error::unavailable("the host is being upgraded"));
         }
-        let found =
-            state.all.iter().position(|it| it.key == key).and_then(|at| state.all.remove(at));
-        let lower = found.map_or_else(|| Lower::new(&self.context, chunks, key), Ok)?;
-        state.all.push_front(lower.clone());
+        let lower = Lower::new(&self.context, chunks, key)?;
+        state.all.push(lower.clone());
         self.follow(lease, workspace, &lower);
         state.uses.insert(lease, Use::new(lower));
         Ok(true)
@@ -236,7 +232,7 @@ impl Lowers {
             let leases = std::mem::take(&mut frozen.leases);
             let lower = Lower::adopt(&self.context, chunks, frozen)?;
             state.uses.extend(leases.into_iter().map(|lease| (lease, Use::new(lower.clone()))));
-            state.all.push_back(lower);
+            state.all.push(lower);
         }
         Ok(())
     }
@@ -270,9 +266,7 @@ impl Lowers {
         let all = {
             let state = &mut *self.state.lock();
             state.is_frozen = true;
-            Vec::from_iter(
-                state.all.iter().map(|it| (it.clone(), state.leases_of(it.key).collect())),
-            )
+            Vec::from_iter(state.all.iter().map(|it| (it.clone(), state.leases_of(it).collect())))
         };
         let mut frozen = Vec::new();
         for (lower, leases) in all {
@@ -291,13 +285,12 @@ impl Lowers {
         let evicted = {
             let state = &mut *self.state.lock();
             state.uses.remove(&lease);
-            let is_unused = |at: &usize| state.leases_of(state.all[*at].key).next().is_none();
-            let unused = Vec::from_iter((0..state.all.len()).filter(is_unused));
             // A successor has been promised the descriptors of all that are frozen.
-            let kept = if state.is_frozen { unused.len() } else { UNUSED_MAX };
-            Vec::from_iter(
-                unused.into_iter().skip(kept).rev().filter_map(|at| state.all.remove(at)),
-            )
+            let all = std::mem::take(&mut state.all).into_iter();
+            let (kept, unused): (_, Vec<_>) =
+                all.partition(|it| state.is_frozen || state.leases_of(it).next().is_some());
+            state.all = kept;
+            unused
         };
         // The last reference to a superblock frees all that the kernel has cached of it.
         blocking(move || drop(evicted)).await;
