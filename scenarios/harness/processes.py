@@ -1,8 +1,15 @@
 """Finds the processes of a test's own command among the machine's."""
 
+import os
+import selectors
+import signal
+import socket
+import struct
 import subprocess
 import uuid
 from pathlib import Path
+
+from rig import PATIENCE
 
 from .cluster import Cluster, Mount
 
@@ -33,3 +40,27 @@ def shim_of(cluster: Cluster, mount: Mount) -> int:
     shim = line_to_shim(probe.pids()[0])[-1]
     caller.communicate()
     return shim
+
+
+def listening_shim(mount: Mount) -> int:
+    """As `shim_of`, but it runs no command, and works under gVisor too."""
+    # The whole path may be too long for a socket's address.
+    path = os.open(mount.path.parents[1] / ".sandboxes" / mount.lease / "shim", os.O_PATH)
+    with socket.socket(socket.AF_UNIX) as own:
+        own.connect(f"/proc/self/fd/{path}")
+        os.close(path)
+        return struct.unpack("3i", own.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
+
+
+def child_of(parent: int, start: str) -> int:
+    """The one whose command line has this start."""
+    return int(subprocess.check_output(["pgrep", f"--parent={parent}", "-f", f"^{start}"]))
+
+
+def kill_and_await(pid: int) -> None:
+    process = os.pidfd_open(pid)
+    os.kill(pid, signal.SIGKILL)
+    with selectors.DefaultSelector() as exits:
+        exits.register(process, selectors.EVENT_READ)
+        assert exits.select(PATIENCE)
+    os.close(process)

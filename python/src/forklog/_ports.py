@@ -9,6 +9,8 @@ import ipaddress
 import json
 import socket
 import struct
+import sys
+from collections.abc import AsyncIterator
 from typing import Self
 
 import aiohttp
@@ -22,6 +24,11 @@ CONFIRM_INTERVAL = 2.0
 CONNECTIONS_MAX = 256
 # Keeps a process that is out of descriptors from spinning.
 ACCEPT_PAUSE = 0.05
+# Only a probe tells a caller that has closed its socket from one that has ended its side.
+PROBE_INTERVAL = 5
+KEEP_IDLE: int = getattr(socket, "TCP_KEEPALIVE" if sys.platform == "darwin" else "TCP_KEEPIDLE")
+# A server that has sent a ping, and then nothing for this long, is frozen.
+SILENCE_MAX = 30.0
 
 
 class AsyncForward:
@@ -95,6 +102,9 @@ class AsyncForward:
         try:
             _reset_at_close(local, True)
             local.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            local.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            for option in KEEP_IDLE, socket.TCP_KEEPINTVL:
+                local.setsockopt(socket.IPPROTO_TCP, option, PROBE_INTERVAL)
             async with self._servers.stream("forward", self._target) as remote:
                 await _splice(local, remote)
                 _reset_at_close(local, False)
@@ -128,9 +138,12 @@ async def _splice(local: socket.socket, remote: aiohttp.ClientWebSocketResponse)
             # Neither call gives the loop a turn for as long as both sockets keep up.
             await asyncio.sleep(0)
         await remote.send_bytes(b"")
+        while not (await asyncio.wait(directions[1:], timeout=PROBE_INTERVAL))[0]:
+            if local.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+                raise ConnectionResetError
 
     async def receive() -> None:
-        while data := await _next_piece(remote):
+        async for data in _pieces(remote):
             await loop.sock_sendall(local, data)
         local.shutdown(socket.SHUT_WR)
 
@@ -143,13 +156,23 @@ async def _splice(local: socket.socket, remote: aiohttp.ClientWebSocketResponse)
         await asyncio.gather(*directions, return_exceptions=True)
 
 
-async def _next_piece(remote: aiohttp.ClientWebSocketResponse) -> bytes:
-    message = await remote.receive()
-    if message.type is aiohttp.WSMsgType.BINARY:
-        return bytes(message.data)
-    if message.type is aiohttp.WSMsgType.TEXT:
-        raise from_json(json.loads(message.data)["error"])
-    raise Unavailable("the stream was cut off")
+async def _pieces(remote: aiohttp.ClientWebSocketResponse) -> AsyncIterator[bytes]:
+    patience = None
+    while True:
+        try:
+            message = await remote.receive(patience)
+        except TimeoutError:
+            raise Unavailable("the stream was cut off: its server is silent") from None
+        if message.type is aiohttp.WSMsgType.PING:
+            patience = SILENCE_MAX
+        elif message.type is aiohttp.WSMsgType.TEXT:
+            raise from_json(json.loads(message.data)["error"])
+        elif message.type is not aiohttp.WSMsgType.BINARY:
+            raise Unavailable("the stream was cut off")
+        elif message.data:
+            yield bytes(message.data)
+        else:
+            return
 
 
 def _reset_at_close(connection: socket.socket, is_so: bool) -> None:

@@ -246,7 +246,9 @@ class Servers:
         async def attempt(url: str) -> aiohttp.ClientWebSocketResponse:
             headers = {"authorization": f"Bearer {self._endpoint.token.current()}"}
             try:
-                return await session.ws_connect(f"{url}/v1/{name}", params=query, headers=headers)
+                return await session.ws_connect(
+                    f"{url}/v1/{name}", params=query, headers=headers, autoping=False
+                )
             except aiohttp.ClientError as failure:
                 raise Unavailable(f"cannot reach {url}: {failure}") from None
 

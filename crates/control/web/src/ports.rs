@@ -246,3 +246,21 @@ impl Receiver for Guarded<Box<dyn Receiver>> {
         self.0.linger().await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_namespace_cannot_take_every_place() {
+        let lease = |namespace: u64, number: usize| -> LeaseId {
+            format!("l-0-{:x}-{number}-1", namespace << 48).parse().unwrap()
+        };
+        let mut counts = Counts::default();
+        let mut fill =
+            |namespace| (0..9999).filter(|it| counts.add(lease(namespace, it % 99))).count();
+        assert_eq!([fill(1), fill(2)], [CONNECTIONS_MAX, CONNECTIONS_PER_LEASE_MAX]);
+        counts.remove(lease(2, 0));
+        assert!(!counts.add(lease(1, 0)) && counts.add(lease(2, 0)));
+    }
+}

@@ -99,6 +99,9 @@ impl Receiver for Half {
             let mut data = Vec::with_capacity(STREAM_PIECE_BYTES_MAX);
             match self.0.try_read_buf(&mut data) {
                 Err(cause) if cause.kind() == io::ErrorKind::WouldBlock => {}
+                Ok(0) if self.1.load(Relaxed) => {
+                    return Err(broken(io::ErrorKind::ConnectionReset.into()));
+                }
                 read => return Ok((read.map_err(broken)? > 0).then(|| data.into())),
             }
         }

@@ -1,12 +1,16 @@
 //! A WebSocket as a stream. Binary messages carry the bytes, and an empty one ends its direction. A text
-//! message is an error, as in a call's refusal.
+//! message is an error, as in a call's refusal. The end that has accepted it sends pings, since the kernel
+//! keeps a frozen process's connections open.
 
 use std::fmt::Display;
+use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use forklog_core::retry::FOREVER;
 use forklog_core::{Error, Result};
 use forklog_protocol::stream::{CLOSING_TIMEOUT, Receiver, STREAM_PIECE_BYTES_MAX, Sender, Stream};
 use futures::stream::{SplitSink, SplitStream};
@@ -19,7 +23,9 @@ use hyper::upgrade::{OnUpgrade, Upgraded};
 use hyper::{Request, StatusCode};
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::time::timeout;
+use tokio::sync::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::handshake::client::generate_key;
@@ -30,6 +36,8 @@ use crate::Refusal;
 
 /// Every open stream has this much, and a busy one grows it to a whole piece.
 const READ_BUFFER_BYTES: usize = 16 << 10;
+const PING_INTERVAL: Duration = Duration::from_secs(5);
+const SILENCE_MAX: Duration = Duration::from_secs(30);
 const VERSION: &str = "13";
 
 type Socket = WebSocketStream<TokioIo<Upgraded>>;
@@ -109,50 +117,76 @@ async fn stream_of(connection: Upgraded, role: Role) -> Stream {
         .max_frame_size(Some(STREAM_PIECE_BYTES_MAX));
     let socket = Socket::from_raw_socket(TokioIo::new(connection), role, Some(config)).await;
     let (sink, messages) = socket.split();
-    Stream { sender: Box::new(Outgoing(sink)), receiver: Box::new(Arriving(messages)) }
+    let (sink, mut pings) = (Arc::new(Mutex::new(sink)), JoinSet::new());
+    if role == Role::Server {
+        let sink = sink.clone();
+        let ping = async move || sink.lock().await.send(Message::Ping(Bytes::new())).await.is_ok();
+        // The first comes before any bytes, and tells the other end to expect more.
+        let mut is_open = ping().await;
+        pings.spawn(async move {
+            while is_open {
+                sleep(PING_INTERVAL).await;
+                is_open = ping().await;
+            }
+        });
+    }
+    let receiver = Box::new(Arriving { messages, patience: FOREVER });
+    Stream { sender: Box::new(Outgoing { sink, _pings: pings }), receiver }
 }
 
-struct Outgoing(SplitSink<Socket, Message>);
+struct Outgoing {
+    sink: Arc<Mutex<SplitSink<Socket, Message>>>,
+    _pings: JoinSet<()>,
+}
 
 #[async_trait]
 impl Sender for Outgoing {
     async fn send(&mut self, mut data: Bytes) -> Result<()> {
         while !data.is_empty() {
             let piece = data.split_to(data.len().min(STREAM_PIECE_BYTES_MAX));
-            self.0.send(Message::Binary(piece)).await.map_err(cut_off)?;
+            self.sink.lock().await.send(Message::Binary(piece)).await.map_err(cut_off)?;
         }
         Ok(())
     }
 
     async fn finish(&mut self) -> Result<()> {
-        self.0.send(Message::Binary(Bytes::new())).await.map_err(cut_off)
+        self.sink.lock().await.send(Message::Binary(Bytes::new())).await.map_err(cut_off)
     }
 
     async fn close(&mut self, outcome: &Result<()>) {
         let close = async {
             if let Err(error) = outcome {
                 let text = serde_json::json!({ "error": error }).to_string();
-                self.0.send(Message::text(text)).await?;
+                self.sink.lock().await.send(Message::text(text)).await?;
             }
-            self.0.close().await
+            self.sink.lock().await.close().await
         };
         let _ = timeout(CLOSING_TIMEOUT, close).await;
     }
 }
 
-struct Arriving(SplitStream<Socket>);
+struct Arriving {
+    messages: SplitStream<Socket>,
+    patience: Duration,
+}
 
 #[async_trait]
 impl Receiver for Arriving {
     async fn receive(&mut self) -> Result<Option<Bytes>> {
         loop {
-            match self.0.next().await.transpose().map_err(cut_off)? {
+            let next = timeout(self.patience, self.messages.next()).await;
+            match next
+                .map_err(|_| cut_off("its other end is silent"))?
+                .transpose()
+                .map_err(cut_off)?
+            {
                 Some(Message::Binary(data)) => return Ok(Some(data).filter(|it| !it.is_empty())),
                 Some(Message::Text(text)) => {
                     let misuse = |_| Error::invalid("a stream's bytes go in binary messages");
                     return Err(serde_json::from_str::<Refusal>(&text).map_err(misuse)?.error);
                 }
                 Some(Message::Close(_)) | None => return Err(cut_off("its other end has gone")),
+                Some(Message::Ping(_)) => self.patience = SILENCE_MAX,
                 Some(_) => {}
             }
         }
@@ -165,7 +199,7 @@ impl Receiver for Arriving {
 
     /// Whatever reaches a closed socket resets it, and the kernel then drops what it has yet to send.
     async fn linger(&mut self) {
-        let discard = async { while let Some(Ok(_)) = self.0.next().await {} };
+        let discard = async { while let Some(Ok(_)) = self.messages.next().await {} };
         let _ = timeout(CLOSING_TIMEOUT, discard).await;
     }
 }
