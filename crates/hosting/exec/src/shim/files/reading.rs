@@ -8,7 +8,7 @@
 //! A file that is written anew, and longer, must not pass for one that was appended to. So the mount
 //! gives an *edition* with the size, which changes when any of the file is overwritten or cut off.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -33,6 +33,7 @@ const PIECE_BYTES: u64 = PIECE_BYTES_MAX as u64;
 const READINGS_MAX: usize = 1024;
 /// An open file counts in the quota after it is deleted, so one whose caller is silent is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const LAST_PIECES_MAX: usize = 32;
 /// How often a file that is changing is read, for one call.
 const ATTEMPTS_MAX: usize = 4;
 /// Each takes a thread, and several copies of its piece.
@@ -41,6 +42,9 @@ const READS_AT_ONCE: usize = 16;
 pub struct Gets {
     paths: Arc<Paths>,
     readings: Mutex<Readings>,
+    /// The answer to a last piece may be lost, and its file is closed by then. So the latest are kept for
+    /// a while, with their offsets.
+    last_pieces: Mutex<VecDeque<(u64, Got)>>,
     turns: Arc<Semaphore>,
 }
 
@@ -69,6 +73,7 @@ impl Gets {
         Arc::new(Self {
             paths,
             readings: Mutex::default(),
+            last_pieces: Mutex::default(),
             turns: Semaphore::new(READS_AT_ONCE).into(),
         })
     }
@@ -132,7 +137,11 @@ impl Gets {
         attempts.find(|it| !it.as_ref().is_err_and(is_change)).unwrap_or_else(|| Err(change()))
     }
 
-    fn next_piece(&self, version: &str, offset: u64) -> io::Result<Got> {
+    fn next_piece(self: &Arc<Self>, version: &str, offset: u64) -> io::Result<Got> {
+        let is_it = |it: &&(u64, Got)| it.0 == offset && it.1.version.as_deref() == Some(version);
+        if let Some((_, got)) = self.last_pieces.lock().iter().find(is_it) {
+            return Ok(got.clone());
+        }
         let reading = {
             let Readings { by_version, uses } = &mut *self.readings.lock();
             let unknown = || io::Error::other("that version is not kept; start again with none");
@@ -142,7 +151,22 @@ impl Gets {
             reading.clone()
         };
         let got = reading.lock().piece(&self.paths, offset)?;
-        Ok(Got { version: Some(version.into()), ..got })
+        let got = Got { version: Some(version.into()), ..got };
+        if offset + PIECE_BYTES >= got.size {
+            self.keep_last_piece(offset, got.clone());
+        }
+        Ok(got)
+    }
+
+    fn keep_last_piece(self: &Arc<Self>, offset: u64, got: Got) {
+        let (this, version, kept) =
+            (self.clone(), got.version.clone(), &mut *self.last_pieces.lock());
+        kept.truncate(LAST_PIECES_MAX - 1);
+        kept.push_front((offset, got));
+        tokio::spawn(async move {
+            tokio::time::sleep(IDLE_TIMEOUT).await;
+            this.last_pieces.lock().retain(|(_, it)| it.version != version);
+        });
     }
 
     fn keep(&self, reading: Reading) -> String {
