@@ -1,7 +1,6 @@
 //! Finds a lease's sandbox, or makes it.
 
 use std::fs::{self, File};
-use std::io::ErrorKind::AlreadyExists;
 use std::io::{self, PipeWriter, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::{UnixListener, UnixStream};

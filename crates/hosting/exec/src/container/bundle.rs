@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::net::Ipv4Addr;
-use std::os::fd::AsRawFd;
+use std::os::fd::AsFd;
 use std::path::Path;
 
 use forklog_core::{Error, Result};
@@ -13,20 +13,24 @@ use forklog_protocol::api::Network;
 use forklog_tree::ImageConfig;
 use oci_spec::runtime::Mount;
 use rustix::fs::{Mode, OFlags, fchmod, mkdirat, openat};
-use rustix::mount::{MountFlags, mount_bind, mount_remount};
+use rustix::mount::{MountFlags, UnmountFlags, mount, mount_remount, unmount};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::thread::{
+    ThreadNameSpaceType, UnshareFlags, move_into_thread_name_spaces, unshare_unsafe,
+};
 
 use super::limits::ContainerLimits;
 use super::rooted::Root;
 use super::runtime::Runtime;
 use super::spec::{self, HOSTNAME, Plan};
-use crate::network::{ContainerNetwork, OWN_ADDRESS, RESOLVER_SETTINGS};
+use crate::network::{ContainerNetwork, OWN_ADDRESS, RESOLVER_SETTINGS, in_new_thread};
 use crate::shim::process::Settings;
 
 /// These are in the shim's own `/tmp`.
 pub const BUNDLE: &str = "/tmp";
 pub const WORKSPACE: &str = "/tmp/workspace";
 const NETWORK: &str = "/tmp/network";
-const KEPT_TMP: &str = "/tmp/tmp";
+const NAME_SERVICE: &str = "/tmp/etc";
 /// It is in the container's own `/dev`, so it leaves no mount point in the workspace.
 const INIT: &str = "/dev/init";
 /// Where a container has files of its own, on top of its root.
@@ -58,7 +62,7 @@ pub async fn prepare(
     layout: &Layout<'_>,
     init: &Path,
 ) -> io::Result<Option<ContainerNetwork>> {
-    let mut binds = name_service_files(&limits.network)?;
+    let mut binds = name_service_files(&limits)?;
     binds.push(spec::bind(init, INIT, "ro"));
     match settings.image {
         // Only this bind of the workspace honours set-id bits, which `sudo` needs.
@@ -68,7 +72,7 @@ pub async fn prepare(
     let (cgroup, root, processes) = (runtime.cgroup_for(id), layout.root, runtime.processes);
     let working_dir = Path::new("/").join(&layout.image.working_dir);
     let filter = settings.filter.clone();
-    let must_keep_tmp = runtime.is_gvisor() && settings.image.is_some();
+    let must_keep_tmp = runtime.is_gvisor();
     // gVisor's `sync` reaches only the file systems in which it has something open.
     let kept_open = runtime.is_gvisor().then(|| layout.seen_at.display().to_string());
     let finish = move || {
@@ -133,22 +137,26 @@ pub fn make_working_dir(root: &Path, working_dir: &Path) -> io::Result<()> {
 }
 
 /// gVisor covers a `/tmp` that is empty or missing with its own memory, unless the bundle has a mount
-/// there, and nothing in it would be saved. So it gets the workspace's own as a mount.
+/// there. Nothing in that would be saved or bounded, and a real mount would refuse a `rename` out of it.
 fn keep_tmp(root: &Path) -> io::Result<Mount> {
     let (root, sticky) = (File::open(root)?, Mode::from(0o1777));
-    let is_new = mkdirat(&root, "tmp", sticky).is_ok();
-    // The workspace decides what the name is, so no link may be followed to the machine's files.
-    let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    let Ok(tmp) = openat(&root, "tmp", flags, Mode::empty()) else {
-        // gVisor renames a bind after the target of a link, and would then cover that too.
-        return Ok(spec::placeholder("/tmp"));
-    };
-    if is_new {
-        fchmod(&tmp, sticky)?;
+    if mkdirat(&root, "tmp", sticky).is_ok() {
+        // The workspace decides what the name is, so no link may be followed to the machine's files.
+        let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        fchmod(openat(&root, "tmp", flags, Mode::empty())?, sticky)?;
     }
-    fs::create_dir_all(KEPT_TMP)?;
-    mount_bind(format!("/proc/self/fd/{}", tmp.as_raw_fd()), KEPT_TMP)?;
-    Ok(spec::bind(KEPT_TMP, "/tmp", "rw"))
+    Ok(spec::placeholder("/tmp"))
+}
+
+/// crun mounts the root anew, without the flag that keeps a saved file from leading to a device. Blocks.
+pub fn forbid_devices(init: Pid) -> io::Result<()> {
+    let init = pidfd_open(init, PidfdFlags::empty())?;
+    in_new_thread(|| {
+        // SAFETY: the flag does not take the thread's descriptors away.
+        unsafe { unshare_unsafe(UnshareFlags::FS) }?;
+        move_into_thread_name_spaces(init.as_fd(), ThreadNameSpaceType::MOUNT)?;
+        Ok(mount_remount("/", MountFlags::BIND | MountFlags::NODEV, "")?)
+    })
 }
 
 pub fn own_address(network: &Network) -> Ipv4Addr {
@@ -156,7 +164,13 @@ pub fn own_address(network: &Network) -> Ipv4Addr {
 }
 
 /// Images leave these to whoever runs them.
-fn name_service_files(network: &Network) -> io::Result<Vec<Mount>> {
+fn name_service_files(limits: &ContainerLimits) -> io::Result<Vec<Mount>> {
+    // What a command writes to them counts towards its container's memory, and no kill would free it.
+    let size = std::ffi::CString::new(format!("size={}", limits.memory.bytes / 16))?;
+    let _ = unmount(NAME_SERVICE, UnmountFlags::DETACH);
+    fs::create_dir_all(NAME_SERVICE)?;
+    mount("tmpfs", NAME_SERVICE, "tmpfs", MountFlags::NODEV, size.as_c_str())?;
+    let network = &limits.network;
     let own = own_address(network);
     let files = [
         ("hostname", format!("{HOSTNAME}\n")),
@@ -164,7 +178,7 @@ fn name_service_files(network: &Network) -> io::Result<Vec<Mount>> {
         ("resolv.conf", ContainerNetwork::resolver_settings(network)?),
     ];
     let bind = |(name, text)| {
-        let source = Path::new(BUNDLE).join(name);
+        let source = Path::new(NAME_SERVICE).join(name);
         fs::write(&source, text)?;
         // The host's umask must not hide them from a container's users.
         fs::set_permissions(&source, std::os::unix::fs::PermissionsExt::from_mode(0o644))?;

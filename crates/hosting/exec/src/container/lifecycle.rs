@@ -419,6 +419,10 @@ impl Containers {
             let started = self.detach(run, id).await?.ok_or_else(|| log.error())?;
             channel.greeted().await.map_err(|_| log.error())?;
             let is_gvisor = runtime.is_gvisor();
+            if !is_gvisor {
+                let init = started.0;
+                tokio::task::spawn_blocking(move || bundle::forbid_devices(init)).await??;
+            }
             let gofer = is_gvisor.then(|| children::find(GOFER)).flatten();
             let gofers_exit = gofer.map(|gofer| follow(exits, gofer));
             let container =

@@ -115,12 +115,18 @@ impl Plan<'_> {
     }
 
     fn spec(self) -> Result<Spec> {
-        let own = FILE_SYSTEMS
-            .map(|[at, kind, source, options]| mount(at.as_ref(), kind, source.as_ref(), options));
+        // An inode takes about a kilobyte of the container's memory, beside its pages.
+        let inodes = self.limits.memory.bytes / 16 / 1024;
+        let make = |[at, kind, source, options]: [&str; 4]| {
+            let bound =
+                if kind == "tmpfs" { format!(",nr_inodes={inodes}") } else { String::new() };
+            mount(at.as_ref(), kind, source.as_ref(), &format!("{options}{bound}"))
+        };
+        let own = FILE_SYSTEMS.map(make);
         // No kill frees these pages, so they and a full layer must leave room to run `rm`.
         let kibibytes = SHARED_MEMORY_KIB_MAX.min((self.limits.memory.bytes / 4) >> 10);
         let options = format!("nosuid,noexec,nodev,mode=1777,size={kibibytes}k");
-        let shared = mount("/dev/shm".as_ref(), "tmpfs", "shm".as_ref(), &options);
+        let shared = make(["/dev/shm", "tmpfs", "shm", &options]);
         SpecBuilder::default()
             .version("1.0.2")
             .root(RootBuilder::default().path(self.root).readonly(false).build()?)
