@@ -1,0 +1,37 @@
+"""A `put` that fails shows nobody more than a whole one would, and says whose doing that was."""
+
+import base64
+from pathlib import Path
+
+from harness import TRIGGER, Cluster, promise, sh
+from rig import kind_of
+
+
+def test_a_private_directory_is_private_before_it_has_files(cluster: Cluster) -> None:
+    mount = cluster.resume(cluster.create(cluster.base("mkdir -p blocked/full")))
+    sh("mkdir -p source/tests; chmod 700 source/tests; touch source/tests/answers", Path())
+    if TRIGGER:
+        Path("source/blocked").touch()
+    assert bool(cluster.run("put", mount.lease, "source", ".").code) == TRIGGER
+    assert (mount.path / "tests/answers").exists()
+    promise((mount.path / "tests").stat().st_mode & 0o777 == 0o700)
+
+
+def test_a_special_file_leaves_no_draft(cluster: Cluster) -> None:
+    mount, make = cluster.resume(), "mkfifo" if TRIGGER else "touch"
+    sh(f"mkdir source; cd source; head -c 3M /dev/zero > model; {make} fifo", Path())
+    assert bool(cluster.run("put", mount.lease, "source", ".").code) == TRIGGER
+    promise(not list(mount.path.glob(".forklog-put-*")))
+
+
+def test_a_draft_that_a_program_removes_is_no_missing_session(cluster: Cluster) -> None:
+    mount, data = cluster.resume(), base64.b64encode(b"x").decode()
+
+    def put(key: str, offset: int) -> str:
+        files = [{"path": "tests/file", "offset": offset, "data_base64": data}]
+        answer = cluster.post("put", json={"lease": mount.lease, "key": key, "files": files})
+        return "ok" if answer.is_success else kind_of(answer)
+
+    assert put("key/0+file-goes-on+", 0) == "ok"
+    sh("rm -r tests" if TRIGGER else ":", mount.path)
+    promise(put("key/1+last-call+", 1) == ("invalid" if TRIGGER else "ok"))
