@@ -1,29 +1,32 @@
 """A command is charged for none of forklog's waits, and gains no time from another's."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import TRIGGER, Request, Result, Scene, known_issue, promise
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A command that prints over 512 KiB can be `timed_out` while its caller waits for a frozen"
-    " server that does not lead its shard.",
-)
-def test_a_frozen_server_times_no_command_out(scene: Scene) -> None:
+def test_a_frozen_server_times_out_no_command_that_it_holds_up(scene: Scene) -> None:
     cluster = scene.up("--runtime=runc", servers=2)
-    mount, leader = cluster.container(), cluster.call("cluster", "status")["shards"][0]["leader"]
+    leader = cluster.call("cluster", "status")["shards"][0]["leader"]
     [other] = {"server-0", "server-1"} - {leader}
-    flags = [*cluster.through(cluster.address(other)), "--time-limit=6"]
-    script = "echo; until [ -e /go ]; do sleep 0.1; done; head -c 3000000 /dev/zero"
-    caller = cluster.start("exec", mount.lease, *flags, "--", "sh", "-c", script)
-    assert caller.stdout and caller.stdout.readline()
-    with cluster.frozen(other):
-        (mount.path / "go").touch()
-        time.sleep(7 * TRIGGER)
-    promise(Result.of(caller).code != 124)
+    url, wait = cluster.address(other), "echo; until [ -e /go ]; do sleep 0.1; done"
+    with cluster.client(url, token=cluster.admin_token) as client, ThreadPoolExecutor() as pool:
+        workspace = client.resume(client.create(cluster.image()))
+        ends = []
+        for script in f"{wait}; head -c 3000000 /dev/zero", f"{wait}; sleep 999":
+            words = ["exec", workspace.lease, *cluster.through(url), "--time-limit=10", "--"]
+            caller = cluster.start(*words, "sh", "-c", script)
+            assert caller.stdout and caller.stdout.readline()
+            process = workspace.start("sh", "-c", script, time_limit=10)
+            ends.append((pool.submit(Result.of, caller), pool.submit(process.wait)))
+        with cluster.frozen(other):
+            (workspace.path / "go").touch()
+            time.sleep(12 * TRIGGER)
+        seen = [(done.result().code, type(waited.exception()).__name__) for done, waited in ends]
+    promise(seen == [(125, "Interrupted") if TRIGGER else (0, "NoneType"), (124, "TimedOut")], seen)
 
 
 @pytest.mark.heavy

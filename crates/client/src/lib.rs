@@ -69,11 +69,12 @@ pub fn plain_spawn(parent: SessionId, count: u32) -> Spawn {
 pub struct Client {
     servers: Servers,
     timeout: Duration,
+    silences: std::sync::Arc<std::sync::atomic::AtomicU64>,
 }
 
 impl Client {
     pub fn new(servers: Servers) -> Self {
-        Self { servers, timeout: DEFAULT_TIMEOUT }
+        Self { servers, timeout: DEFAULT_TIMEOUT, silences: Default::default() }
     }
 
     /// Uses `FORKLOG_URL` with `FORKLOG_TOKEN`, or else the cluster in `FORKLOG_CLUSTER`.

@@ -21,8 +21,15 @@ const POLL: Duration = Duration::from_millis(100);
 const LOOKS_PER_TIMEOUT: u32 = 5;
 /// A merge that keeps failing reads the same things again, which is no progress.
 const MERGE_RESTARTS_MAX: u32 = 2;
+/// As for a host, a failure is an outage if it has taken this long.
+const SILENCE_MIN: Duration = Duration::from_secs(2);
 
 impl Client {
+    /// How often a long call has given up a server that had kept it waiting.
+    pub fn silences(&self) -> u64 {
+        self.silences.load(Ordering::Relaxed)
+    }
+
     /// For work of any length. An attempt gets no rival, and lasts for as long as the cluster can
     /// still answer other calls within the timeout.
     pub async fn call_long<C: Call>(&self, call: &C) -> Result<C::Reply> {
@@ -63,8 +70,16 @@ impl Client {
     async fn take_turns<C: Call>(&self, series: &Series<'_, C>) -> Result<C::Reply> {
         let mut first_failure = None;
         let mut servers = self.servers.addresses().into_iter().cycle();
-        let attempt =
-            || self.servers.ask(servers.next().expect("there is always a server"), series);
+        let attempt = || {
+            let (server, began) =
+                (servers.next().expect("there is always a server"), Instant::now());
+            self.servers.ask(server, series).inspect(move |answer| {
+                if answer.as_ref().is_err_and(Error::is_retryable) && began.elapsed() > SILENCE_MIN
+                {
+                    self.silences.fetch_add(1, Ordering::Relaxed);
+                }
+            })
+        };
         let should_repeat = |error: &Error| {
             error.is_retryable()
                 && first_failure.get_or_insert_with(Instant::now).elapsed() < self.timeout

@@ -7,6 +7,7 @@ through any server, and none can start the command again.
 import asyncio
 import base64
 import contextlib
+import math
 import os
 import sys
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
@@ -90,6 +91,9 @@ class AsyncProcess:
         self._is_closed = self._has_killed = False
         # A repeated `exec` sends its input again, so only a handle counts its own bytes apart.
         self._writer: dict[str, str] = {}
+        self._was_output_held_up = False
+        # If the client has met more silent servers than this, one has held up the input.
+        self._harmless_silences = math.inf
 
     @property
     def ended(self) -> bool:
@@ -121,7 +125,11 @@ class AsyncProcess:
                 piece = b"" if is_full else bytes(self._unsent[:PIECE_BYTES_MAX])
                 is_last = self._is_closed and len(piece) == len(self._unsent)
                 body = {"offset": self._sent, "data_base64": encoded(piece), "close": is_last}
+                silences, harmless = self._servers.silences, self._harmless_silences
+                self._harmless_silences = min(silences, harmless)
                 written = await self._call("exec/write", body | self._writer)
+                if self._servers.silences == silences:
+                    self._harmless_silences = harmless
                 is_full = written.get("full", False)
                 taken = min(written["offset"] - self._sent, len(self._unsent))
                 del self._unsent[:taken]
@@ -149,6 +157,11 @@ class AsyncProcess:
             await self.read()
         if self._outcome.get("killed") and not self._has_killed:
             raise Interrupted("the command was killed by a caller")
+        was_held_up = self._was_output_held_up or self._servers.silences > self._harmless_silences
+        # The host stops the clock only for the outages that it sees itself.
+        if was_held_up and self._outcome.get("timed_out") and "outage_seconds" not in self._outcome:
+            why = "a silent server held the command up, and it reached its time limit"
+            raise Interrupted(why, "do not score it")
         stdout, stderr = self._outputs.values()
         return conclude(self._words, self._outcome, stdout, stderr, self._time_limit)
 
@@ -194,13 +207,21 @@ class AsyncProcess:
             self._first = None
             return first
         offsets = {f"{name}_offset": len(output) for name, output in self._outputs.items()}
-        polling = self._polling or asyncio.create_task(self._call("exec/read", offsets))
+        polling = self._polling or asyncio.create_task(self._read_from(offsets))
         self._polling = polling
         # Even a wait for a task that is done gives way, and so to a timeout of 0.
         if not polling.done():
             await asyncio.wait([polling])
         self._polling = None
         return polling.result()
+
+    async def _read_from(self, offsets: Mapping[str, int]) -> Any:
+        silences = self._servers.silences
+        progress = await self._call("exec/read", offsets)
+        if self._servers.silences > silences:
+            sizes = [len(base64.b64decode(progress[name]["data_base64"])) for name in STREAMS]
+            self._was_output_held_up |= max(sizes) >= PIECE_BYTES_MAX
+        return progress
 
     def _stop_polling(self) -> None:
         if polling := self._polling:

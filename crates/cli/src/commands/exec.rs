@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use forklog_client::{Client, fresh_key};
@@ -97,9 +97,15 @@ impl ExecArgs {
                 no_services,
                 terminal: tty.then(terminal::size),
             };
-            Remote { client: cx.client()?, call, as_json: cx.json, is_truncated: &is_truncated }
-                .run()
-                .await
+            Remote {
+                client: cx.client()?,
+                call,
+                as_json: cx.json,
+                is_truncated: &is_truncated,
+                harmless_silences: u64::MAX.into(),
+            }
+            .run()
+            .await
         };
         let (outcome, mut reporter) = (key.with(exec).await, Reporter::remote(cx.json));
         // Its own last words may go to a pipe that the command's output has filled.
@@ -118,6 +124,8 @@ struct Remote<'a> {
     call: Exec,
     as_json: bool,
     is_truncated: &'a AtomicBool,
+    /// If the client has met more silent servers than this, one has held up the command's input.
+    harmless_silences: AtomicU64,
 }
 
 /// Why a command is no longer followed.
@@ -177,6 +185,7 @@ impl Remote<'_> {
         let receive = async {
             let (lease, key) = (self.call.lease, self.call.key.clone());
             let mut read = ReadOutput { lease, key, stdout_offset: 0, stderr_offset: 0 };
+            let mut was_held_up = false;
             loop {
                 if progress.stdout.offset > read.stdout_offset
                     || progress.stderr.offset > read.stderr_offset
@@ -186,9 +195,23 @@ impl Remote<'_> {
                 print(&progress.stdout, &mut read.stdout_offset, self.as_json).await?;
                 print(&progress.stderr, &mut read.stderr_offset, true).await?;
                 if let Some(outcome) = progress.outcome {
+                    was_held_up |=
+                        self.client.silences() > self.harmless_silences.load(Ordering::Relaxed);
+                    // The host stops the clock only for the outages that it sees itself.
+                    if was_held_up && outcome.timed_out && outcome.outage_seconds.is_none() {
+                        let why =
+                            "a silent server held the command up, and it reached its time limit";
+                        return Err(Error::interrupted(why).with_hint("do not score it").into());
+                    }
                     return Ok(outcome);
                 }
+                let silences = self.client.silences();
                 progress = self.client.call_long(&read).await?;
+                if self.client.silences() > silences {
+                    for piece in [&progress.stdout, &progress.stderr] {
+                        was_held_up |= piece.data_base64.bytes()?.len() >= PIECE_BYTES_MAX;
+                    }
+                }
             }
         };
         tokio::select! {
@@ -232,7 +255,12 @@ impl Remote<'_> {
                     close,
                     writer: writer.clone(),
                 };
+                let silences = self.client.silences();
+                let harmless = self.harmless_silences.fetch_min(silences, Ordering::Relaxed);
                 let written = self.client.call_long(&write).await?;
+                if self.client.silences() == silences {
+                    self.harmless_silences.store(harmless, Ordering::Relaxed);
+                }
                 (offset, is_full) = (written.offset.clamp(offset, end), written.full);
                 if offset == end {
                     break;
