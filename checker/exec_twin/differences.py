@@ -26,6 +26,13 @@ def _prints(words: str, text: str) -> Listed:
     return Listed(words, Result(exited(0), text.encode()))
 
 
+def _bounded_tmpfs(flags: str, mode: str = "") -> Listed:
+    # Some kernels give every tmpfs this option.
+    wide = ",inode64" * (",inode64" in Path("/proc/mounts").read_text())
+    options = f"{flags},size=65536k,nr_inodes={LIMITS.memory_bytes >> 14}{mode}{wide}"
+    return _prints("one for each 16 KiB of its memory", f"tmpfs  {options}\n")
+
+
 _NO_MARKS = b"ls: cannot access '/.dockerenv': No such file or directory\n"
 _NO_PROGRAMS = ("no-shebang", "damaged", "empty", "loop")
 _VARIABLES = "FORKLOG_LEASE\nFORKLOG_SESSION\nFORKLOG_WORKSPACE\n"
@@ -38,6 +45,8 @@ LISTED = {
     "Docker's marks": Listed("only if the image has them", Result(exited(1), b"", _NO_MARKS)),
     "forklog's variables": _prints("also `FORKLOG_LEASE`, `FORKLOG_SESSION` and", _VARIABLES),
     "the priority for the memory killer": _prints("the priority for the memory killer", "500\n"),
+    "the mount /dev": _bounded_tmpfs("rw,nosuid", ",mode=755"),
+    "the mount /dev/shm": _bounded_tmpfs("rw,nosuid,nodev,noexec,relatime"),
     "core dumps": _prints("off, until `ulimit -c`", "0\n"),
     **{f"starting /opt/bin/{it}": _as_in_a_shell(127) for it in ("no-interpreter", "crlf")},
     **{f"starting /opt/bin/{it}": _as_in_a_shell(126) for it in _NO_PROGRAMS},
