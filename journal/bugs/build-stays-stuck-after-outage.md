@@ -10,6 +10,8 @@
 
 **What was rejected.** Forgetting the build, so that the next call starts it again. Its first answers would reset the caller's timeout, and a registry that is down would then hold the caller for ever.
 
+**A fault of the first fix.** A stalled build still gave its events, and each repeat of a pull makes one. That reset the timeout in the same way. Reading the code again found it, and `test_a_callers_timeout_ends_its_wait_for_a_registry` shows it.
+
 **Test.** `test_a_step_waits_in_the_queue` and `test_a_build_says_what_is_unavailable_and_goes_on_when_it_is_back` in `scenarios/builds/test_troubles.py`.
 
 **Cost.** None.

@@ -1,6 +1,9 @@
 """No two files share an inode number, however their tree was made."""
 
-from harness import Cluster
+import os
+
+from buckets import Bucket
+from harness import Cluster, Scene
 
 from .tools import build, context
 
@@ -45,3 +48,19 @@ def test_every_file_has_a_number_of_its_own(cluster: Cluster) -> None:
     build(cluster, context("FROM committed\nWORKDIR later\nCOPY Dockerfile ."), name="later").ok()
     check(cluster.create("later"), "touch last")
     cluster.call("check")
+
+
+def test_a_session_is_checked_although_its_base_cannot_be_asked_about(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster = bucket.up("c", shards=2)
+    base = cluster.base()
+    sessions = (cluster.create(base, f"--key={key}") for key in range(60))
+    mount = cluster.resume(next(it for it in sessions if it.startswith("s-1-")))
+    (mount.path / "result").write_bytes(os.urandom(300_000))
+    cluster.call("pause", mount.lease)
+    cluster.call("cluster", "kill", "server-0")
+    bucket.delete(max(bucket.keys("c/packs/1/"), key=lambda it: len(bucket.get(it))))
+    bucket.put("c/log/0/head", b"damaged")
+    cluster.start("cluster", "restart", "server-0")
+    checked = cluster.run("--json", "check", mount.session).json
+    assert f"{mount.session}@1" in [it["at"] for it in checked.get("problems", [])], checked

@@ -1,6 +1,7 @@
 """A build outlasts what passes, and takes from the cache only what it would make now."""
 
 import os
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -99,3 +100,12 @@ def test_freeing_the_cache_fails_no_add(cluster: Cluster) -> None:
         eventually(has_ended)
         Result.of(running).ok()
         assert client.read("built", "in/a") == b"http://127.0.0.1/a\n"
+
+
+def test_a_callers_timeout_ends_its_wait_for_a_registry(scene: Scene) -> None:
+    """The timeout is longer than the minute after which the build says that it pulls again."""
+    deaf = scene.cleanup.enter_context(socket.socket())
+    deaf.bind(("127.0.0.1", 0))
+    address = f"127.0.0.1:{deaf.getsockname()[1]}"
+    cluster = scene.up(f"--allow-registry=http://{address}")
+    assert build(cluster, context(f"FROM {address}/a"), "--timeout=70").kind == "unavailable"

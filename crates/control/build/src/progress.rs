@@ -104,6 +104,10 @@ impl Progress {
 
     fn answer(&self, seen: usize) -> Result<BuildProgress> {
         let State { first, events, outcome, obstacle, .. } = &*self.state.borrow();
+        if let (None, Some(obstacle)) = (outcome, obstacle) {
+            // Its events wait, since each answer with some would start the caller's timeout again.
+            return Err(obstacle.clone());
+        }
         let next = format!("{}{}", self.run, first + events.len());
         let gap = events.front().filter(|_| seen < *first).map(|oldest| BuildEvent {
             kind: BuildEventKind::Note,
@@ -112,7 +116,7 @@ impl Progress {
         });
         let unseen = events.iter().skip(seen.saturating_sub(*first)).cloned();
         let events = Vec::from_iter(gap.into_iter().chain(unseen));
-        match outcome.clone().or(obstacle.clone().map(Err)).transpose() {
+        match outcome.clone().transpose() {
             Err(failure) if events.is_empty() => Err(failure),
             built => Ok(BuildProgress { events, next, built: built.unwrap_or_default() }),
         }

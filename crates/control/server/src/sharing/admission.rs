@@ -119,9 +119,12 @@ impl ShardLeader {
             }
             pool = (!hosts.is_whole_cluster).then_some(Pool { id: hosts.id, room: hosts.room });
         }
+        // The caller says since when it has waited, which cannot be before its session was made.
+        let created_ms = u64::try_from(row.created).unwrap_or(0) * 1000;
+        let since_ms = call.wait.and_then(|it| it.since_ms).map(|it| it.max(created_ms));
         Ok(Some(Ticket {
             id: ticket_id(session, call.call_key.key),
-            since_ms: call.wait.and_then(|it| it.since_ms).unwrap_or_else(|| now_ms(&self.node)),
+            since_ms: since_ms.unwrap_or_else(|| now_ms(&self.node)),
             namespace: session.family.namespace(),
             count: call.count.into(),
             purpose,

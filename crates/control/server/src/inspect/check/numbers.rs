@@ -28,7 +28,9 @@ pub async fn problems(node: &Node, only: Option<BaseId>) -> Result<Vec<Problem>>
     }
     let (mut problems, mut call) = (Vec::new(), ListBases::default());
     loop {
-        let page = node.call(BASES_SHARD, &call).await?;
+        let Some(page) = unless_damaged(node.call(BASES_SHARD, &call).await)? else {
+            return Ok(problems);
+        };
         let asks = stream::iter(page.bases).map(|it| problem_of(node, it.base));
         problems.extend(
             asks.buffered(BASES_AT_ONCE).try_collect::<Vec<_>>().await?.into_iter().flatten(),
@@ -41,7 +43,7 @@ pub async fn problems(node: &Node, only: Option<BaseId>) -> Result<Vec<Problem>>
 }
 
 async fn problem_of(node: &Node, base: BaseId) -> Result<Option<Problem>> {
-    let count = node.call(BASES_SHARD, &CountRepeated(base)).await?;
+    let count = unless_damaged(node.call(BASES_SHARD, &CountRepeated(base)).await)?.unwrap_or(0);
     let message = format!(
         "{count} of its files have another's inode number, in its sessions too; \
         build it again, or build FROM it"
@@ -58,9 +60,13 @@ pub async fn count_repeated(leader: Arc<ShardLeader>, call: CountRepeated) -> Re
         let job = leader.node.work.reserve_shared(Tree::FIRST_REACH_BYTES).await?;
         Ok(tree.repeated_numbers(&job).await?.len())
     });
-    match while_wanted(count).await {
-        // The rest of the check reports what cannot be read.
-        Err(damage) if damage.kind == ErrorKind::Corrupt => Ok(0),
-        count => count,
+    while_wanted(count).await
+}
+
+/// The rest of the check reports a tree or a shard that cannot be read.
+fn unless_damaged<T>(answer: Result<T>) -> Result<Option<T>> {
+    match answer {
+        Err(damage) if damage.kind == ErrorKind::Corrupt => Ok(None),
+        answer => answer.map(Some),
     }
 }
