@@ -6,7 +6,7 @@
 
 **Cause.** The command line sent directories' modes last, and met the socket only as it sent.
 
-**Fix.** A directory comes with its mode, plus the owner's bits, as it does from Python. The command line lists the source before it sends. Python still walks as it sends, so it can leave a draft, which is [private](pause-saves-half-put-file.md).
+**Fix.** A directory comes with its mode, plus the owner's bits, as it does from Python. Both clients list the source before they send. A file that cannot be read can still leave the draft of the one before, which is [private](pause-saves-half-put-file.md).
 
 **Test.** The first two in `scenarios/transfers/test_unfinished_puts.py`.
 

@@ -6,9 +6,9 @@
 
 **Cause.** A failed send ended both directions at once, at each of three hops.
 
-**Fix.** After a failed send, a hop discards that direction and passes the other on to its end, for up to 30 s. The command line and the host also let the kernel send what it holds before they reset. Linux tells a reset only once, so after a write has been told, a read finds what looks like a clean end; the socket now remembers that.
+**Fix.** After a failed send, a hop discards that direction and passes the other on to its end, for up to 30 s. Both clients and the host also let the kernel send what it holds before they reset. Linux tells a reset only once, so after a write has been told, a read finds what looks like a clean end; the socket now remembers that.
 
-**Still open.** Python resets without that wait, so it may cut an early answer that is larger than its caller's receive buffer. That was not tried.
+**What did not work.** The first test's answer fitted its caller's receive buffer, and so passed although Python did not yet wait. That buffer is now small.
 
 **Test.** `test_an_answer_that_comes_before_the_end_of_its_request_arrives` in `scenarios/sessions/test_forward_endings.py`.
 

@@ -70,7 +70,10 @@ def test_an_answer_that_comes_before_the_end_of_its_request_arrives(
     address = forward(listening(cluster, "/hasty", setup=f"cc -static -o hasty {source}"), 80)
     for _ in range(20):
         answer = b""
-        with connect(address) as connection:
+        with socket.socket() as connection:
+            # Most of the answer then waits in the last hop's socket.
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2048)
+            connection.connect(("127.0.0.1", int(address.rpartition(":")[2])))
             with contextlib.suppress(ConnectionError):
                 connection.sendall(bytes(8 << 20 if TRIGGER else 1))
             with contextlib.suppress(ConnectionError):
@@ -134,12 +137,11 @@ def test_a_connection_through_a_frozen_server_is_reset(scene: Scene) -> None:
             addresses = [by_command(cluster, mount, 80, *cluster.through(url))]
             addresses.append(client.forward(mount.lease, 80).address)
             connections[name] = [stack.enter_context(echoing(it)) for it in addresses]
-        with cluster.frozen(other):
-            if not TRIGGER:
-                kill_and_await(cluster.pid(other))
-            for connection in connections[other]:
-                error = (socket.SOL_SOCKET, socket.SO_ERROR)
-                promise(within(60, lambda: connection.getsockopt(*error)))  # noqa: B023
+        cluster.call("cluster", "freeze" if TRIGGER else "kill", other)
+        error = (socket.SOL_SOCKET, socket.SO_ERROR)
+        for connection in connections[other]:
+            promise(within(60, lambda: connection.getsockopt(*error)))  # noqa: B023
+        cluster.call("cluster", "thaw" if TRIGGER else "restart", other)
         # These have been idle for as long.
         for connection in connections[leader]:
             connection.sendall(b"!")

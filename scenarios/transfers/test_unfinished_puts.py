@@ -1,8 +1,12 @@
 """A `put` that fails shows nobody more than a whole one would, and says whose doing that was."""
 
 import base64
+import contextlib
 from pathlib import Path
 
+import pytest
+
+import forklog
 from harness import TRIGGER, Cluster, promise, sh
 from rig import kind_of
 
@@ -21,6 +25,12 @@ def test_a_special_file_leaves_no_draft(cluster: Cluster) -> None:
     mount, make = cluster.resume(), "mkfifo" if TRIGGER else "touch"
     sh(f"mkdir source; cd source; head -c 3M /dev/zero > model; {make} fifo", Path())
     assert bool(cluster.run("put", mount.lease, "source", ".").code) == TRIGGER
+    # Python takes the names in the opposite order.
+    Path("source/fifo").rename("source/pipe")
+    with cluster.client() as client, client.resume(client.create(cluster.base())) as workspace:
+        with pytest.raises(forklog.Invalid) if TRIGGER else contextlib.nullcontext():
+            workspace.put("source", ".")
+        promise(not list(workspace.path.glob(".forklog-put-*")))
     promise(not list(mount.path.glob(".forklog-put-*")))
 
 

@@ -76,13 +76,26 @@ def entries_of(
         raise kind(f"cannot put {source}: {cause}") from None
 
 
-def _walk(top: Path, top_path: str, skipped: Collection[Path]) -> Iterator[Entry]:
-    waiting, read_only = [(top, top_path)], []
+def _listing(top: Path, top_path: str, skipped: Collection[Path]) -> list[tuple[Path, str, int]]:
+    """It is whole before anything is sent, so that a special file leaves nothing half done."""
+    waiting, found = [(top, top_path)], []
     while waiting:
         source, path = waiting.pop()
         if source in skipped:
             continue
         kind = source.lstat().st_mode
+        if stat.S_ISDIR(kind):
+            children = sorted(source.iterdir(), reverse=True)
+            waiting += [(child, str(Path(path, child.name))) for child in children]
+        elif not (stat.S_ISREG(kind) or stat.S_ISLNK(kind)):
+            raise Invalid(f"cannot put {source}: it is not a file, a directory or a symlink")
+        found.append((source, path, kind))
+    return found
+
+
+def _walk(top: Path, top_path: str, skipped: Collection[Path]) -> Iterator[Entry]:
+    read_only = []
+    for source, path, kind in _listing(top, top_path, skipped):
         mode = stat.S_IMODE(kind)
         if stat.S_ISLNK(kind):
             target = encoded(os.readlink(bytes(source)))  # noqa: PTH115 (a Path drops a last slash)
@@ -90,15 +103,11 @@ def _walk(top: Path, top_path: str, skipped: Collection[Path]) -> Iterator[Entry
         elif stat.S_ISREG(kind):
             with os.fdopen(os.open(source, os.O_RDONLY | os.O_NOFOLLOW), "rb") as file:
                 yield from entries_of_file(file, path, mode)
-        elif stat.S_ISDIR(kind):
+        else:
             entry = {**path_fields(path), "kind": "directory"}
             yield {**entry, "mode": mode | stat.S_IRWXU}
             if mode | stat.S_IRWXU != mode:
                 read_only.append({**entry, "mode": mode})
-            children = sorted(source.iterdir(), reverse=True)
-            waiting += [(child, str(Path(path, child.name))) for child in children]
-        else:
-            raise Invalid(f"cannot put {source}: it is not a file, a directory or a symlink")
     yield from reversed(read_only)
 
 

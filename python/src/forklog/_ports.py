@@ -5,11 +5,14 @@ direction. Any other end resets the connection, so that no reader takes a part f
 """
 
 import asyncio
+import contextlib
+import fcntl
 import ipaddress
 import json
 import socket
 import struct
 import sys
+import termios
 from collections.abc import AsyncIterator
 from typing import Self
 
@@ -29,6 +32,9 @@ PROBE_INTERVAL = 5
 KEEP_IDLE: int = getattr(socket, "TCP_KEEPALIVE" if sys.platform == "darwin" else "TCP_KEEPIDLE")
 # A server that has sent a ping, and then nothing for this long, is frozen.
 SILENCE_MAX = 30.0
+# For how long a slow reader may hold a connection that is over.
+CLOSING_TIMEOUT = 30.0
+FLUSH_PAUSE = 0.01
 
 
 class AsyncForward:
@@ -108,8 +114,12 @@ class AsyncForward:
             async with self._servers.stream("forward", self._target) as remote:
                 await _splice(local, remote)
                 _reset_at_close(local, False)
-        except (Interrupted, OSError):
-            pass  # The program at one of its ends has broken it.
+        except Interrupted:
+            # The service has broken it, and what that had sent before still counts.
+            with contextlib.suppress(OSError):
+                await asyncio.wait_for(_flush(local), CLOSING_TIMEOUT)
+        except OSError:
+            pass  # The caller has broken it.
         except ForklogError as failure:
             self.last_error = failure
 
@@ -173,6 +183,17 @@ async def _pieces(remote: aiohttp.ClientWebSocketResponse) -> AsyncIterator[byte
             yield bytes(message.data)
         else:
             return
+
+
+async def _flush(local: socket.socket) -> None:
+    """Returns once the kernel has delivered all that it was given, which a reset would drop."""
+    # A socket that was reset keeps its count, but has no peer.
+    while local.getpeername() and any(fcntl.ioctl(local, termios.TIOCOUTQ, bytes(4))):
+        # The caller may read only once it has sent all.
+        discarded = b""
+        with contextlib.suppress(BlockingIOError):
+            discarded = local.recv(PIECE_BYTES_MAX)
+        await asyncio.sleep(0 if discarded else FLUSH_PAUSE)
 
 
 def _reset_at_close(connection: socket.socket, is_so: bool) -> None:
