@@ -1,37 +1,20 @@
 """The page, in a real browser. With SCREENSHOTS=DIR, pictures of it are kept there."""
 
 import os
-import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
-from rig import PATIENCE, running
+from browsers import browser_page, sign_in
+from playwright.sync_api import expect
+from rig import running
 
 MARKUP = "<img src=x onerror=alert(1)><b>bold</b>"
-QUIET = ["--disable-quic", "--disable-background-networking", "--disable-component-update"]
-
-expect.set_options(timeout=PATIENCE * 1000)
 
 
 @pytest.fixture
 def page():
-    chromium = os.environ.get("CHROMIUM") or shutil.which("chromium")
-    assert chromium, "install Chromium, or set CHROMIUM to its path"
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=chromium, args=QUIET)
-        page = browser.new_page(viewport={"width": 1280, "height": 800})
-        page.set_default_timeout(PATIENCE * 1000)
-        crashes = []
-        page.on("pageerror", lambda error: crashes.append(error))
-        yield page
-        browser.close()
-    assert crashes == []
-
-
-def sign_in(page, token):
-    page.get_by_label("Token").fill(token)
-    page.get_by_role("button", name="Show").click()
+    with browser_page() as opened:
+        yield opened
 
 
 def keep_picture(page, name):

@@ -1,0 +1,74 @@
+"""A copy of a request that arrives after later ones undoes none of them."""
+
+from typing import Any
+
+import forklog
+from harness import TRIGGER, Cluster, Request, Scene, eventually, known_issue, promise
+
+from .callers import Team
+
+
+def recorded_client(cluster: Cluster) -> tuple[forklog.Client, dict[str, Request]]:
+    """Also gives the first request that the client has sent to each path."""
+    proxy, first = cluster.scene.proxy(cluster.url), {}
+
+    def record(request: Request) -> None:
+        first.setdefault(request.path, request)
+
+    proxy.rule = record
+    client = cluster.client(proxy.url, token=cluster.admin_token)
+    return cluster.scene.cleanup.enter_context(client), first
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A late copy of a waiting resume can mount its session after the call was refused as"
+    " `held`.",
+)
+def test_the_refusal_of_a_waiting_resume_stops_its_late_copy(scene: Scene) -> None:
+    cluster = scene.up("--host-arg=--capacity=2", hosts=2)
+    red = Team(cluster)
+    leases, session = red.spawn(2, hosts=["host-0"]).granted().leases, red.create()
+
+    def send(series: int, wait: dict[str, int]) -> dict[str, Any]:
+        """Gives the error. Like the clients, it starts a new series each time that it polls."""
+        attempt = {"series": series, "number": 0, "oldest_awaited": 0, "last_refusal": 0}
+        call = {"session": session, "host": "host-0", "key": "key", "wait": wait}
+        return red.post("resume", **call, attempt=attempt).get("error", {})
+
+    since_ms = send(2, {})["queued"]["since_ms"]
+    leases += red.resume(session, "host-1").granted().leases
+    assert send(3, {"since_ms": since_ms} if TRIGGER else {})["kind"] == "held"
+    for lease in leases:
+        red.pause(lease)
+    eventually(lambda: send(1, {}).get("kind") != "unavailable")
+    promise(not cluster.call("show", session)["holder"])
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A late copy of a `drain` drains its host again after an `--undo` and a restart.",
+)
+def test_a_late_drain_spares_a_restarted_host(scene: Scene) -> None:
+    cluster = scene.up()
+    client, first = recorded_client(cluster)
+    client.drain("host-0")
+    client.drain("host-0", draining=False)
+    if TRIGGER:
+        cluster.call("cluster", "restart", "host-0")
+    eventually(lambda: first["/v1/cluster/drain"].forward().status != 503)
+    ready = cluster.request("GET", f"{cluster.address('host-0')}/readyz", None)
+    promise(ready.is_success, ready.text)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A late copy of a `quota` puts its limit back after 16 later changes.",
+)
+def test_a_late_quota_undoes_none_of_many_later_ones(scene: Scene) -> None:
+    client, first = recorded_client(scene.up())
+    last = 20 if TRIGGER else 2
+    for leases in range(last + 1):
+        client.quota("red", leases=leases)
+    eventually(lambda: first["/v1/set-quota"].forward().status != 503)
+    promise(client.quota("red").leases == last)

@@ -1,0 +1,97 @@
+"""Who is in the queue, and whose turn comes next."""
+
+import signal
+
+from harness import TRIGGER, Result, Scene, eventually, known_issue, promise, within
+
+from .callers import TURN_SECONDS, Team, host_row, overview
+
+
+@known_issue(
+    harm="other",
+    text="While another host has room, calls without `--wait` take the places that a call waits for"
+    " on its `--host`.",
+)
+def test_a_plain_resume_passes_nobody_who_waits_for_its_host(scene: Scene) -> None:
+    red = Team(scene.up("--host-arg=--capacity=3", hosts=2))
+    leases = red.spawn(3, hosts=["host-0"]).granted().leases
+    waiting = red.spawn(2, hosts=["host-0"], wait={}).in_queue().keep_asking()
+    red.pause(leases[0])
+    if TRIGGER:
+        plain = red.resume(host="host-0").ask_for(TURN_SECONDS)
+        promise(plain.kind == "unavailable", plain)
+    red.pause(leases[1])
+    eventually(lambda: waiting.leases)
+
+
+@known_issue(
+    harm="other",
+    text="Calls that wait for one `--host` are not let in oldest first.",
+)
+def test_calls_for_one_host_are_let_in_oldest_first(scene: Scene) -> None:
+    cluster = scene.up("--host-arg=--capacity=2", hosts=3 if TRIGGER else 1)
+    red = Team(cluster)
+    leases = red.spawn(2, hosts=["host-0"]).granted().leases
+    older, younger = (red.resume(host="host-0", wait={}).in_queue() for _ in range(2))
+    red.pause(leases[0])
+    eventually(lambda: host_row(cluster, "host-0")["leases"] == 1)
+    younger.ask_for(0.5)
+    # The older caller is now slow to ask again, but well within the 5 s that it may take.
+    older.ask()
+    promise(younger.ask_for(2).queued, younger)
+    older.granted()
+
+
+@known_issue(
+    harm="other",
+    text="If no lease ends for 30 s, calls without `--wait` take the places that were kept for a"
+    " large spawn.",
+)
+def test_places_stay_kept_for_a_large_spawn_while_no_lease_ends(scene: Scene) -> None:
+    cluster = scene.up("--host-arg=--capacity=3")
+    red, blue = Team(cluster), Team(cluster, "blue")
+    trial = blue.spawn(2).granted()
+    red.spawn(3, wait={}).in_queue().ask_for(0.5).keep_asking()
+    plain = blue.spawn(1, trial.mounts[0]["session"]).ask_for(45 if TRIGGER else 3)
+    promise(plain.kind == "unavailable", plain)
+
+
+@known_issue(
+    harm="other",
+    text="In a full cluster, a spawn with bad variables, a bad `--workdir` or a position that does"
+    " not exist waits for its turn before it is refused.",
+)
+def test_a_bad_spawn_is_refused_before_it_is_queued(scene: Scene) -> None:
+    cluster = scene.up("--host-arg=--capacity=3")
+    session = cluster.create()
+    if TRIGGER:
+        cluster.call("fork", session, "-n3", "--resume")
+    spawn = ("--json", f"--timeout={TURN_SECONDS}", "fork", "--resume", "--wait")
+    mistakes = [session, "--env=A=" + "x" * 20_000], [session, "--workdir=app"], [f"{session}@99"]
+    callers = [cluster.start(*spawn, *words) for words in mistakes]
+
+    def have_ended() -> bool:
+        promise(not TRIGGER or overview(cluster)["waiting"]["calls"] == 0)
+        return all(it.poll() is not None for it in callers)
+
+    eventually(have_ended)
+    kinds = [Result.of(it).kind for it in callers]
+    promise(kinds == ["invalid", "invalid", "not_found"], kinds)
+
+
+@known_issue(
+    harm="other",
+    text="After Ctrl-C or SIGTERM, a command with `--wait` keeps its place in the queue as if it"
+    " had been killed.",
+)
+def test_an_interrupted_command_leaves_the_queue(scene: Scene) -> None:
+    cluster = scene.up("--host-arg=--capacity=1")
+    cluster.resume()
+    for number in (signal.SIGINT, signal.SIGTERM):
+        flags = [] if TRIGGER else ["--timeout=3"]
+        caller = cluster.start(*flags, "resume", cluster.create(), "--host=any", "--wait")
+        eventually(lambda: overview(cluster)["waiting"]["calls"] == 1)
+        if TRIGGER:
+            caller.send_signal(number)
+        assert Result.of(caller).code != 0
+        promise(within(1, lambda: overview(cluster)["waiting"]["calls"] == 0))
