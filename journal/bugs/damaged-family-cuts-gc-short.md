@@ -6,7 +6,7 @@
 
 **Cause.** A shard answered with either its result or its first error. So a damaged family hid that the others had released pins, and the rounds that follow those were not run.
 
-**Fix.** A shard answers with both. `gc` goes on while any has released a pin, and ends with the first error. A shard that does not answer is left out of the later rounds.
+**Fix.** A shard answers with both. `gc` goes on while any has released a pin, and ends with an error of its last round. Keeping the first one was wrong: a deleted base fails while it is still pinned, and is gone two rounds later. A shard that does not answer is left out of the later rounds.
 
 **Test.** `test_one_gc_frees_a_base_beside_a_damaged_family` in `scenarios/stores/test_check_lists.py`.
 

@@ -59,14 +59,22 @@ pub fn register(routes: &mut Routes) {
 async fn gc(leader: Arc<ShardLeader>, Gc {}: Gc) -> Result<Collected> {
     let _alone = while_wanted(leader.passes.acquire(WHOLE_CLUSTER)).await?;
     let shards = leader.node.all_shards().await?;
-    let mut run = Run { node: &leader.node, shards, total: Collected::default(), failure: None };
+    let mut run = Run {
+        node: &leader.node,
+        shards,
+        total: Collected::default(),
+        silence: None,
+        failure: None,
+    };
     for _ in 0..ROUNDS_MAX {
+        // What failed is tried again, and a released pin may have freed it from its damage.
+        run.failure = None;
         if !run.on_every_shard(Step::Sweep).await {
             break;
         }
     }
     run.on_every_shard(Step::Finish).await;
-    run.failure.map_or(Ok(run.total), Err)
+    run.silence.or(run.failure).map_or(Ok(run.total), Err)
 }
 
 struct Run<'a> {
@@ -74,6 +82,8 @@ struct Run<'a> {
     /// Those that have answered so far. One that does not is not waited for in every round.
     shards: Vec<ShardId>,
     total: Collected,
+    /// Why the first shard that is left out did not answer.
+    silence: Option<Error>,
     failure: Option<Error>,
 }
 
@@ -86,8 +96,10 @@ impl Run<'_> {
             (shard, persist(|| node.call(shard, &call)).await)
         });
         for (shard, answer) in join_all(calls).await {
-            self.shards.extend(answer.is_ok().then_some(shard));
-            let round = answer.unwrap_or_else(|it| Round { failure: Some(it), ..Round::default() });
+            let Ok(round) = answer.map_err(|error| self.silence.get_or_insert(error)) else {
+                continue;
+            };
+            self.shards.push(shard);
             self.total.bytes_freed += round.collected.bytes_freed;
             self.total.bytes_stored += round.collected.bytes_stored;
             self.total.bytes_live += round.collected.bytes_live;
