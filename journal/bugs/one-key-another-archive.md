@@ -16,6 +16,6 @@
 
 **The same with a directory.** `forklog import DIR --key K` answered a repeat without reading `DIR`, since its request was the path. The client now hashes the bytes that it reads anyway, and the commit records the digest in a row of its own. A repeat reads `DIR`, stores nothing, and compares. An image in a layout is known by its configuration and its layers' digests. Putting the digest into the request would have read every directory twice, and refused the retries of stored keys. `scenarios/stores/test_repeated_starts.py` has the tests.
 
-**What stays.** A base from before format 4 has no digest, so its key takes any archive.
+**Older bases.** A base from before format 4 has no digest, so [its files are compared](old-import-key-takes-other-files.md).
 
 **Tests.** `test_a_key_stands_for_the_files_of_one_archive` and `test_no_other_token_finishes_an_import` in `scenarios/confinement/test_trusting_tokens.py`.

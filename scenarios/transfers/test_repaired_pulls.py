@@ -6,13 +6,13 @@ from pathlib import Path
 import pytest
 
 from buckets import Bucket
-from harness import Scene, promise
+from harness import TRIGGER, Cluster, Scene, known_issue, promise
 from harness.loads import tar_of
 from harness.paced_registry import PacedRegistry
 
 
-@pytest.mark.parametrize("damage", ["none", "lost", "changed"])
-def test_a_pull_keeps_a_repair_that_lacks_the_images_key(scene: Scene, damage: str) -> None:
+def repaired(scene: Scene, damage: str) -> tuple[Cluster, str, str, str]:
+    """Also gives the image's name, its first base and the text of its file."""
     registry = scene.cleanup.enter_context(PacedRegistry(scene.directory / "registry"))
     bucket, text = Bucket(scene), os.urandom(100_000).hex()
     cluster = bucket.up("c", f"--allow-registry=http://{registry.address}")
@@ -30,8 +30,24 @@ def test_a_pull_keeps_a_repair_that_lacks_the_images_key(scene: Scene, damage: s
     flags = ["--no-share", f"--name={name}", f"--from={name}"]
     cluster.call("import", "--oci", registry.directory / "task", *flags)
     cluster.call("cluster", "restart", "server-0")
+    return cluster, name, first, text
 
+
+@pytest.mark.parametrize("damage", ["none", "lost", "changed"])
+def test_a_pull_keeps_a_repair_that_lacks_the_images_key(scene: Scene, damage: str) -> None:
+    cluster, name, first, text = repaired(scene, damage)
     pulled = cluster.call("pull", name)["base"]
     promise((pulled == first) == (damage == "none"))
     promise(cluster.run("cat", name, "file").out == text)
     promise(cluster.call("pull", name)["base"] == pulled)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="If release 0.4 repaired a damaged image with `pull --no-share`, a pull of it under a new"
+    " name gives the damaged base.",
+)
+def test_a_pull_under_another_name_keeps_an_old_repair(scene: Scene) -> None:
+    cluster, name, _, text = repaired(scene, "lost" if TRIGGER else "none")
+    cluster.call("pull", name, "--name=other")
+    promise(cluster.run("cat", "other", "file").out == text)

@@ -5,13 +5,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use forklog_core::{BaseId, ChunkRef, Error, ErrorKind, Result};
+use forklog_core::{BaseId, ChunkRef, Error, ErrorKind, Result, Snapshot, UploadId};
 use forklog_disk::{Catalog, Digest, GitOwner, ImportOptions, PathFilter, Progress, Selection};
 use forklog_protocol::api::{BeginImport, FinishImport, ImportBegun, TouchImport};
 use forklog_protocol::api::{
     DIGESTS_MAX, FinishLocalImport, ImportedFiles, IndexImport, ShareImport,
 };
-use forklog_tree::{Chunks, FixedPath, PackWriter};
+use forklog_tree::{Chunks, FixedPath, PackWriter, Tree};
 
 use crate::packs::ImportPacks;
 use crate::{Client, fresh_key};
@@ -81,6 +81,7 @@ impl Client {
         let read = OnceLock::new();
         let build = async |writer, options: ImportOptions| {
             read.get_or_init(|| options.files_read.clone());
+            let (progress, verbatim) = (progress.clone(), verbatim.clone());
             let options =
                 ImportOptions { no_share, refresh_git_index, progress, verbatim, ..options };
             match kind {
@@ -90,22 +91,23 @@ impl Client {
                 }
             }
         };
-        let base = self.import_with(begin.clone(), at, build).await?;
+        let base = self.import_with(begin.clone(), at.clone(), &build).await?;
 
         // The key may have made the base earlier, or in a race with this call.
-        let Some(first) = self.call(&ImportedFiles { base, key: begin.key }).await? else {
-            return Ok(base);
-        };
-        let now = match (read.get().and_then(|files| files.get()), kind) {
-            (Some(files), _) => vec![*files],
+        let first = self.call(&ImportedFiles { base, key: begin.key }).await?;
+        let is_same = match (first, read.get().and_then(|files| files.get()), kind) {
+            (_, Some(files), _) => first.is_none_or(|first| first == *files),
             // A script may remove what it has imported, and then be run again.
-            (None, _) if path.try_exists().is_ok_and(|exists| !exists) => vec![first],
-            (None, Source::Directory) => forklog_disk::digests_of_directory(&path).await?,
-            (None, Source::Image(selection)) => {
-                forklog_disk::digests_of_image(&path, selection).await?
+            _ if path.try_exists().is_ok_and(|exists| !exists) => true,
+            (None, ..) => self.has_files_of(base, at, build).await?,
+            (Some(first), _, Source::Directory) => {
+                forklog_disk::digests_of_directory(&path).await?.contains(&first)
+            }
+            (Some(first), _, Source::Image(selection)) => {
+                forklog_disk::digests_of_image(&path, selection).await?.contains(&first)
             }
         };
-        if !now.contains(&first) {
+        if !is_same {
             let message = format!("this key made base {base} when {path:?} held other files");
             return Err(Error::new(ErrorKind::KeyReused, message)
                 .with_hint("give each import a key of its own"));
@@ -130,8 +132,7 @@ impl Client {
             ImportBegun::Open { upload, from } => (upload, from),
         };
         let key = begin.key;
-        let packs = ImportPacks::new(self.clone(), key.clone());
-        let writer = PackWriter::new(Chunks::new(Arc::new(packs), CACHE_BYTES), upload);
+        let writer = self.writer_for(upload, &key);
         let touch = TouchImport { upload, key: key.clone() };
         let hints = Arc::new(Hints {
             client: self.clone(),
@@ -166,6 +167,39 @@ impl Client {
             _ = self.call(&IndexImport { base, key, digests: digests.clone() }).await;
         }
         Ok(base)
+    }
+
+    /// Whether `build` stores the files that `base` has. A base from before 0.6 has no digest to tell.
+    /// The tree goes into an import that is never finished, and so is collected.
+    pub async fn has_files_of<F: Future<Output = Result<ChunkRef>>>(
+        &self,
+        base: BaseId,
+        at: Option<FixedPath>,
+        build: impl FnOnce(PackWriter, ImportOptions) -> F,
+    ) -> Result<bool> {
+        let (key, from) = (fresh_key(), Some(base.to_string()));
+        let begin =
+            BeginImport { source: "a comparison".into(), name: None, from, key: key.clone() };
+        let ImportBegun::Open { upload, from: Some(first) } = self.call(&begin).await? else {
+            return Err(Error::internal("a fresh key has been used"));
+        };
+        let (writer, touch) = (self.writer_for(upload, &key), TouchImport { upload, key });
+        let open = |root| Tree::open(writer.chunks().clone(), &Snapshot::of_root(root));
+        let compare = async {
+            let options = ImportOptions { from: Some(first), at, ..ImportOptions::default() };
+            let root = build(writer.clone(), options).await?;
+            forklog_disk::have_same_files(&open(first), &open(root)).await
+        };
+        tokio::select! {
+            biased;
+            is_same = compare => is_same,
+            refusal = self.keep_open(&touch) => Err(refusal),
+        }
+    }
+
+    fn writer_for(&self, upload: UploadId, key: &str) -> PackWriter {
+        let packs = ImportPacks::new(self.clone(), key.to_owned());
+        PackWriter::new(Chunks::new(Arc::new(packs), CACHE_BYTES), upload)
     }
 
     /// An import can go a long time without a pack to write. Ends only if it was given up.

@@ -25,6 +25,14 @@ pub fn record_local_files(txn: &mut Txn, base: BaseId, digest: [u8; 32]) {
     txn.set(base, &LocalFiles(digest));
 }
 
+/// The digest of what a base was imported from. One from before format 4 has none.
+pub async fn digest_of(from: &impl Reader, base: BaseId) -> Result<Option<[u8; 32]>> {
+    Ok(match from.row::<LocalFiles>(base).await? {
+        Some(LocalFiles(digest)) => Some(digest),
+        None => from.row::<Origin>(base).await?.and_then(|origin| origin.archive),
+    })
+}
+
 pub fn record(txn: &mut Txn, base: BaseId, author: Author) {
     let archive = match author.archive {
         Archive::Read(digest) => Some(digest),

@@ -18,7 +18,7 @@ use forklog_disk::{ArchiveOptions, ArchivePlan, GitOwner, ImportOptions, Selecti
 use forklog_disk::{Digest, digest_archive, import_archive, import_image_archive};
 use forklog_net::{Credentials, Refusal, author_of, authorize};
 use forklog_protocol::api::{
-    BeginImport, FilePath, Imported, OpenFiles, OpenedFiles, Owner, Subject,
+    BeginImport, FilePath, Imported, ImportedFiles, OpenFiles, OpenedFiles, Owner, Subject,
 };
 use forklog_protocol::{Access, Wire};
 use forklog_tree::{Chunks, FixedPath};
@@ -150,8 +150,9 @@ impl Archives {
             begin.source += " verbatim";
         }
         let mut archive = Some((body, unread));
-        let build = |writer, options| {
+        let mut build = |writer, options| {
             let (transfers, digest) = (self.transfers.clone(), digest.clone());
+            let selection = selection.clone();
             let (body, unread) = archive.take().expect("an import is built once");
             offload(async move {
                 let input = StreamReader::new(transfers.turns.wait().await?.receive(body));
@@ -167,7 +168,16 @@ impl Archives {
                 Ok(root)
             })
         };
-        let base = client.import_with(begin.clone(), at.clone(), build).await?;
+        let base = client.import_with(begin.clone(), at.clone(), &mut build).await?;
+        let recorded = ImportedFiles { base, key: begin.key.clone() };
+        if digest.get().is_none() && client.call(&recorded).await?.is_none() {
+            let is_same = client.has_files_of(base, at, build).await?;
+            let refusal = Error::new(
+                ErrorKind::KeyReused,
+                format!("this key made base {base} of other files"),
+            );
+            return is_same.then_some(Imported { base }).ok_or(refusal);
+        }
         let Some((body, unread)) = archive else { return Ok(Imported { base }) };
 
         // The key has made a base already, which is this caller's only if the files are the same.

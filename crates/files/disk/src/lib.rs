@@ -1,6 +1,7 @@
 //! Moves trees to and from real directories and tar archives, and makes them of container images.
 
 mod archive;
+mod compare;
 mod digest;
 mod draft;
 mod export;
@@ -27,6 +28,7 @@ use futures::{Stream, StreamExt, stream};
 use tokio::sync::Semaphore;
 
 pub use archive::{ArchiveOptions, ArchivePlan, digest_archive, import_archive};
+pub use compare::have_same_files;
 pub use digest::digests_of_directory;
 pub use export::{ExportOptions, Exported, export};
 pub use git_index::GitOwner;

@@ -104,7 +104,7 @@ pub struct FinishLocalImport {
 }
 call!(FinishLocalImport => Imported, "import/finish-local", Binary, Write, |c| [c.upload.family]; import by key);
 
-/// The digest that [`FinishLocalImport`] gave for a base, if that made it.
+/// The digest that [`FinishLocalImport`] gave for a base, or else that of its archive, if it has either.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ImportedFiles {
     pub base: BaseId,

@@ -127,7 +127,7 @@ async fn imported_files(leader: Arc<ShardLeader>, call: ImportedFiles) -> Result
     let (ImportedFiles { base, key }, view) = (call, leader.shard.view());
     match view.row::<Base>(base).await? {
         Some(found) if found.import.call_key.has_key(base.0.namespace(), &key) => {
-            Ok(view.row::<origins::LocalFiles>(base).await?.map(|files| files.0))
+            origins::digest_of(&view, base).await
         }
         _ => leader.confirmed(Ok(None)).await,
     }
