@@ -19,7 +19,7 @@
 
 The same check found one more way in: with `--exclude '*.db'`, the source's commits came by the log. That is now a conflict.
 
-**What would not do.** Passing over all that lies in a git directory would cure the branches, but tools keep SQLite databases there too. Only the files for which git has a rule are passed over. Sharing a glob among a database's files before every pass would let `--take-source app.db` remove the target's ignored log when the source had only touched the database. So it is shared early only if the source changed one of them.
+**What would not do.** Passing over all that lies in a git directory would cure the branches, but tools keep SQLite databases there too. The first fix passed over every file for which git has a rule, and its independent test then mixed a database in `.git/logs`. Only refs and their logs are passed over. Sharing a glob among a database's files before every pass would let `--take-source app.db` remove the target's ignored log when the source had only touched the database. So it is shared early only if the source changed one of them.
 
 **A wrong guess.** A fast-forward seemed to need no check, since it ends as the source has it. But that is just what an excluded database must not do, and the new test showed it.
 

@@ -60,9 +60,9 @@ def test_a_database_comes_with_a_log_that_the_source_did_not_change(cluster: Clu
     promise(result == theirs, result)
 
 
-@pytest.mark.parametrize("name", ["trade-journal", ".git/tool/db"])
+@pytest.mark.parametrize("name", ["trade-journal", ".git/tool/db", ".git/logs/db"])
 def test_a_database_is_known_by_any_name(cluster: Cluster, name: str) -> None:
-    parent = cluster.create(cluster.base("git init -q; mkdir .git/tool"))
+    parent = cluster.create(cluster.base("git init -q; mkdir .git/tool .git/logs"))
     with mounted(cluster, parent) as top:
         sql(top / name, table("first"))
     source, target = forks(cluster, parent)
@@ -146,3 +146,33 @@ def test_the_notes_glob_names_what_stayed_behind(cluster: Cluster, path: str) ->
     flag = suggested(merge(cluster, source, target, CODE))
     cluster.run("merge", source, "--into", target, CODE, *flag)
     promise({path, "run.log"} <= files_of(cluster, target).keys(), flag)
+
+
+CLONE = f"git init -q tmp/d/r; cd tmp/d/r; touch b; git add .; {GIT} commit -qm a"
+IGNORE = "echo '*.o' > tmp/d/.gitignore"
+
+
+@pytest.mark.parametrize(
+    ("start", "theirs", "ours", "flag", "expected"),
+    [
+        (IGNORE, "touch s s.o", "touch t t.o", "--take-source=*", "data d/a d/s d/s.o d/t"),
+        (IGNORE, "touch s s.o", "touch t t.o", "--lines", "data d/a d/s d/t d/t.o"),
+        (":", "echo s > a", "echo t > a; mv ../../data .", "--take-source=*", "data d/a"),
+        (":", "mv ../../data .; touch s", "rm ../../data", "--keep-target=*", "d/a d/s"),
+        (CLONE, "rm -r $PWD", "touch t", "--lines", "data d/a d/r/b d/t"),
+        (CLONE, "rm -r $PWD", "echo t | tee a > r/b", "--keep-target=*", "data d/a d/r/b"),
+    ],
+)
+def test_a_scratch_directory_costs_no_other_work_however_often_it_merges(
+    cluster: Cluster, start: str, theirs: str, ours: str, flag: str, expected: str
+) -> None:
+    parent = cluster.create(
+        cluster.image(f"rm -r bin etc; mkdir tmp/d; touch data tmp/d/a; ({start})")
+    )
+    source, target = forks(cluster, parent, f"cd tmp/d; {theirs}", f"cd tmp/d; {ours}")
+    internals = below(files_of(cluster, target), "tmp/d/r/.git")
+    for _ in range(2):
+        cluster.call("merge", source, "--into", target, CODE, flag)
+        files = files_of(cluster, target)
+        seen = [it.removeprefix("tmp/") for it in sorted(files) if ".git" not in it]
+        promise(seen == expected.split() and below(files, "tmp/d/r/.git") == internals, seen)

@@ -48,14 +48,14 @@ async fn existing(paths: Vec<Path>, sides: &Sides) -> Result<Vec<Path>> {
 }
 
 impl Databases {
-    /// Git's own files are none, although one branch may be named like another's log.
+    /// Git's refs are none, although one branch may be named like another's log.
     pub async fn among(rows: &Rows, git: &Git) -> Result<Self> {
         let mut names = BTreeSet::new();
         for (path, row) in rows {
             if let Some(name) = database_of(path)
                 && has_bytes(row)
                 && rows.get(name).is_some_and(Row::has_a_file)
-                && !git.has_rule_for(name).await?
+                && !git.is_named_for_a_ref(name).await?
             {
                 names.insert(name.to_vec());
             }

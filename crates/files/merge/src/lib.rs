@@ -66,7 +66,6 @@ use crate::git::Git;
 use crate::lineage::Lineage;
 use crate::row::{Outcome, Row, Rows, Side};
 use crate::table::Table;
-use crate::units::Units;
 
 pub struct Inputs<'a, A> {
     pub chunks: &'a Chunks,
@@ -189,7 +188,7 @@ async fn run_passes(inputs: &Inputs<'_, impl Ancestry>) -> Result<Plan> {
     let ends_as_source = |row: &Row| row.rule.is_none() && row.ends_as(Side::Source);
     if target_is_ancestor
         && table.rows.values().all(ends_as_source)
-        && Box::pin(Units::default().split(&table, &git)).await?.is_empty()
+        && Box::pin(units::split(&table, &git)).await?.is_empty()
         && !(policy.is_for_code() && git.is_in_mid_command(&table).await?)
     {
         let left_behind = LeftBehind::new(&table, &git, &base).await?;
@@ -200,14 +199,14 @@ async fn run_passes(inputs: &Inputs<'_, impl Ancestry>) -> Result<Plan> {
     if policy.is_for_code() {
         refused = git.merge_repositories(&mut table, source_session).await?;
     }
-    let units = Box::pin(Units::decide(&mut table, &git, job)).await?;
+    let origins = Box::pin(units::decide(&mut table, &git, job)).await?;
     refused.extend(git.hidden_edits(&mut table).await?);
     structure::attach_orphans(&mut table.rows);
     if policy.is_for_code() {
         refused.extend(git.restore_removed(&mut table).await?);
     }
     structure::list_additions_below_conflicts(&mut table.rows);
-    refused.extend(Box::pin(units.split(&table, &git)).await?);
+    refused.extend(Box::pin(units::split(&table, &git)).await?);
     resolve::refuse(&mut table.rows, &refused);
 
     let (conflicts, decided) = report(&table.rows);
@@ -216,7 +215,7 @@ async fn run_passes(inputs: &Inputs<'_, impl Ancestry>) -> Result<Plan> {
     }
     let left_behind = LeftBehind::new(&table, &git, &base).await?;
     let base = Files::new(base, job.clone());
-    let dates = Dates::choose(&mut table, &git, &units.origins, &base).await?;
+    let dates = Dates::choose(&mut table, &git, &origins, &base).await?;
     let ancestor = table.usual_states()[0].snapshot.clone();
     let rewrite = Rewrite::new(&table.sides.target, table.rows, dates, ancestor).await?;
     Ok(Plan { action: Action::Rewrite(Box::new(rewrite)), decided, left_behind, basis })

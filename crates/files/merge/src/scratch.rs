@@ -9,15 +9,17 @@
 use std::collections::BTreeSet;
 
 use forklog_core::Result;
+use forklog_protocol::api::Rule;
 use forklog_tree::Tree;
 use futures::FutureExt;
 use futures::future::ok;
 
 use crate::databases::Databases;
+use crate::file::is_dir;
 use crate::git::{Git, Status};
 use crate::globs::{Globs, quote};
 use crate::path::{Path, is_within, join, parents};
-use crate::row::{Outcome, Rows, Side};
+use crate::row::Side;
 use crate::structure::orphans;
 use crate::table::Table;
 use crate::{Ancestry, in_batches};
@@ -44,9 +46,9 @@ pub async fn directories_of(image: &Tree) -> Result<Globs> {
     Ok(Globs::new(DIRECTORIES.into_iter().chain(own.iter().map(String::as_str))))
 }
 
-/// Gives each unit in which anything conflicts to one side, and returns their paths. A unit is what
-/// lies right in a scratch directory. That directory is one too, without what is in it.
-pub async fn settle(table: &mut Table<'_, impl Ancestry>, git: &Git) -> Result<BTreeSet<Path>> {
+/// Gives each unit in which anything conflicts to one side. A unit is what lies right in a scratch
+/// directory. That directory is one too, without what is in it.
+pub async fn settle(table: &mut Table<'_, impl Ancestry>, git: &Git) -> Result<()> {
     let mut settled = BTreeSet::new();
     // A scratch directory that stays behind can make orphans of the units in it.
     while !table.policy.scratch().is_empty() {
@@ -60,54 +62,22 @@ pub async fn settle(table: &mut Table<'_, impl Ancestry>, git: &Git) -> Result<B
         for unit in &units {
             settle_unit(table, git, unit, &contested, &replaced).await?;
         }
+        undo_moves(table, &replaced).await?;
     }
-    Ok(settled)
+    Ok(())
 }
 
-/// What the policy decided by itself in a directory that is not `settled`, unless all of that
-/// directory still ends as one side has it.
-pub async fn mixed(
-    table: &Table<'_, impl Ancestry>,
-    git: &Git,
-    settled: &BTreeSet<Path>,
-) -> Result<Vec<Path>> {
-    let mut decided = among(decided(&table.rows).collect(), table, git).await?;
-    decided.retain(|it| is_in_a_directory(table, it) && !settled.contains(unit_of(table, it)));
-    let mut mixed = BTreeSet::new();
-    for unit in BTreeSet::from_iter(decided.iter().map(|it| unit_of(table, it))) {
-        let own = among(rows_of(table, unit), table, git).await?;
-        let ends_as = |side| own.iter().all(|it| table.rows[it].ends_as(side));
-        mixed.extend((!Side::BOTH.into_iter().any(ends_as)).then_some(unit));
-    }
-    Ok(decided.iter().filter(|it| mixed.contains(unit_of(table, it))).cloned().collect())
-}
-
-/// The scratch paths that a merge with no policy would refuse, or would not leave as this one does.
+/// The scratch paths that conflict. The rule for ignored files has settled theirs, and a cache that
+/// both sides filled is no reason to give up the work beside it.
 async fn contested(table: &Table<'_, impl Ancestry>, git: &Git) -> Result<BTreeSet<Path>> {
     let rows = &table.rows;
     let databases = Databases::among(rows, git).await?.mixed(rows);
     let conflicts = rows.iter().filter(|(_, row)| row.is_conflict()).map(|(path, _)| path);
     let orphans = orphans(rows).into_iter().filter(|path| rows[*path].rule.is_none());
-    let refused = conflicts.chain(orphans).chain(&databases).collect();
-    let mut found = among(refused, table, git).await?;
-
-    let mut overruled = Vec::from_iter(decided(rows));
-    for (path, row) in rows {
-        // The losing side's rename is undone, wherever the new name lies.
-        if let (Outcome::Conflict(clash), Some(winner)) = (&row.outcome, row.winner)
-            && (row.is_asked_for() || !found.contains(path))
-        {
-            overruled.extend(clash.renames.iter().flat_map(|it| it.listed(winner.other(), path)));
-        }
-    }
-    let overruled = among(overruled, table, git).await?;
-    found.extend(overruled.into_iter().filter(|path| is_in_a_directory(table, path)));
-    Ok(found)
-}
-
-/// The rows that the policy has decided, other than by the caller's exclusion.
-fn decided(rows: &Rows) -> impl Iterator<Item = &Path> {
-    rows.iter().filter(|(_, row)| row.rule.is_some() && !row.is_excluded).map(|(path, _)| path)
+    let by_line = rows.iter().filter(|(_, row)| row.rule == Some(Rule::Lines));
+    let by_line = by_line.map(|(path, _)| path).filter(|path| is_in_a_directory(table, path));
+    let paths = Vec::from_iter(conflicts.chain(orphans).chain(&databases).chain(by_line));
+    among(paths, table, git).await
 }
 
 /// Finds the directories in these units that `--take-source` names. They come in place of the
@@ -130,6 +100,26 @@ async fn add_replaced(
     Ok(replaced)
 }
 
+/// A file that the target moved into a replaced directory gets its old name back, or it would be
+/// gone although both sides have it.
+async fn undo_moves(table: &mut Table<'_, impl Ancestry>, replaced: &BTreeSet<Path>) -> Result<()> {
+    let lost =
+        table.rows.iter().filter(|(path, row)| row.rule.is_some() && is_within(replaced, path));
+    let lost = lost.filter_map(|(_, row)| row.target.as_ref().filter(|_| row.changes_target()));
+    let (inos, source) = (Vec::from_iter(lost.map(|file| file.ino)), &table.sides.source);
+    let names = in_batches(&inos, |ino| source.paths_of(*ino)).await?;
+    let names = BTreeSet::from_iter(names.into_iter().flatten());
+    table.add(names.clone()).await?;
+    for name in names {
+        let row = table.rows.get_mut(&name).expect("it was just added");
+        if row.target.is_none() && row.unit_side.is_none() && !row.is_excluded && !row.is_conflict()
+        {
+            row.overrule(Side::Source);
+        }
+    }
+    Ok(())
+}
+
 async fn settle_unit(
     table: &mut Table<'_, impl Ancestry>,
     git: &Git,
@@ -139,6 +129,15 @@ async fn settle_unit(
 ) -> Result<()> {
     let inside = rows_of(table, unit);
     let mut own = among(inside.clone(), table, git).await?;
+    // A repository that the source removed has nothing to merge with, and goes with the rest.
+    for path in
+        Vec::from_iter(inside.iter().filter(|it| !own.contains(**it) && !is_within(replaced, it)))
+    {
+        let top = git.repository_at(path, table.rows[*path].is_dir_on_a_side()).await?;
+        if top.is_some_and(|top| top.len() > unit.len() && !is_dir(&table.rows[&top].source)) {
+            own.insert((*path).clone());
+        }
+    }
     own.retain(|path| !table.rows[path].is_asked_for() || is_within(replaced, path));
     // What git or the caller has a say in still merges, and needs the directories above it.
     let merging = inside.into_iter().filter(|path| !own.contains(*path));

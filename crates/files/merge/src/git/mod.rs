@@ -127,10 +127,10 @@ impl Git {
         Ok(self.source.merges_as_text(path).await? && self.target.merges_as_text(path).await?)
     }
 
-    /// Whether it is a ref, an object or another file that git keeps by rules of its own. Other
-    /// tools keep their files in a git directory too.
-    pub async fn has_rule_for(&self, path: &[u8]) -> Result<bool> {
-        Ok(self.internal_name(path).await?.is_some_and(|name| Part::of(name) != Part::Other))
+    /// Whether it is a ref or the log of one, and so has a name that a user chose.
+    pub async fn is_named_for_a_ref(&self, path: &[u8]) -> Result<bool> {
+        let is_ref = |name: &[u8]| name.starts_with(b"refs/") || name.starts_with(b"logs/refs/");
+        Ok(self.internal_name(path).await?.is_some_and(is_ref))
     }
 
     pub fn is_index(&self, path: &[u8]) -> bool {
