@@ -3,7 +3,7 @@
 import os
 from pathlib import Path
 
-from buckets import Bucket
+from buckets import Bucket, Node
 from harness import Cluster, Scene, promise, sh
 
 
@@ -92,3 +92,19 @@ def test_check_finds_what_would_keep_two_buckets_from_opening(scene: Scene) -> N
         bucket.delete(key)
     checked = cluster.run("check")
     promise(checked.code == 1 and "cluster/marks/" in checked.out, checked)
+
+
+def test_a_damaged_shard_of_bases_hides_no_damage_of_a_session(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster = bucket.up("c", shards=2)
+    base = cluster.base()
+    while not (session := cluster.create(base)).startswith("s-1-"):
+        pass
+    written(cluster, session, "head -c 300K /dev/urandom > large")
+    url = cluster.address("server-0")
+    cluster.call("cluster", "down")
+    bucket.delete(max(packs_of(bucket, session), key=lambda it: len(bucket.get(it))))
+    bucket.put("c/log/0/head", b"damaged")
+    Node.server(cluster, "server-0", bucket.url("c"), url)
+    checked = cluster.run("check", session)
+    promise(f"{session}@1" in checked.out, checked)

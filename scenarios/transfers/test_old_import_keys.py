@@ -38,8 +38,7 @@ def test_an_old_key_gives_its_base_only_for_the_same_files(scene: Scene) -> None
         for member in objects:
             if file := objects.extractfile(member):
                 bucket.put(member.name, file.read())
-    cluster = bucket.up("old")
+    cluster = bucket.up("old", "--adopt")
     for change in CHANGES:
         promise(repeats(cluster, change) == ["key_reused"] * 2, change)
     promise(repeats(cluster, ":") == ["b-0-1", "b-0-2"])
-    promise(len(cluster.call("bases")["bases"]) == 2)

@@ -41,6 +41,10 @@ impl Uptime {
         self.stops.drain(..old);
     }
 
+    pub fn noted(&self) -> i64 {
+        self.noted
+    }
+
     /// The seconds of `span` that count.
     pub fn within(&self, span: Range<i64>) -> i64 {
         let overlap = |it: &Range<i64>| (it.end.min(span.end) - it.start.max(span.start)).max(0);

@@ -26,11 +26,21 @@ pub async fn run(leader: &ShardLeader, retention: Duration) {
         tracing::warn!(shard = leader.shard.id().0, %error, "retention has not begun");
         sleep(note_interval).await;
     }
-    let running = |it: &mut Uptime, now| it.note_running(now, retention.as_secs() as i64);
+    let running = |it: &mut Uptime, now: i64| {
+        // A leader that missed a note was frozen or had no store, and then nobody could use a session.
+        if now - it.noted() > (2 * note_interval).as_secs() as i64 + 1 {
+            it.note_start(now);
+        }
+        it.note_running(now, retention.as_secs() as i64);
+    };
+    let check = || async {
+        note(leader, running).await?;
+        expire(leader, retention).await
+    };
     tokio::join!(
         biased;
         every(leader, note_interval, || note(leader, running)),
-        every(leader, check_interval, || expire(leader, retention))
+        every(leader, check_interval, check)
     );
 }
 
@@ -49,7 +59,7 @@ async fn note(leader: &ShardLeader, change: impl FnOnce(&mut Uptime, i64)) -> Re
 async fn expire(leader: &ShardLeader, retention: Duration) -> Result<()> {
     let (now, retention) = (leader.node.env.now().seconds, retention.as_secs() as i64);
     let uptime = leader.shard.row::<Uptime>(()).await?.unwrap_or_default();
-    let age = |it: &Session| uptime.within(it.touched..now);
+    let age = |it: &Session| uptime.within(it.touched..uptime.noted());
     let is_due = |it: &Session| age(it) > retention / if it.holder.is_some() { 2 } else { 1 };
     let mut after = None;
     loop {
