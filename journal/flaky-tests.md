@@ -25,7 +25,7 @@ We did not catch a hang at boot itself, so its cause is inferred from this one.
 
 The first fix was to give every guest one thread, and it was wrong. `test_a_failed_write_undoes_no_store` then failed in one of three full runs. On Linux 6.1 a host answers the read of a page that has stores with `EINTR` after a second, and its write-back must take the page's lock before the program reads again. When processors take turns, the program nearly always wins. The test of a killed write took 2 to 50 s in ten runs and gave up after 200 s in another. With a thread each it took 2 to 8 s in eleven runs. So on that kernel, a read after a failed write can wait for many seconds, although it loses nothing.
 
-Guests now keep a thread for each processor, but boot on one and start the others just before the test. A trace of `text_poke_bp_batch` counted 846 patches in a guest's life, and only one came after the other processors had started. A guest that starts containers makes some more. The fault in QEMU is therefore much rarer, and not gone.
+Guests now keep a thread for each processor, but boot on one and start the others just before the test. A trace of `text_poke_bp_batch` counted 846 patches in a guest's life, and only one came after the other processors had started. A guest that started containers made some more, until [those were moved too](bugs/guests-with-containers-can-hang.md).
 
 ## A sandbox that gave the wrong reason
 
