@@ -14,6 +14,8 @@
 
 **What was rejected.** With a record in the main bucket alone, a copy of an adopted drill would know nothing of the live log's address. Accepting a pair that either bucket has on record would let a retired pair be adopted again with no statement.
 
+**What failed.** The check of the command line first asked clap for `init` by name. `enter` parses its line without the other subcommands, so it panicked in debug builds.
+
 **What is left.** An original that is reached by a new route, while none of its servers answers and none has started since the copy was made, has the same bytes as a copy at that address. Nothing can tell them apart.
 
 **Tests.** The last four in `scenarios/stores/test_adoption.py`, and `the_routes_of_an_earlier_release_start_no_server_and_still_guard_their_pair` in `crates/control/server/tests/damage.rs`.

@@ -17,6 +17,7 @@ from harness import (
     Result,
     Scene,
     eventually,
+    known_issue,
     promise,
     within,
 )
@@ -195,7 +196,7 @@ def test_a_slow_store_stops_the_clock(cluster: Cluster) -> None:
     script = "for step in $(seq 30); do echo $step | dd of=step conv=fsync; done"
     with cluster.faults(f"--latency-ms={400 * TRIGGER}"):
         # The saves take at least 12 s, and their price is 3 s.
-        done = cluster.exec(mount, script, "--json", "--time-limit=9")
+        done = cluster.exec(mount, script, "--json", "--time-limit=6")
     promise(not is_timed_out(done), done.out)
 
 
@@ -209,15 +210,21 @@ def test_a_slow_store_that_holds_up_a_stream_stops_the_clock(cluster: Cluster, s
     promise(not is_timed_out(done), done.out)
 
 
-@pytest.mark.parametrize(("mebibytes", "rate"), [(2, 4), (8, 1)], ids=["narrow", "very narrow"])
+@pytest.mark.parametrize(
+    ("mebibytes", "rate", "limit", "timeout"),
+    [(2, 4, 30, 10), (8, 1, 10, 25)],
+    ids=["narrow", "very narrow"],
+)
 def test_a_command_that_fills_the_link_to_the_store_is_timed_out(
-    cluster: Cluster, mebibytes: int, rate: int
+    cluster: Cluster, mebibytes: int, rate: int, limit: int, timeout: int
 ) -> None:
     """On the second link it waits for several times its timeout, and all the while it advances."""
     mount = cluster.container()
     script = f"while dd if=/dev/urandom of=data bs=1M count={mebibytes} conv=fsync; do :; done"
     with cluster.faults(*[f"--mb-per-second={rate}"] * TRIGGER):
-        done = cluster.exec(mount, script, "--json", "--time-limit=10", "--timeout=25")
+        done = cluster.exec(
+            mount, script, "--json", f"--time-limit={limit}", f"--timeout={timeout}"
+        )
     promise(is_timed_out(done), done.out)
 
 
@@ -277,11 +284,24 @@ def test_a_commands_own_reads_do_not_pass_for_a_slow_store(scene: Scene) -> None
     promise(any(is_timed_out(it) and it.json["waited_seconds"] < 8 for it in ends))
 
 
+def test_an_idle_commands_own_reads_do_not_pass_for_a_slow_store(scene: Scene) -> None:
+    settings = "rate 8mbit latency 800ms", "sleep 999", "--time-limit=25", "--timeout=8"
+    done = read_through_a_queue(scene, *settings)
+    promise(is_timed_out(done), done)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A command whose own reads fill a narrow link can get `outage_seconds`, for which the"
+    " adapters void its trial.",
+    is_race=True,
+)
 def test_a_commands_own_reads_do_not_pass_for_an_outage(scene: Scene) -> None:
     """The queue keeps some requests silent for seconds, and the reads still pay their price."""
     settings = "rate 8mbit latency 2s", "sleep 999", "--time-limit=3", "--timeout=120"
     done = read_through_a_queue(scene, *settings)
-    promise(is_timed_out(done), done)
+    assert is_timed_out(done), done
+    promise("outage_seconds" not in done.json, done)
 
 
 def test_reads_that_advance_between_silences_are_timed_out(scene: Scene) -> None:
