@@ -4,7 +4,7 @@
 
 **How it showed.** With shard 0 closed, the check of a session on shard 1 failed, and did not name that session's damaged file. No release had this.
 
-**Cause.** The new search asks the bases' shard about the session's base. Its handler passed over damage, but a closed shard refuses before any handler runs.
+**Cause.** The new search asked the bases' shard about the session's base. Its handler passed over damage, but a closed shard refuses before any handler runs.
 
 **Fix.** The caller passes over damage, which the rest of the check reports.
 

@@ -71,7 +71,7 @@ pub fn register(routes: &mut Routes) {
     routes.on_any(move |_, CheckProgress| watched.clone().progress());
     routes.on_work(move |node, call| check(node, turns.clone(), call)).on_leader(needs::list);
     routes.on_leader_of(|_, call: &AuditLog| Ok(call.shard), shards::audit_log);
-    routes.on_leader(shards::has_pin).on_leader(numbers::count_repeated).on_leader(sharers::list);
+    routes.on_leader(shards::has_pin).on_leader(sharers::list);
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), shards::find_unlisted);
 }
 
