@@ -22,6 +22,8 @@
 | A replaced directory lost what the target had moved into it | A file of both sides was under neither name | It gets its old name back |
 | A repository in the directory always merged by itself, as in 0.6 | The source's removal gutted it, and a second merge removed the rest | One that the source removed stays with the directory |
 
+Looking for the last mistake elsewhere found that a `--take-source` for one file of a removed directory also let a second merge remove the rest. Such a file now stays with its directory.
+
 **What was weighed.** For ignored files, `--take-source '*.txt'` also removes the matching files that only the target has. Doing so here would let one conflict in `/tmp/out` remove the target's results, so the target's changes are undone only in a directory that the glob names.
 
 **Tests.** `test_a_scratch_directory_stays_behind_whole_and_comes_whole` in `scenarios/merges/test_merged_units.py`, and the seeded test beside it. Two rows of `in_an_image_the_target_wins_conflicts_in_logs_and_caches` had expected the gutted directory, and now expect the whole one.

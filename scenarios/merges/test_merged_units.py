@@ -176,3 +176,11 @@ def test_a_scratch_directory_costs_no_other_work_however_often_it_merges(
         files = files_of(cluster, target)
         seen = [it.removeprefix("tmp/") for it in sorted(files) if ".git" not in it]
         promise(seen == expected.split() and below(files, "tmp/d/r/.git") == internals, seen)
+
+
+def test_what_stayed_beside_a_file_that_was_asked_for_stays_again(cluster: Cluster) -> None:
+    parent = cluster.create(cluster.image(f"rm -r bin; ({STORE.format('tmp/d')})"))
+    source, target = forks(cluster, parent, "rm -r tmp/d", "touch tmp/d/new")
+    for _ in range(2):
+        cluster.call("merge", source, "--into", target, CODE, "--take-source=/tmp/d/a")
+    promise("tmp/d/b" in files_of(cluster, target))

@@ -138,7 +138,13 @@ async fn settle_unit(
             own.insert((*path).clone());
         }
     }
-    own.retain(|path| !table.rows[path].is_asked_for() || is_within(replaced, path));
+    // A glob for a file takes nothing out of a directory that the source removed. The directory would
+    // then count as merged, and the next merge would remove the rest.
+    let in_source = |dir: &[u8]| is_dir(&table.rows[dir].source);
+    let is_taken = |path: &Path| {
+        table.rows[path].is_asked_for() && (path == unit || parents(path).take(1).all(in_source))
+    };
+    own.retain(|path| !is_taken(path) || is_within(replaced, path));
     // What git or the caller has a say in still merges, and needs the directories above it.
     let merging = inside.into_iter().filter(|path| !own.contains(*path));
     let needed = BTreeSet::from_iter(merging.flat_map(|path| parents(path)).map(Vec::from));
