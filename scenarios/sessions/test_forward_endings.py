@@ -2,8 +2,10 @@
 
 import contextlib
 import re
+import signal
 import socket
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -146,3 +148,19 @@ def test_a_connection_through_a_frozen_server_is_reset(scene: Scene) -> None:
         for connection in connections[leader]:
             connection.sendall(b"!")
             promise(connection.recv(1) == b"!")
+
+
+def test_a_caller_that_has_stood_still_loses_nothing(cluster: Cluster) -> None:
+    trickle = "cat; for _ in $(seq 12); do head -c 1000000 /dev/zero; sleep 1; done"
+    mount = listening(cluster, "nc -ll -p 80 -e cat", f"nc -ll -p 81 -e sh -c '{trickle}'")
+    stopped = cluster.start("forward", mount.lease, 80)
+    assert stopped.stdout
+    address = stopped.stdout.readline().decode().strip()
+    with echoing(address) as idle, connect(by_command(cluster, mount, 81)) as slow:
+        slow.shutdown(socket.SHUT_WR)
+        stopped.send_signal(signal.SIGSTOP)
+        time.sleep(50 * TRIGGER)
+        stopped.send_signal(signal.SIGCONT)
+        promise(not is_reset(slow), "the end of the answer was dropped")
+        idle.sendall(b"!")
+        promise(idle.recv(1) == b"!")

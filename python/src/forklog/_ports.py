@@ -30,8 +30,9 @@ ACCEPT_PAUSE = 0.05
 # Only a probe tells a caller that has closed its socket from one that has ended its side.
 PROBE_INTERVAL = 5
 KEEP_IDLE: int = getattr(socket, "TCP_KEEPALIVE" if sys.platform == "darwin" else "TCP_KEEPIDLE")
-# A server that has sent a ping, and then nothing for this long, is frozen.
-SILENCE_MAX = 30.0
+HEARTBEAT_INTERVAL = 5.0
+# They are counted one by one, so that a loop which has itself been blocked misses only one.
+MISSED_HEARTBEATS_MAX = 6
 # For how long a slow reader may hold a connection that is over.
 CLOSING_TIMEOUT = 30.0
 FLUSH_PAUSE = 0.01
@@ -167,14 +168,19 @@ async def _splice(local: socket.socket, remote: aiohttp.ClientWebSocketResponse)
 
 
 async def _pieces(remote: aiohttp.ClientWebSocketResponse) -> AsyncIterator[bytes]:
-    patience = None
+    patience, missed = None, 0
     while True:
         try:
             message = await remote.receive(patience)
         except TimeoutError:
+            if (missed := missed + 1) < MISSED_HEARTBEATS_MAX:
+                continue
             raise Unavailable("the stream was cut off: its server is silent") from None
-        if message.type is aiohttp.WSMsgType.PING:
-            patience = SILENCE_MAX
+        missed = 0
+        if message.type is aiohttp.WSMsgType.PONG:
+            patience = HEARTBEAT_INTERVAL
+        elif message.type is aiohttp.WSMsgType.PING:
+            await remote.pong(message.data)  # A proxy may send these.
         elif message.type is aiohttp.WSMsgType.TEXT:
             raise from_json(json.loads(message.data)["error"])
         elif message.type is not aiohttp.WSMsgType.BINARY:

@@ -1,6 +1,9 @@
 //! A WebSocket as a stream. Binary messages carry the bytes, and an empty one ends its direction. A text
-//! message is an error, as in a call's refusal. The end that has accepted it sends pings, since the kernel
-//! keeps a frozen process's connections open.
+//! message is an error, as in a call's refusal.
+//!
+//! The kernel keeps a frozen process's connections open, so the accepting end sends heartbeats. Nothing
+//! may follow the end of a direction, since it would reset a closed socket that still has bytes to
+//! deliver. So heartbeats stop there, and are pongs, which get no answer.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -10,7 +13,6 @@ use async_trait::async_trait;
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use forklog_core::retry::FOREVER;
 use forklog_core::{Error, Result};
 use forklog_protocol::stream::{CLOSING_TIMEOUT, Receiver, STREAM_PIECE_BYTES_MAX, Sender, Stream};
 use futures::stream::{SplitSink, SplitStream};
@@ -36,8 +38,9 @@ use crate::Refusal;
 
 /// Every open stream has this much, and a busy one grows it to a whole piece.
 const READ_BUFFER_BYTES: usize = 16 << 10;
-const PING_INTERVAL: Duration = Duration::from_secs(5);
-const SILENCE_MAX: Duration = Duration::from_secs(30);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
+/// They are counted one by one, so that a reader which has itself stood still misses only one.
+const MISSED_HEARTBEATS_MAX: u32 = 6;
 const VERSION: &str = "13";
 
 type Socket = WebSocketStream<TokioIo<Upgraded>>;
@@ -117,26 +120,26 @@ async fn stream_of(connection: Upgraded, role: Role) -> Stream {
         .max_frame_size(Some(STREAM_PIECE_BYTES_MAX));
     let socket = Socket::from_raw_socket(TokioIo::new(connection), role, Some(config)).await;
     let (sink, messages) = socket.split();
-    let (sink, mut pings) = (Arc::new(Mutex::new(sink)), JoinSet::new());
+    let (sink, mut heartbeats) = (Arc::new(Mutex::new(sink)), JoinSet::new());
     if role == Role::Server {
         let sink = sink.clone();
-        let ping = async move || sink.lock().await.send(Message::Ping(Bytes::new())).await.is_ok();
+        let beat = async move || sink.lock().await.send(Message::Pong(Bytes::new())).await.is_ok();
         // The first comes before any bytes, and tells the other end to expect more.
-        let mut is_open = ping().await;
-        pings.spawn(async move {
+        let mut is_open = beat().await;
+        heartbeats.spawn(async move {
             while is_open {
-                sleep(PING_INTERVAL).await;
-                is_open = ping().await;
+                sleep(HEARTBEAT_INTERVAL).await;
+                is_open = beat().await;
             }
         });
     }
-    let receiver = Box::new(Arriving { messages, patience: FOREVER });
-    Stream { sender: Box::new(Outgoing { sink, _pings: pings }), receiver }
+    let receiver = Box::new(Arriving { messages, expects_heartbeats: false });
+    Stream { sender: Box::new(Outgoing { sink, heartbeats }), receiver }
 }
 
 struct Outgoing {
     sink: Arc<Mutex<SplitSink<Socket, Message>>>,
-    _pings: JoinSet<()>,
+    heartbeats: JoinSet<()>,
 }
 
 #[async_trait]
@@ -150,10 +153,12 @@ impl Sender for Outgoing {
     }
 
     async fn finish(&mut self) -> Result<()> {
+        self.heartbeats.shutdown().await;
         self.sink.lock().await.send(Message::Binary(Bytes::new())).await.map_err(cut_off)
     }
 
     async fn close(&mut self, outcome: &Result<()>) {
+        self.heartbeats.shutdown().await;
         let close = async {
             if let Err(error) = outcome {
                 let text = serde_json::json!({ "error": error }).to_string();
@@ -167,26 +172,37 @@ impl Sender for Outgoing {
 
 struct Arriving {
     messages: SplitStream<Socket>,
-    patience: Duration,
+    expects_heartbeats: bool,
+}
+
+impl Arriving {
+    async fn next_message(&mut self) -> Result<Option<Message>> {
+        let mut missed = 0;
+        while missed < MISSED_HEARTBEATS_MAX {
+            match timeout(HEARTBEAT_INTERVAL, self.messages.next()).await {
+                Ok(message) => return message.transpose().map_err(cut_off),
+                Err(_) => missed += u32::from(self.expects_heartbeats),
+            }
+        }
+        Err(cut_off("its other end is silent"))
+    }
 }
 
 #[async_trait]
 impl Receiver for Arriving {
     async fn receive(&mut self) -> Result<Option<Bytes>> {
         loop {
-            let next = timeout(self.patience, self.messages.next()).await;
-            match next
-                .map_err(|_| cut_off("its other end is silent"))?
-                .transpose()
-                .map_err(cut_off)?
-            {
-                Some(Message::Binary(data)) => return Ok(Some(data).filter(|it| !it.is_empty())),
+            match self.next_message().await? {
+                Some(Message::Binary(data)) => {
+                    self.expects_heartbeats &= !data.is_empty();
+                    return Ok(Some(data).filter(|it| !it.is_empty()));
+                }
                 Some(Message::Text(text)) => {
                     let misuse = |_| Error::invalid("a stream's bytes go in binary messages");
                     return Err(serde_json::from_str::<Refusal>(&text).map_err(misuse)?.error);
                 }
                 Some(Message::Close(_)) | None => return Err(cut_off("its other end has gone")),
-                Some(Message::Ping(_)) => self.patience = SILENCE_MAX,
+                Some(Message::Pong(_)) => self.expects_heartbeats = true,
                 Some(_) => {}
             }
         }
