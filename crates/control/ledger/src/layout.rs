@@ -30,7 +30,7 @@ use crate::quotas::QuotaRow;
 use crate::repair::Repaired;
 use crate::sessions::{Labelled, Session};
 use crate::startup::RecordedStartup;
-use crate::unrenewed::{Unrenewed, Watch};
+use crate::unrenewed::{Unrenewed, Watch, Watcher};
 use crate::uploads::{Mention, Upload};
 use crate::uptime::Uptime;
 
@@ -234,6 +234,7 @@ rows! {
     ShardCount: |_: ()| Key::new(COUNTERS).tag(b's');
     Namespace: |name: NamespaceName| Key::new(NAMESPACES).bytes(name.to_string().as_bytes());
     Watch: |_: ()| Key::new(WATCH);
+    Watcher: |_: ()| Key::new(COUNTERS).tag(b'w');
     QuotaRow: |namespace: Namespace| Key::new(QUOTAS).number(namespace.0);
     Uptime: |_: ()| Key::new(COUNTERS).tag(b't');
     Repaired: |_: ()| Key::new(COUNTERS).tag(b'r');

@@ -551,19 +551,9 @@ fn a_host_that_members_find_refusing_keeps_its_leases_through_an_outsider() {
     }
 }
 
-/// This is an open bug. Only some seeds show it, so further seeds are tried
-/// until one does. Any other failure has another message, and so fails the test.
 #[test]
-#[should_panic(expected = "a term outlasted its bound")]
 fn a_term_ends_although_its_server_keeps_restarting_and_a_renewed_one_does_not() {
-    for round in 0..20 {
-        assert!(longest_term_under_restarts(6 * round) < 45 * SECOND, "a term outlasted its bound");
-    }
-}
-
-fn longest_term_under_restarts(first_seed: u64) -> Duration {
-    let longest = std::cell::Cell::new(Duration::ZERO);
-    for (seed, servers) in (first_seed..first_seed + 6).zip([1, 2].into_iter().cycle()) {
+    for (seed, servers) in (0..24).zip([1, 2].into_iter().cycle()) {
         World::run(seed, async |world| {
             let rig = Rig::start(&world, servers).await;
             let from = rig.mount.session;
@@ -586,15 +576,13 @@ fn longest_term_under_restarts(first_seed: u64) -> Duration {
             };
             let expiry = async {
                 while rig.fleet.mount_of(left).is_some() {
-                    assert!(granted.elapsed() < 35 * 3 * SECOND, "seed {seed} saw no end");
+                    assert!(granted.elapsed() < 40 * SECOND, "seed {seed} saw no end");
                     sleep(SECOND / 10).await;
                 }
                 println!("seed {seed}: paused after {:.1?}", granted.elapsed());
                 assert!(granted.elapsed() > 30 * SECOND);
-                longest.set(longest.get().max(granted.elapsed()));
             };
             tokio::join!(restarts, renewals, expiry);
         });
     }
-    longest.get()
 }

@@ -56,6 +56,8 @@ pub struct Cluster {
     pub me: Member,
     /// When this server started, in milliseconds since 1970.
     pub opened_ms: u64,
+    /// The same moment, by the clock that never jumps.
+    pub opened: Instant,
     store: Arc<dyn Store>,
     /// The same store.
     pub(crate) watched: Arc<WatchedStore>,
@@ -101,6 +103,7 @@ impl Cluster {
             name: config.name.clone(),
             detector: Mutex::new(FailureDetector::new(config.name.clone(), me.clone())),
             me,
+            opened: Instant::now(),
             opened_ms: env.now().millis(),
             store: store.clone(),
             watched: store,

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use forklog_core::limits::LEASE_TERM;
 use forklog_core::{LeaseId, Result};
-use forklog_ledger::unrenewed::{Unrenewed, Watch};
+use forklog_ledger::unrenewed::{Unrenewed, Watch, Watcher};
 use forklog_ledger::{Reader, Writer, begin_on, leases};
 use forklog_log::View;
 use tokio::time::sleep;
@@ -27,11 +27,14 @@ const FEW_LEASES: usize = 64;
 const TERM_MIN: Duration = Duration::from_secs(20);
 /// The clock is stored ever more seldom, so a leader's successor misses at most this part of its time.
 const PARTS: u32 = 32;
+/// A longer start is an outage, which uses up no term.
+const START_MAX: Duration = Duration::from_secs(2);
 
 pub async fn keep_watch(leader: Arc<ShardLeader>) {
     let (holders, mut inherited) = (&leader.holders, None);
     let (mut watched, mut looked) = (Duration::ZERO, holders.term_clock());
     let (mut stored, mut marks) = (None, BTreeMap::new());
+    let start_took = leader.node.cluster.opened.elapsed().min(START_MAX);
     loop {
         let tick = (watched / PARTS).clamp(TICK_MIN, TICK_MAX);
         sleep(tick).await;
@@ -40,11 +43,13 @@ pub async fn keep_watch(leader: Arc<ShardLeader>) {
         let now = holders.term_clock();
         watched += (now - std::mem::replace(&mut looked, now)).min(2 * tick);
         if inherited.is_none() {
-            inherited = leader.shard.row::<Watch>(()).await.ok().map(Option::unwrap_or_default);
+            inherited = inherit(&leader).await.ok();
         }
-        let Some(inherited) = inherited else { continue };
+        let Some((inherited, is_restart)) = inherited else { continue };
         let (stored, unrenewed) = (stored.get_or_insert(inherited), holders.unrenewed());
-        let clock_ms = inherited.clock_ms + watched.as_millis() as u64;
+        // A client can still renew for at least two thirds of the time that is counted.
+        let start = if is_restart { start_took.min(watched / 2) } else { Duration::ZERO };
+        let clock_ms = inherited.clock_ms + (start + watched).as_millis() as u64;
         let watch = Watch { clock_ms, is_unfinished: !unrenewed.is_empty() };
         let is_due = match watch.is_unfinished {
             true => Duration::from_millis(clock_ms - stored.clock_ms) >= watched / PARTS,
@@ -70,8 +75,18 @@ pub async fn keep_watch(leader: Arc<ShardLeader>) {
     }
 }
 
+/// Also says whether an earlier process at this server's address wrote it. That one had ended before
+/// this one began, so the time of this one's start has not been counted.
+async fn inherit(leader: &ShardLeader) -> Result<(Watch, bool)> {
+    let (me, watcher) = (&leader.node.cluster.me, leader.shard.row::<Watcher>(()).await?);
+    let is_restart = watcher.is_some_and(|it| it.address == me.address && it.run != me.run);
+    Ok((leader.shard.row::<Watch>(()).await?.unwrap_or_default(), is_restart))
+}
+
 async fn store(leader: &ShardLeader, watch: Watch) -> Result<()> {
     let mut txn = leader.shard.begin(NO_FAMILY_LOCK).await?;
+    let me = &leader.node.cluster.me;
+    txn.set((), &Watcher { address: me.address.clone(), run: me.run });
     txn.set((), &watch);
     txn.stage().map(drop)
 }
