@@ -9,10 +9,11 @@ use forklog_core::{ErrorKind, LeaseId, Store};
 use forklog_protocol::api::{Resume, Save, Show};
 use forklog_protocol::node::SignOfLife;
 use forklog_protocol::{Address, Call};
-use forklog_sim::fleet::{Fleet, Shape};
+use forklog_sim::fleet::{Fleet, OWNER, Shape};
 use forklog_sim::world::{Process, StoreWeather, World};
+use forklog_workspace::NewFile;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -198,6 +199,32 @@ fn a_dead_hosts_leases_lapse_in_every_shard_while_a_server_keeps_restarting() {
             }
             println!("seed {seed}: fenced after {:.1?}", killed.elapsed());
             assert!(killed.elapsed() < 22 * SECOND);
+        });
+    }
+}
+
+/// The host is none of the three that the servers ask in their race, so either may win at first.
+#[test]
+fn of_two_parted_servers_the_one_that_reaches_every_host_ends_up_leading() {
+    for seed in 0..16 {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 8).await;
+            let mut servers = Vec::from_iter(rig.servers());
+            let worse = servers.remove(seed as usize % 2);
+            for lost in [servers[0].clone(), Address("host-7".into())] {
+                let both_ways = [(worse.clone(), lost.clone()), (lost, worse.clone())];
+                world.net_weather.lock().cuts.extend(both_ways);
+            }
+            let (cut, (workspace, _)) =
+                (Instant::now(), rig.fleet.mount_of(rig.leases[7]).unwrap());
+            for round in 0..60 {
+                let (name, file) = (round.to_string(), NewFile::new(0o100_644, OWNER));
+                workspace.make(1, name.as_bytes(), file).await.unwrap();
+                let due = (cut + 14 * SECOND).max(Instant::now() + 3 * SECOND);
+                let saved = timeout_at(due, workspace.save()).await;
+                assert!(matches!(saved, Ok(Ok(_))), "seed {seed}, round {round}");
+                sleep(SECOND).await;
+            }
         });
     }
 }

@@ -23,6 +23,8 @@ const FAILED_IF_ALONE: u32 = 12;
 const HANDICAP: u32 = 2;
 /// Time for a live member to read a doubt and clear it.
 const UNANSWERED: u32 = 7;
+/// By then every host that can reach a member has stopped calling a dropped server.
+const DESERTED: u32 = 16;
 /// A server that was dropped must be sound for this long, so that a sick one does not come and go.
 const PROBATION: u32 = 8;
 
@@ -102,6 +104,12 @@ pub struct FailureDetector {
     hosts: BTreeMap<Address, PeerState>,
     /// The revision with a doubt in it, and for how long it has stood.
     doubted: (u64, u32),
+    /// Ticks for which this server has been an outsider that cannot reach the only member.
+    shut_out_for: u32,
+    /// How many hosts answered it then, while some host still called it.
+    pub hosts_reached: u32,
+    /// How many hosts this server hears, if another shows through the store that it is not heard.
+    pub hosts_served: Option<u32>,
     was_member: bool,
     /// As of the last tick.
     is_in_roster: bool,
@@ -122,6 +130,9 @@ impl FailureDetector {
             unprobed_for: u32::MAX,
             log_sound_for: u32::MAX,
             doubted,
+            shut_out_for: 0,
+            hosts_reached: 0,
+            hosts_served: None,
             was_member,
             is_in_roster: false,
             is_leaving,
@@ -226,6 +237,13 @@ impl FailureDetector {
             tracing::warn!("this server was dropped from the cluster");
         }
         self.was_member |= is_member;
+        let is_shut_out = roster.members.len() == 1 && self.is_cut_off_outsider(roster);
+        self.shut_out_for = if is_shut_out { self.shut_out_for.saturating_add(1) } else { 0 };
+    }
+
+    /// Whether a host that calls this server now must have lost the only member.
+    pub fn is_last_resort(&self) -> bool {
+        self.shut_out_for >= DESERTED
     }
 
     pub fn is_member(&self, roster: &Roster) -> bool {
@@ -264,7 +282,11 @@ impl FailureDetector {
         if !failed.is_empty() {
             return Some(Verdict::Drop(failed));
         }
-        let gives_way = roster.doubt?.is_in_touch && !self.is_in_touch();
+        let reached = roster.doubt?.reach.checked_sub(1);
+        // The few hosts that two servers ask in their race may let the worse one win.
+        let serves_fewer =
+            self.peers.is_empty() && self.hosts_served.is_some_and(|it| Some(it) < reached);
+        let gives_way = serves_fewer || reached.is_some() && !self.is_in_touch();
         (!gives_way).then_some(Verdict::SetSuspicion(None))
     }
 
@@ -284,7 +306,8 @@ impl FailureDetector {
         }
         match roster.doubt {
             None => {
-                Some(Verdict::SetSuspicion(Some(Suspicion { is_in_touch: self.is_in_touch() })))
+                let reach = u32::from(self.is_in_touch()) * (1 + self.hosts_reached);
+                Some(Verdict::SetSuspicion(Some(Suspicion { reach })))
             }
             Some(_) => {
                 let (revision, ticks) = self.doubted;

@@ -7,7 +7,8 @@ use forklog_core::retry::retry;
 use forklog_core::{Error, ErrorKind, Result, Service, ShardId, membership_thread};
 use forklog_protocol::node::HostStatus;
 use forklog_protocol::{Address, call};
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, ready};
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -24,6 +25,7 @@ const TICKS_PER_STORE_READ: u64 = 2;
 /// A server whose other threads run no new task for this long is not busy, but stuck.
 const STUCK_AFTER_TICKS: u64 = 60;
 const WITNESSES: usize = 3;
+const COUNTED_AT_ONCE: usize = 256;
 /// Bounds each half of leaving: telling the store, and waiting for the successors.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -63,6 +65,7 @@ pub async fn keep_membership(node: Arc<Node>, usual_threads: Handle) {
     // Kept when the hosts fall silent, which is just when they are needed.
     let mut witnesses = Vec::new();
     let (mut pulse, mut pulse_tick) = (JoinSet::new(), 0);
+    let mut counting = JoinSet::new();
     for tick in 0u64.. {
         ticks.tick().await;
         while probes.try_join_next().or_else(|| amending.try_join_next()).is_some() {}
@@ -93,6 +96,14 @@ pub async fn keep_membership(node: Arc<Node>, usual_threads: Handle) {
             for host in &witnesses {
                 probes.spawn_on(ping_host(node.clone(), host.clone()), &usual_threads);
             }
+        }
+        let misses_a_live_host = roster.doubt.is_some() && node.vigil.has_any_sign();
+        detector.hosts_served =
+            misses_a_live_host.then(|| node.hosts.some_live(usize::MAX).len() as u32);
+        if !(detector.is_last_resort() && node.vigil.hears_any()) {
+            (detector.hosts_reached, counting) = (0, JoinSet::new());
+        } else if counting.is_empty() {
+            counting.spawn_on(keep_counting_hosts(node.clone()), &usual_threads);
         }
         if amending.is_empty()
             && let Some(verdict) = detector.judge(&roster)
@@ -147,13 +158,26 @@ async fn ping_members(node: Arc<Node>) {
     join_all(pings).await;
 }
 
-/// Even a refusal shows that the host can be reached, unless it is of this server's credentials.
 async fn ping_host(node: Arc<Node>, host: Address) {
-    let answer = timeout(PING_TIMEOUT, node.net.call(&host, &HostStatus {})).await;
-    let is_useless = |error: Error| error.is_retryable() || error.kind == ErrorKind::Denied;
-    if answer.is_ok_and(|answer| !answer.is_err_and(is_useless)) {
+    if reaches(node.clone(), host.clone()).await {
         node.cluster.detector.lock().heard_host(&host);
     }
+}
+
+async fn keep_counting_hosts(node: Arc<Node>) {
+    loop {
+        let asked = stream::iter(node.hosts.list()).map(|it| reaches(node.clone(), it.address));
+        let count = asked.buffer_unordered(COUNTED_AT_ONCE).filter(|it| ready(*it)).count().await;
+        node.cluster.detector.lock().hosts_reached = count as u32;
+        sleep(PING_TIMEOUT).await;
+    }
+}
+
+/// Even a refusal shows that the host can be reached, unless it is of this server's credentials.
+async fn reaches(node: Arc<Node>, host: Address) -> bool {
+    let answer = timeout(PING_TIMEOUT, node.net.call(&host, &HostStatus {})).await;
+    let is_useless = |error: Error| error.is_retryable() || error.kind == ErrorKind::Denied;
+    answer.is_ok_and(|answer| !answer.is_err_and(is_useless))
 }
 
 /// A verdict holds only for the revision that it was reached on. A later tick judges again.

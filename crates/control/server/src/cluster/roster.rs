@@ -44,8 +44,8 @@ pub struct Member {
 /// clearing this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Suspicion {
-    /// Whether the outsider reaches hosts.
-    pub is_in_touch: bool,
+    /// Zero if the outsider reaches nobody. Otherwise one, plus the hosts that it has counted.
+    pub reach: u32,
 }
 
 impl Roster {

@@ -38,6 +38,8 @@ struct State {
     /// Since when this server has been awake and a member. Hosts owe no other a sign.
     listening_since: Instant,
     ticked: Instant,
+    /// When the last new heartbeat of any host arrived.
+    heard: Instant,
     /// A write that any host began at this time has had its chance.
     tried: Option<Instant>,
     /// The store is tried and surveyed until `tried` has reached this.
@@ -53,6 +55,12 @@ struct Watched {
     heartbeat: Option<u64>,
     /// When the last listing of its signs that succeeded began.
     listed: Arc<tokio::sync::Mutex<Option<Instant>>>,
+}
+
+impl Watched {
+    fn has_sign(&self) -> bool {
+        self.sequence > self.heartbeat && self.due.elapsed() < TIME_TO_WRITE
+    }
 }
 
 impl State {
@@ -84,7 +92,14 @@ impl State {
 impl Vigil {
     pub fn new() -> Self {
         let (now, hosts) = (Instant::now(), BTreeMap::new());
-        let state = State { hosts, listening_since: now, ticked: now, tried: None, wanted: None };
+        let state = State {
+            hosts,
+            listening_since: now,
+            ticked: now,
+            heard: now,
+            tried: None,
+            wanted: None,
+        };
         Self(Mutex::new(state))
     }
 
@@ -99,14 +114,23 @@ impl Vigil {
         let newest = &mut state.watch(run).heartbeat;
         let is_newer = *newest < Some(sign.sequence);
         *newest = Some(sign.sequence).max(*newest);
+        if is_newer {
+            state.heard = Instant::now();
+        }
         is_newer
     }
 
     /// Whether only the store shows that the host is alive.
     pub fn has_sign_of(&self, run: u64) -> bool {
-        let has_sign =
-            |it: &Watched| it.sequence > it.heartbeat && it.due.elapsed() < TIME_TO_WRITE;
-        self.0.lock().hosts.get(&run).is_some_and(has_sign)
+        self.0.lock().hosts.get(&run).is_some_and(Watched::has_sign)
+    }
+
+    pub fn has_any_sign(&self) -> bool {
+        self.0.lock().hosts.values().any(Watched::has_sign)
+    }
+
+    pub fn hears_any(&self) -> bool {
+        self.0.lock().heard.elapsed() < SIGN_OF_LIFE_AFTER
     }
 
     /// Whether the host's time is up, as far as is known without asking the store.
