@@ -36,3 +36,24 @@ def test_a_host_without_the_store_is_passed_over_until_it_has_it_again(scene: Sc
     proxy.rule = lambda _: None
     promise(within(PATIENCE, lambda: host.is_ready() and is_chosen()))
     assert host.stop() == 0
+
+
+def test_an_idle_host_finds_out_that_it_has_lost_the_store(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster, proxy = bucket.up("c"), scene.proxy(bucket.store.url)
+    host = Node.host(cluster, "sick", f"--store={proxy.url}/forklog/c")
+    eventually(host.is_ready)
+    parent = cluster.create()
+
+    def is_chosen() -> bool:
+        children = cluster.call("fork", parent, "-n", 4, "--resume", "--host=any")["children"]
+        for child in children:
+            cluster.call("delete", child["session"], "--force")
+        return any(child["host"] == "sick" for child in children)
+
+    proxy.rule = lambda _: Reply(503)
+    promise(within(PATIENCE, lambda: not host.is_ready()))
+    promise(within(PATIENCE, lambda: not is_chosen()))
+    proxy.rule = lambda _: None
+    promise(within(PATIENCE, lambda: host.is_ready() and is_chosen()))
+    assert host.stop() == 0

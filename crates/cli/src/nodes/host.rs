@@ -180,7 +180,8 @@ impl HostArgs {
         host_state.is_none().then(check_request_timeouts).transpose()?;
         let inherited = host_state.as_ref().map(HostState::leases).unwrap_or_default();
         let (metrics, throttle) = (Metrics::default(), Throttle::new(self.gbit_max));
-        let store = throttle.store(metrics.measure(self.store.open()?));
+        let unmetered = self.store.open()?;
+        let store = throttle.store(metrics.measure(unmetered.clone()));
         let seeds = addresses(&self.servers.join(","))?;
         let listener = Listener::adopt(&self.listen, socket)?;
         let socket = listener.socket().try_clone_to_owned();
@@ -258,7 +259,7 @@ impl HostArgs {
             None => Host::start(config, parts),
         };
         tokio::spawn(meter.report_to(host.clone()));
-        tokio::spawn(watch_store(host.clone(), same_store.clone()));
+        tokio::spawn(watch_store(host.clone(), unmetered, same_store.clone()));
         tokio::spawn(probe_silences(host.outages(), store.clone(), self.store.first_hop()?));
 
         let ports = super::ports::routes(mount_dir.clone(), credentials.clone());

@@ -1,12 +1,14 @@
 //! Tells the servers while this host cannot use the store, so that they give it no new sessions.
 //!
 //! Callers abandon the sessions of such a host, which would make it the emptiest and draw more. It then
-//! has no requests that could show that the store is back, so it tries a write of its own.
+//! has no requests that could show that the store is back, so it tries a write of its own. An idle
+//! host has none that could fail either, so every host makes a small read now and then.
 
 use std::time::Duration;
 
-use forklog_core::{Result, Service};
-use tokio::time::sleep;
+use forklog_core::retry::retry_slow;
+use forklog_core::{Result, Service, Store};
+use tokio::time::{sleep, timeout};
 
 use crate::Host;
 
@@ -15,22 +17,36 @@ const OF_THE_STORE: [Service; 3] =
 const INTERVAL: Duration = Duration::from_millis(250);
 /// A store that throttles fails some requests, but answers others in between.
 const FAILING_LOOKS: u32 = 6;
+const READ_INTERVAL: Duration = Duration::from_secs(10);
+/// Every cluster has it.
+const READ_KEY: &str = "cluster/roster";
 const PAUSE_BEFORE_TRIAL: Duration = Duration::from_secs(1);
 
-pub async fn watch_store<F: Future<Output = Result<()>>>(host: Host, try_store: impl Fn() -> F) {
+pub async fn watch_store<F: Future<Output = Result<()>>>(
+    host: Host,
+    store: &dyn Store,
+    try_store: impl Fn() -> F,
+) {
     let outages = host.outages();
     let is_failing = || outages.is_failing(|it| OF_THE_STORE.contains(&it));
     let mut time_lost = outages.subscribe();
-    'calm: while time_lost.changed().await.is_ok() {
-        for _ in 0..FAILING_LOOKS {
-            sleep(INTERVAL).await;
-            if !is_failing() {
-                continue 'calm;
+    let read = || retry_slow(FAILING_LOOKS * INTERVAL, || store.get_range(READ_KEY, 0..1));
+    'calm: loop {
+        match timeout(READ_INTERVAL, time_lost.changed()).await {
+            Ok(_) => {
+                for _ in 0..FAILING_LOOKS {
+                    sleep(INTERVAL).await;
+                    if !is_failing() {
+                        continue 'calm;
+                    }
+                }
             }
+            Err(_) if read().await.is_ok() => continue,
+            Err(_) => {}
         }
         tracing::warn!("this host cannot use the store, and asks for no new sessions");
         host.set_has_lost_store(true);
-        while is_failing() || try_store().await.is_err() {
+        while is_failing() || try_store().await.is_err() || read().await.is_err() {
             sleep(PAUSE_BEFORE_TRIAL).await;
         }
         tracing::info!("this host can use the store again");

@@ -93,12 +93,17 @@ impl Machine {
             servers: Servers::new(switch.before_net(net), self.servers.clone())
                 .with_outages(cache.outages()),
             chunks: Chunks::new(Arc::new(cache.clone()), CHUNK_CACHE_BYTES),
-            store,
+            store: store.clone(),
             mounter: self.table.clone(),
             sandboxes: Vec::new(),
             peers: Some(Arc::new(cache.clone())),
         };
-        (Host::start(config, parts), cache, same_store, switch)
+        let host = Host::start(config, parts);
+        let (watched, prover) = (host.clone(), same_store.clone());
+        tokio::spawn(
+            async move { watch_store(watched, &*store, || prover.try_store(FOREVER)).await },
+        );
+        (host, cache, same_store, switch)
     }
 }
 
@@ -117,8 +122,7 @@ impl Fleet {
             let routes = switch.before_routes(same_store.guard(routes));
             all_routes = all_routes.nest_service(&format!("/{name}"), routes);
             switches.insert(name.clone(), switch);
-            hosts.push(host.clone());
-            tokio::spawn(async move { watch_store(host, || same_store.try_store(FOREVER)).await });
+            hosts.push(host);
             names.push(name);
         }
         tokio::spawn(listener.serve(all_routes));
