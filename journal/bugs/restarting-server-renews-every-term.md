@@ -22,4 +22,6 @@ Nothing is lost, and `--takeover` gets the session.
 
 **What is left (open).** A dead host's session can still stay `held`. A new leader could count a host's silence from what earlier ones heard, but one that was itself cut off would then end live leases, which loses writes.
 
+Both that and the late end of a term were fixed later: see [the dead host](restarting-server-keeps-dead-hosts-leases.md) and [the term](restarts-stretch-a-term.md).
+
 **Test.** `a_term_ends_although_its_server_keeps_restarting_and_a_renewed_one_does_not` in `crates/testbed/sim/tests/lost_hosts.rs` allows a term of 30 s less than 45 s in all. With restarts of a second every 3 s, it ended after 42 to 45 s in all. `scenarios/nodes/test_crash_loops.py` allows the real program about as long, and there it ends after about 40 s.

@@ -7,22 +7,22 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from harness import PATIENCE, TRIGGER, Cluster, Scene, eventually, promise, within
+from harness import PATIENCE, TRIGGER, Cluster, Scene, eventually, known_issue, promise, within
 
 # A firewall tells the callers on one machine apart by their groups.
-GROUPS = {"server-0": 61000, "server-1": 61001, "server-2": 61002, "host-0": 61003}
+GROUPS = {"server-0": 61000, "server-1": 61001, "server-2": 61002, "host-0": 61003, "host-3": 61004}
 KEPT = {"server-0", "server-1"}
 
 
-def in_own_network(scene: Scene) -> Cluster:
+def in_own_network(scene: Scene, servers: int = 3, hosts: int = 2) -> Cluster:
     script = "ip link set lo up; echo; exec sleep infinity"
     words = ["unshare", "--net", "sh", "-ec", script]
     keeper = scene.spawn(*words, is_service=True, stdout=subprocess.PIPE)
     assert keeper.stdout and keeper.stdout.readline()
     cluster = scene.cluster(inside=["nsenter", "--net", f"--target={keeper.pid}"])
-    cluster.call("cluster", "up", "--servers=3", "--hosts=2", "--shards=1")
-    for node, group in GROUPS.items():
-        inside = [*cluster.inside, "setpriv", f"--regid={group}", "--clear-groups"]
+    up = cluster.call("cluster", "up", f"--servers={servers}", f"--hosts={hosts}", "--shards=1")
+    for node in (it["name"] for it in up["nodes"] if it["name"] in GROUPS):
+        inside = [*cluster.inside, "setpriv", f"--regid={GROUPS[node]}", "--clear-groups"]
         as_group = scene.cluster(inside=inside)
         as_group.call("cluster", "restart", node)
     return cluster
@@ -123,3 +123,25 @@ def test_a_dropped_server_comes_back_without_its_old_connections(scene: Scene) -
             rule = f"add rule ip cuts out tcp sport {port} drop"
             subprocess.run([*cluster.inside, "nft", rule], check=True)
     promise(within(PATIENCE, lambda: len(roster(cluster)[0]) == 3))
+
+
+@known_issue(
+    harm="other",
+    text="If one of two servers loses its peer and a host, that host's saves can wait about 10 s.",
+    is_race=True,
+)
+def test_a_server_that_loses_its_peer_and_a_host_delays_a_save_by_3_s(scene: Scene) -> None:
+    cluster = in_own_network(scene, servers=2, hosts=4)
+    eventually(lambda: len(roster(cluster)[0]) == 2)
+    mount = cluster.resume(host="host-3")
+    # This has the worse server win the race that one cut would start.
+    cut(cluster, [("server-0", "server-1")])
+    eventually(lambda: len(roster(cluster)[0]) == 1)
+    (winner,) = roster(cluster)[0]
+    cut(cluster, [("server-0", "server-1"), *[(winner, "host-3")] * TRIGGER])
+    began = time.monotonic()
+    has_saved = within(PATIENCE, lambda: cluster.run("sync", mount.lease, "--timeout=5").code == 0)
+    took = time.monotonic() - began
+    cut(cluster, [])
+    assert has_saved
+    promise(took < 3, took)

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use forklog_core::ShardId;
+use forklog_core::limits::LEASE_TERM;
 use forklog_protocol::Address;
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +25,7 @@ const HANDICAP: u32 = 2;
 /// Time for a live member to read a doubt and clear it.
 const UNANSWERED: u32 = 7;
 /// By then every host that can reach a member has stopped calling a dropped server.
-const DESERTED: u32 = 16;
+const DESERTED: u32 = 10;
 /// A server that was dropped must be sound for this long, so that a sick one does not come and go.
 const PROBATION: u32 = 8;
 
@@ -241,9 +242,10 @@ impl FailureDetector {
         self.shut_out_for = if is_shut_out { self.shut_out_for.saturating_add(1) } else { 0 };
     }
 
-    /// Whether a host that calls this server now must have lost the only member.
-    pub fn is_last_resort(&self) -> bool {
-        self.shut_out_for >= DESERTED
+    /// Whether some host has lost the only member and calls this server, which last heard one
+    /// `silence` ago.
+    pub fn is_last_resort(&self, silence: Duration) -> bool {
+        silence < LEASE_TERM && silence < TICK * self.shut_out_for.saturating_sub(DESERTED)
     }
 
     pub fn is_member(&self, roster: &Roster) -> bool {

@@ -100,7 +100,7 @@ pub async fn keep_membership(node: Arc<Node>, usual_threads: Handle) {
         let misses_a_live_host = roster.doubt.is_some() && node.vigil.has_any_sign();
         detector.hosts_served =
             misses_a_live_host.then(|| node.hosts.some_live(usize::MAX).len() as u32);
-        if !(detector.is_last_resort() && node.vigil.hears_any()) {
+        if !detector.is_last_resort(node.vigil.silence()) {
             (detector.hosts_reached, counting) = (0, JoinSet::new());
         } else if counting.is_empty() {
             counting.spawn_on(keep_counting_hosts(node.clone()), &usual_threads);

@@ -129,8 +129,9 @@ impl Vigil {
         self.0.lock().hosts.values().any(Watched::has_sign)
     }
 
-    pub fn hears_any(&self) -> bool {
-        self.0.lock().heard.elapsed() < SIGN_OF_LIFE_AFTER
+    /// For how long no host has been heard.
+    pub fn silence(&self) -> Duration {
+        self.0.lock().heard.elapsed()
     }
 
     /// Whether the host's time is up, as far as is known without asking the store.

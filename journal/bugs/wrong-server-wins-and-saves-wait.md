@@ -1,0 +1,17 @@
+# The worse of two servers won, and a host's saves waited
+
+**Found by** a review, which left it open in [cut-off-server-ends-healthy-leases](cut-off-server-ends-healthy-leases.md). The test of known bugs showed it.
+
+**How it showed.** One of two servers lost its peer and one of eight hosts. In half of the rounds, an `fsync` on that host waited until the cut ended, although the other server reached every host.
+
+**Cause.** In their race each server asks only three hosts, and the winner never yielded while it reached any.
+
+**Fix.** A dropped server that some host still calls after 2.5 s counts the hosts that answer it, and puts the count in its doubt. A lone member yields if that is more than it hears itself, and some host's signs of life show that one is left out. The count must be strictly higher, so two servers that each miss a host do not take turns.
+
+**What was rejected.** Yielding to any server that hears a stranded host would hand the cluster to one that reaches only that host. Asking every host in the race itself would be 3,000 calls four times a second, at every failover.
+
+**What is left.** The promise is a delay of 3 s, and the handing over takes about 10. Two or more members never yield to one.
+
+**Tests.** `of_two_parted_servers_the_one_that_reaches_every_host_ends_up_leading` in `crates/testbed/sim/tests/signs_of_life.rs`. The expected failure `test_a_server_that_loses_its_peer_and_a_host_delays_a_save_by_3_s` shows what is left.
+
+**Cost.** Such a dropped server calls every host once in 3 s.
