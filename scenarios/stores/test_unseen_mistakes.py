@@ -68,6 +68,12 @@ def test_no_save_is_confirmed_that_the_store_will_expire(
     synced = cluster.run("sync", mount.lease, "--timeout=6")
     promise(synced.code == 5, synced)
     eventually(lambda: "lifecycle rule" in cluster.log("host-0") + cluster.log("server-0"))
+    if covered == "c/log/":
+        # A new leader finds the refused slot, and then its own fence.
+        cluster.call("cluster", "kill", "server-0")
+        cluster.start("cluster", "restart", "server-0")
+        synced = cluster.run("sync", mount.lease, "--timeout=6")
+        promise(synced.code == 5, synced)
 
     proxy.rule = lambda _: None
     cluster.call("pause", mount.lease)

@@ -203,7 +203,7 @@ impl Driver {
             Request::GetSlot(slot) => {
                 let start = self.known_head();
                 return Ok(Reply::Slot(match &mut self.tail {
-                    Some(tail) => tail.stamp(&self.objects, start, slot).await?,
+                    Some(tail) => read_back(tail.stamp(&self.objects, start, slot)).await?,
                     // A copy that is still on its way may tell sooner than the read.
                     None => tokio::select! {
                         biased;

@@ -29,8 +29,9 @@ pub struct Signs {
 struct State {
     /// Of the next heartbeat or sign.
     sequence: u64,
-    /// When the last heartbeat that every server heard was sent.
-    heard: Instant,
+    /// When the last heartbeat that every server heard was sent. A successor starts with none, since
+    /// the last program may have owed a sign.
+    heard: Option<Instant>,
     /// When any server last answered one.
     answered: Option<Instant>,
     /// When the last sign was begun and the pause after it, until a heartbeat is heard on time.
@@ -39,7 +40,7 @@ struct State {
 
 impl Signs {
     pub fn new(run: u64, sequence: u64, store: Arc<dyn Store>) -> Self {
-        let state = State { sequence, heard: Instant::now(), answered: None, last: None };
+        let state = State { sequence, heard: None, answered: None, last: None };
         Self { run, store, state: Mutex::new(state) }
     }
 
@@ -56,7 +57,7 @@ impl Signs {
         let state = &mut *self.state.lock();
         state.answered = Some(Instant::now());
         if is_heard_by_all {
-            state.heard = state.heard.max(sent);
+            state.heard = state.heard.max(Some(sent));
             if sent.elapsed() + HEARTBEAT_INTERVAL < SIGN_OF_LIFE_AFTER {
                 state.last = None;
             }
@@ -68,7 +69,7 @@ impl Signs {
         let mut state = self.state.lock();
         // A server that has lately heard this host may give it a lease at any moment.
         let matters = has_leases || state.answered.is_some_and(|at| at.elapsed() < LEASE_TERM);
-        let is_covered = state.heard.elapsed() < SIGN_OF_LIFE_AFTER
+        let is_covered = state.heard.is_some_and(|sent| sent.elapsed() < SIGN_OF_LIFE_AFTER)
             || state.last.is_some_and(|(began, pause)| began.elapsed() < pause);
         if is_covered || !matters {
             return None;

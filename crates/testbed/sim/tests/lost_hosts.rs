@@ -586,3 +586,15 @@ fn a_term_ends_although_its_server_keeps_restarting_and_a_renewed_one_does_not()
         });
     }
 }
+
+#[test]
+fn an_outsider_keeps_the_leases_of_a_host_that_has_also_lost_the_store() {
+    for seed in 0..8 {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 3).await;
+            leave_the_host_an_outsider(&rig, 2).await;
+            world.store_weather.lock().cut_off.insert(Address(rig.mount.host.as_str().into()));
+            assert_never_taken(&rig, 60 * SECOND).await;
+        });
+    }
+}

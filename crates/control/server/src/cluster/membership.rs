@@ -97,9 +97,7 @@ pub async fn keep_membership(node: Arc<Node>, usual_threads: Handle) {
                 probes.spawn_on(ping_host(node.clone(), host.clone()), &usual_threads);
             }
         }
-        let misses_a_live_host = roster.doubt.is_some() && node.vigil.has_any_sign();
-        detector.hosts_served =
-            misses_a_live_host.then(|| node.hosts.some_live(usize::MAX).len() as u32);
+        detector.hosts_served = roster.doubt.and_then(|_| node.vigil.count_served());
         if !detector.is_last_resort(node.vigil.silence()) {
             (detector.hosts_reached, counting) = (0, JoinSet::new());
         } else if counting.is_empty() {

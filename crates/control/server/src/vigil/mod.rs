@@ -4,6 +4,7 @@
 //! silence proves nothing by itself. It is dead only if a sign has been due for the rest of a lease's
 //! term, the store has taken this server's own writes for that long, and a fresh listing has no sign.
 
+mod proxy;
 mod witnesses;
 mod write_trial;
 
@@ -53,6 +54,8 @@ struct Watched {
     due: Instant,
     /// The sequence number of its newest heartbeat.
     heartbeat: Option<u64>,
+    /// When this server last began to write a sign for it, and the key.
+    written_here: Option<(Instant, String)>,
     /// When the last listing of its signs that succeeded began.
     listed: Arc<tokio::sync::Mutex<Option<Instant>>>,
 }
@@ -76,7 +79,13 @@ impl State {
 
     fn watch(&mut self, run: u64) -> &mut Watched {
         let due = self.listening_since;
-        let new = || Watched { sequence: None, due, heartbeat: None, listed: Arc::default() };
+        let new = || Watched {
+            sequence: None,
+            due,
+            heartbeat: None,
+            written_here: None,
+            listed: Arc::default(),
+        };
         self.hosts.entry(run).or_insert_with(new)
     }
 
@@ -125,8 +134,11 @@ impl Vigil {
         self.0.lock().hosts.get(&run).is_some_and(Watched::has_sign)
     }
 
-    pub fn has_any_sign(&self) -> bool {
-        self.0.lock().hosts.values().any(Watched::has_sign)
+    /// How many hosts are heard on time, if only the store shows that another is alive.
+    pub fn count_served(&self) -> Option<u32> {
+        let (hosts, now) = (&self.0.lock().hosts, Instant::now());
+        let served = hosts.values().filter(|it| !it.has_sign() && it.due > now);
+        hosts.values().any(Watched::has_sign).then(|| served.count() as u32)
     }
 
     /// For how long no host has been heard.

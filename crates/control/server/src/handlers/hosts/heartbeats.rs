@@ -44,14 +44,17 @@ async fn heartbeat(node: Arc<Node>, beat: Heartbeat) -> Result<HeartbeatReply> {
     let (name, revision, known_peers) =
         (beat.host.name.clone(), beat.servers_revision, beat.peers_version);
     let is_news = hear(&node, &node.leaders(), beat.clone());
-    let (leases, arrived) = (beat.leases.clone(), Instant::now());
-    let reached = node.relay.pass_on(beat, is_news);
+    let arrived = Instant::now();
+    let reached = node.relay.pass_on(beat.clone(), is_news);
     let is_alone = node.cluster.roster().members.values().all(|it| *it == node.cluster.me);
     let reached = if is_alone && !is_news { Vec::new() } else { reached.await };
     // A server that cannot read the roster may have been replaced by some that it does not know.
     let is_heard_by_all = node.cluster.roster_within(HEARTBEAT_INTERVAL).is_some_and(|roster| {
         roster.members.values().all(|it| *it == node.cluster.me || reached.contains(&it.address))
     });
+    if !is_heard_by_all {
+        node.speak_for(&beat);
+    }
 
     let (roster, cell) = (node.cluster.roster(), node.hosts.cell_of(&name));
     let members = roster.members.iter().map(|(name, member)| {
@@ -66,7 +69,7 @@ async fn heartbeat(node: Arc<Node>, beat: Heartbeat) -> Result<HeartbeatReply> {
             .then(|| ServerList { revision: roster.revision, members: members.collect() }),
         peers_version: cell.as_ref().map_or(known_peers, |cell| cell.version),
         peers: cell.filter(|cell| cell.version != known_peers).map(|cell| cell.addresses.clone()),
-        ended: node.relay.revocations.among(&leases),
+        ended: node.relay.revocations.among(&beat.leases),
         is_heard_by_all,
         relay_took: arrived.elapsed(),
         now: node.env.now(),
