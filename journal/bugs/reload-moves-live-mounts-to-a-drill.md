@@ -10,4 +10,4 @@
 
 **Test.** `scenarios/nodes/test_reloads_onto_other_clusters.py`.
 
-**Cost.** If every server has moved to a new address, one reload cannot change both `servers` and the store's settings. It takes two.
+**Cost.** If every server has moved to a new address, a reload with changed keys [is refused](reload-refused-after-servers-moved.md).

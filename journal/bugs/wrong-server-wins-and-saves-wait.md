@@ -10,6 +10,8 @@
 
 **What was rejected.** Yielding to any server that hears a stranded host would hand the cluster to one that reaches only that host. Asking every host in the race itself would be 3,000 calls four times a second, at every failover.
 
+**What failed.** The simulation passed while the real program often took 15 s. The outsider forgot its count whenever 3 s went by without a heartbeat. And the member counted the hosts that it had heard within 7 s, which seemed to include the lost one for 14 s, probably since an old heartbeat got through late. It now leaves out a host whose newest word is a sign.
+
 **What is left.** The promise is a delay of 3 s, and the handing over takes about 10. Two or more members never yield to one.
 
 **Tests.** `of_two_parted_servers_the_one_that_reaches_every_host_ends_up_leading` in `crates/testbed/sim/tests/signs_of_life.rs`. The expected failure `test_a_server_that_loses_its_peer_and_a_host_delays_a_save_by_3_s` shows what is left.

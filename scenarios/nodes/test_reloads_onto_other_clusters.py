@@ -1,12 +1,13 @@
 """A reload moves no mount to another cluster, although that cluster's servers vouch for it."""
 
+import shutil
 import signal
 from pathlib import Path
 
 import pytest
 
 from buckets import Bucket, Node
-from harness import BINARY, TRIGGER, Scene, eventually, promise
+from harness import BINARY, TRIGGER, Scene, eventually, known_issue, promise
 
 
 @pytest.mark.parametrize("other", ["copy", "unrelated"])
@@ -43,3 +44,32 @@ def test_only_a_hosts_own_servers_vouch_for_its_reload(scene: Scene, other: str)
     cluster.call("pause", mount.lease)
     promise(cluster.cli("cat", mount.session, "result") == "new")
     assert host.stop() == 0
+
+
+@known_issue(
+    harm="crash or hang",
+    text="Once every server has a new address, a host whose keys have changed refuses the reload"
+    " that names them, and its saves wait.",
+)
+def test_a_host_with_new_keys_can_be_told_of_servers_that_moved(scene: Scene) -> None:
+    bucket, config, log = Bucket(scene), Path("host.toml").absolute(), Path("extra.log")
+    cluster, keys = bucket.up("live"), Path(shutil.copy(bucket.store.keys_file, "keys")).absolute()
+    config.write_text(f'[host]\nservers = ["{cluster.address("server-0")}"]\n')
+    words = ["host", "--name=extra", "--listen=127.0.0.1:0", "--mount-dir=extra"]
+    words += [f"--credentials={cluster.directory}/nodes/host-0/credentials", f"--config={config}"]
+    words += [f"--store={bucket.url('live')}", f"--store-credentials={keys}"]
+    with log.open("w") as file:
+        host = scene.spawn(BINARY, *words, stderr=file, env=cluster.environment)
+    eventually(lambda: "extra" in cluster.cli("cluster", "status"))
+    cluster.call("cluster", "kill", "server-0")
+    moved = Node.server(cluster, "server-0", bucket.url("live"))
+    eventually(moved.is_ready)
+    keys.write_text(keys.read_text() + "\n" * TRIGGER)
+    config.write_text(f'[host]\nservers = ["{moved.url}"]\n')
+    host.send_signal(signal.SIGUSR2)
+
+    def is_reloaded() -> bool:
+        return log.read_text().count("starting a host") == 2
+
+    eventually(lambda: is_reloaded() or "could not hand over" in log.read_text())
+    promise(is_reloaded(), log.read_text())

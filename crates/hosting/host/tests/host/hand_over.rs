@@ -1,5 +1,7 @@
 //! Passing leases to a successor.
 
+use forklog_core::Store;
+use forklog_protocol::node::SignOfLife;
 use proptest::prelude::*;
 
 use crate::*;
@@ -106,6 +108,17 @@ async fn a_loss_that_comes_too_late_for_one_program_is_no_failure_of_the_next() 
     let status = new.host.status();
     assert_eq!((status.hand_overs, status.hand_over_failure), (1, None));
     assert!(new.kernel.sandboxes.lock().is_empty() && new.kernel.mounts.lock().is_empty());
+}
+
+/// These servers never say that all of them have heard it.
+#[tokio::test(start_paused = true)]
+async fn a_successor_that_no_server_hears_shows_at_once_that_it_is_alive() {
+    let old = Rig::start().await;
+    old.resume_and_write().await;
+    let (host_state, _standstill) = old.host.hand_over(LEASE_TERM).await.unwrap();
+    let new = Rig::inherit(old.session.clone(), old.kernel.clone(), Some(host_state)).await;
+    sleep(HEARTBEAT_INTERVAL / 4).await;
+    assert_eq!(new.store.list(SignOfLife::PREFIX).await.unwrap().len(), 1);
 }
 
 #[test]

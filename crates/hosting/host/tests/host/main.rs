@@ -13,6 +13,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
+use forklog_core::memory::MemoryStore;
 use forklog_core::{Env, Error, ErrorKind, LeaseId, Position, Result};
 use forklog_host::{Config, Host, HostState, Limits, Parts, Sandboxes};
 use forklog_protocol::node::{
@@ -147,6 +148,7 @@ impl Mounted for KernelMount {
 }
 
 struct Rig {
+    store: Arc<MemoryStore>,
     cluster: Arc<Cluster>,
     session: Arc<FakeSession>,
     kernel: Kernel,
@@ -178,11 +180,12 @@ impl Rig {
             owner: OWNER,
             limits: Limits::default(),
         };
+        let store = Arc::new(MemoryStore::default());
         let parts = Parts {
             env: Env::real(),
             servers: Servers::new(Net(cluster.clone()), vec![Address("seed".into())]),
             chunks: session.packs.chunks(),
-            store: Arc::new(forklog_core::memory::MemoryStore::default()),
+            store: store.clone(),
             mounter: Arc::new(kernel.clone()),
             sandboxes: vec![Arc::new(kernel.clone())],
             peers: None,
@@ -193,7 +196,7 @@ impl Rig {
         };
         host.register(&mut router);
         host.ready().await;
-        Self { cluster, session, kernel, host, router }
+        Self { cluster, session, kernel, host, router, store }
     }
 
     async fn call<C: Call>(&self, call: C) -> Result<C::Reply> {
