@@ -145,3 +145,18 @@ def test_a_server_that_loses_its_peer_and_a_host_delays_a_save_by_3_s(scene: Sce
     cut(cluster, [])
     assert has_saved
     promise(took < 3, took)
+
+
+@known_issue(
+    harm="other",
+    text="A host that reaches the store but no server keeps a session past its `--ttl`, until the"
+    " cut ends. `--takeover` gets it.",
+)
+def test_a_term_ends_on_a_host_that_reaches_only_the_store(scene: Scene) -> None:
+    cluster = in_own_network(scene, servers=1)
+    mount = cluster.resume(None, "--ttl=10s")
+    cut(cluster, [("server-0", "host-0")] * TRIGGER)
+    resume = ["resume", mount.session, "--host=host-1", "--key=k", "--timeout=5"]
+    is_free = within(25, lambda: cluster.run(*resume).code == 0)
+    cut(cluster, [])
+    promise(is_free)
