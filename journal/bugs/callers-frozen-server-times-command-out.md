@@ -8,6 +8,8 @@
 
 **Fix.** Both clients count the silent servers that they give up, which no command can cause. A timeout becomes `interrupted` if one was given up during a write of input, or during a read that then brought a full buffer, and the host has counted no outage. A quiet command keeps its timeout.
 
+**What did not work.** At first only `exec/read` counted. The independent test of that fix froze the server before any output, so that `exec` itself brought the full buffer.
+
 **Still open.** A freeze that ends before the client gives up is still charged, and so is any freeze for a client of the HTTP API.
 
 **Test.** `test_a_frozen_server_times_out_no_command_that_it_holds_up` in `scenarios/outcomes/test_unexcused_waits.py`. It does not cover input.

@@ -5,23 +5,27 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import TRIGGER, Request, Result, Scene, known_issue, promise
+from harness import TRIGGER, Request, Result, Scene, eventually, known_issue, promise
 
 
-def test_a_frozen_server_times_out_no_command_that_it_holds_up(scene: Scene) -> None:
+@pytest.mark.parametrize("first", ["echo", ":"])
+def test_a_frozen_server_times_out_no_command_that_it_holds_up(scene: Scene, first: str) -> None:
     cluster = scene.up("--runtime=runc", servers=2)
     leader = cluster.call("cluster", "status")["shards"][0]["leader"]
     [other] = {"server-0", "server-1"} - {leader}
-    url, wait = cluster.address(other), "echo; until [ -e /go ]; do sleep 0.1; done"
+    url, wait = (
+        cluster.address(other),
+        f"{first}; touch /began-$$; until [ -e /go ]; do sleep 0.1; done",
+    )
     with cluster.client(url, token=cluster.admin_token) as client, ThreadPoolExecutor() as pool:
         workspace = client.resume(client.create(cluster.image()))
         ends = []
         for script in f"{wait}; head -c 3000000 /dev/zero", f"{wait}; sleep 999":
             words = ["exec", workspace.lease, *cluster.through(url), "--time-limit=10", "--"]
             caller = cluster.start(*words, "sh", "-c", script)
-            assert caller.stdout and caller.stdout.readline()
-            process = workspace.start("sh", "-c", script, time_limit=10)
-            ends.append((pool.submit(Result.of, caller), pool.submit(process.wait)))
+            waited = pool.submit(workspace.exec, "sh", "-c", script, time_limit=10)
+            ends.append((pool.submit(Result.of, caller), waited))
+        eventually(lambda: len(list(workspace.path.glob("began-*"))) == 4)
         with cluster.frozen(other):
             (workspace.path / "go").touch()
             time.sleep(12 * TRIGGER)

@@ -164,3 +164,15 @@ def test_a_caller_that_has_stood_still_loses_nothing(cluster: Cluster) -> None:
         promise(not is_reset(slow), "the end of the answer was dropped")
         idle.sendall(b"!")
         promise(idle.recv(1) == b"!")
+
+
+def test_an_answer_waits_for_its_reader_after_its_service_has_gone(cluster: Cluster) -> None:
+    # `TCP_LINGER2` has the container's kernel forget the closed socket after a second.
+    brief = "setsockopt(own, IPPROTO_TCP, 8, &(int){1}, sizeof(int)) || bind("
+    source = Path("brief.c").absolute()
+    source.write_text(HASTY.replace("bind(", brief).replace(str(ANSWER_BYTES), "500000"))
+    mount = listening(cluster, "/brief", setup=f"cc -static -o brief {source}")
+    with connect(by_command(cluster, mount, 80)) as connection:
+        connection.sendall(b"?")
+        time.sleep(42 * TRIGGER)
+        promise(not is_reset(connection))

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use forklog_core::retry::retry;
 use forklog_core::{Error, ErrorKind, Result};
-use forklog_net::tcp_stream;
+use forklog_net::callers_tcp_stream;
 use forklog_protocol::Call;
 use forklog_protocol::api::ForwardPort;
 use forklog_protocol::stream::Stream;
@@ -41,7 +41,7 @@ impl Client {
         tell: impl Fn(Error),
     ) -> Result<Infallible> {
         let carry = async |socket: TcpStream| {
-            let local = tcp_stream(socket)?;
+            let local = callers_tcp_stream(socket)?;
             local.splice(self.open_stream(ForwardPort::NAME, &call.query()).await?).await
         };
         let mut refusal = std::pin::pin!(async {

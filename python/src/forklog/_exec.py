@@ -207,21 +207,13 @@ class AsyncProcess:
             self._first = None
             return first
         offsets = {f"{name}_offset": len(output) for name, output in self._outputs.items()}
-        polling = self._polling or asyncio.create_task(self._read_from(offsets))
+        polling = self._polling or asyncio.create_task(self._call("exec/read", offsets))
         self._polling = polling
         # Even a wait for a task that is done gives way, and so to a timeout of 0.
         if not polling.done():
             await asyncio.wait([polling])
         self._polling = None
         return polling.result()
-
-    async def _read_from(self, offsets: Mapping[str, int]) -> Any:
-        silences = self._servers.silences
-        progress = await self._call("exec/read", offsets)
-        if self._servers.silences > silences:
-            sizes = [len(base64.b64decode(progress[name]["data_base64"])) for name in STREAMS]
-            self._was_output_held_up |= max(sizes) >= PIECE_BYTES_MAX
-        return progress
 
     def _stop_polling(self) -> None:
         if polling := self._polling:
@@ -260,7 +252,12 @@ class AsyncProcess:
             pass  # Its lease has ended, or the caller has just had the same refusal.
 
     async def _call(self, name: str, body: Mapping[str, Any], series: Series | None = None) -> Any:
-        return await self._servers.call(name, {**self._names, **body}, long=True, series=series)
+        silences = self._servers.silences
+        answer = await self._servers.call(name, {**self._names, **body}, long=True, series=series)
+        if self._servers.silences > silences and name in ("exec", "exec/read"):
+            sizes = [len(base64.b64decode(answer[it]["data_base64"])) for it in STREAMS]
+            self._was_output_held_up |= max(sizes) >= PIECE_BYTES_MAX
+        return answer
 
 
 async def start(

@@ -181,12 +181,18 @@ impl Remote<'_> {
     }
 
     async fn follow(&self) -> Result<ExecOutcome, Stop> {
+        let mut silences = self.client.silences();
         let mut progress = self.client.call_long_until(&self.call, |it| it.started).await?;
         let receive = async {
             let (lease, key) = (self.call.lease, self.call.key.clone());
             let mut read = ReadOutput { lease, key, stdout_offset: 0, stderr_offset: 0 };
             let mut was_held_up = false;
             loop {
+                if self.client.silences() > silences {
+                    for piece in [&progress.stdout, &progress.stderr] {
+                        was_held_up |= piece.data_base64.bytes()?.len() >= PIECE_BYTES_MAX;
+                    }
+                }
                 if progress.stdout.offset > read.stdout_offset
                     || progress.stderr.offset > read.stderr_offset
                 {
@@ -205,13 +211,8 @@ impl Remote<'_> {
                     }
                     return Ok(outcome);
                 }
-                let silences = self.client.silences();
+                silences = self.client.silences();
                 progress = self.client.call_long(&read).await?;
-                if self.client.silences() > silences {
-                    for piece in [&progress.stdout, &progress.stderr] {
-                        was_held_up |= piece.data_base64.bytes()?.len() >= PIECE_BYTES_MAX;
-                    }
-                }
             }
         };
         tokio::select! {

@@ -28,7 +28,7 @@ pub use private_file::write_private;
 pub use refusal::Refusal;
 pub use routes::{authenticate, author_of, authorize, routes, routes_telling_delays};
 pub use same_store::SameStore;
-pub use streams::{StreamRequest, tcp_stream};
+pub use streams::{StreamRequest, callers_tcp_stream, tcp_stream};
 pub use throttle::Throttle;
 pub use tokens::{Grant, token_id};
 pub use transport::{connect, connect_node};

@@ -6,6 +6,6 @@
 mod tcp;
 mod websocket;
 
-pub use tcp::tcp_stream;
+pub use tcp::{callers_tcp_stream, tcp_stream};
 pub use websocket::StreamRequest;
 pub(crate) use websocket::{Handshake, handshake};

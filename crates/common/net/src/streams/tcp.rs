@@ -32,10 +32,16 @@ pub fn tcp_stream(socket: TcpStream) -> Result<Stream> {
     socket.set_nodelay(true).map_err(broken)?;
     // The connection is then reset even if this process is killed.
     SockRef::from(&socket).set_linger(Some(Duration::ZERO)).map_err(broken)?;
-    let probes = TcpKeepalive::new().with_time(PROBE_INTERVAL).with_interval(PROBE_INTERVAL);
-    SockRef::from(&socket).set_tcp_keepalive(&probes).map_err(broken)?;
     let half = Half(Arc::new(socket), Arc::default());
     Ok(Stream { sender: Box::new(half.clone()), receiver: Box::new(half) })
+}
+
+/// As [`tcp_stream`], but it fails once its peer has gone. That does not suit a service, which may be gone
+/// long before its caller has read the answer.
+pub fn callers_tcp_stream(socket: TcpStream) -> Result<Stream> {
+    let probes = TcpKeepalive::new().with_time(PROBE_INTERVAL).with_interval(PROBE_INTERVAL);
+    SockRef::from(&socket).set_tcp_keepalive(&probes).map_err(broken)?;
+    tcp_stream(socket)
 }
 
 impl Half {
