@@ -28,6 +28,20 @@ def test_a_child_keeps_its_present_labels_and_gains_none(cluster: Cluster, to: s
     promise(found == labels == {"step": "1", "keep": "yes"}, found)
 
 
+@pytest.mark.parametrize("is_same_parent", [True, False])
+def test_a_child_takes_no_labels_from_another_spawn(cluster: Cluster, is_same_parent: bool) -> None:
+    parent = cluster.create()
+    with cluster.client() as client:
+        with client.spawn(parent, 1, labels={"round": "1", "scratch": "yes"}) as first:
+            first[0].write_file("step", "1")
+            best = first[0].sync()
+        parent = parent if is_same_parent else cluster.create()
+        with client.spawn(parent, 1, labels={"round": "2"}) as second:
+            new = second.roll_back(0, best)
+            found = client.show(new.session).labels, new.read_file("step")
+    promise(found == ({"round": "2"}, b"1"), found)
+
+
 def test_a_restarted_trainers_patch_has_every_step(cluster: Cluster) -> None:
     parent = cluster.create()
     with cluster.client() as client:

@@ -44,11 +44,23 @@ class Replays:
         # After a restart the list has the first children, and the checkpoint may be a successor's.
         if checkpoint.session not in self._known:
             with contextlib.suppress(NotFound):
-                if self._start_of(found := await self._client.show(checkpoint.session)):
+                found = await self._client.show(checkpoint.session)
+                if await self._is_successor(found, lost):
                     return found.labels
         with contextlib.suppress(NotFound):
             return (await self._client.show(lost)).labels
         return None
+
+    async def _is_successor(self, session: SessionInfo, lost: str) -> bool:
+        """Whether a line of forks leads to it from the start of `lost`.
+
+        The number of its start is not enough, since the children of other spawns share that.
+        """
+        while (parent := session.parent) and parent.position == self._parent.position:
+            if parent.session == lost:
+                return True
+            session = await self._client.show(parent.session)
+        return False
 
     async def make(
         self, lost: str, checkpoint: Point, labels: Mapping[str, str] | None, key: str
