@@ -1,5 +1,6 @@
 """An `fsync` is a save, and a trial waits for room. Neither is charged to a framework's limits."""
 
+import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -150,3 +151,20 @@ def test_a_tasks_own_limit_is_not_charged_for_fsync(scene: Scene) -> None:
     cluster = with_slow_uploads(scene, 0.7 * TRIGGER)
     task = "", "", f"timeout 8 sh -c '{SAVES}'"
     promise(rewards_of(cluster, {"own": task}) == {"own": 1})
+
+
+@known_issue(
+    harm="wrong answer",
+    text="Harbor's time limits count the first 100 ms of each `fsync`, so on a healthy S3 a right"
+    " solution that saves hundreds of times can time out, unless the trial has `fsync=background`.",
+)
+def test_harbors_limits_leave_out_the_stores_ordinary_latency(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runc", "--profile=s3")
+    cluster.image(TOOLS, "--name=task")
+    save = "dd if=/dev/urandom of=/tmp/f bs=1 count=1 conv=fsync 2> /dev/null"
+    task = "[verifier]\ntimeout_sec = 10\n", "", f"for n in $(seq 600); do {save}; done"
+    flags = [] if TRIGGER else ["--ek=fsync=background"]
+    rewards = rewards_of(cluster, {"commits": task}, *flags)
+    trial = json.loads(next(Path("jobs").glob("*/*/result.json")).read_text())
+    assert trial["verifier"], trial
+    promise(rewards == {"commits": 1}, trial["exception_info"])

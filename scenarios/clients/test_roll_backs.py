@@ -1,12 +1,23 @@
 """A child that was rolled back is the same child, with its labels, its patch and its place."""
 
 import asyncio
+import threading
 
 import pytest
 
 import forklog
 from clients.test_trainer_recovery import raised
-from harness import Cluster, Reply, Request, Scene, eventually, promise
+from harness import (
+    TRIGGER,
+    Cluster,
+    Reply,
+    Request,
+    Scene,
+    eventually,
+    known_issue,
+    promise,
+    within,
+)
 
 
 @pytest.mark.parametrize("to", ["parent", "start", "step", "trimmed", "sibling"])
@@ -124,3 +135,43 @@ def test_a_repeated_roll_back_leaves_a_host_that_has_died(scene: Scene) -> None:
         cluster.call("cluster", "kill", holders()[0].host)
         eventually(lambda: not any(it.live for it in holders()))
         promise(not raised(forklog.Unavailable, lambda: forks.roll_back(0, forks.parent).sync()))
+
+
+@known_issue(
+    harm="other",
+    text="A `roll_back` that is refused because its `host` is unknown or draining has still paused"
+    " the child, whose next call is `Fenced`.",
+)
+def test_a_roll_back_to_an_unknown_host_leaves_the_child_mounted(cluster: Cluster) -> None:
+    with cluster.client() as client, client.spawn(cluster.create(), 1) as forks:
+        missing = forklog.models.Point(session=forks[0].session, position=99)
+        with pytest.raises(forklog.NotFound):
+            forks.roll_back(0, forks.parent if TRIGGER else missing, host="host-9")
+        promise(not within(10, lambda: client.show(forks[0].session).holder is None))
+
+
+@known_issue(
+    harm="other",
+    text="`roll_back` can return before it has paused the lost session, so a `delete` of that"
+    " without `force` can be `Held`.",
+)
+def test_the_lost_session_can_be_deleted_at_once(scene: Scene) -> None:
+    cluster, has_tried = scene.up(), threading.Event()
+    balancer = scene.proxy(cluster.url)
+
+    def hold_pauses(request: Request) -> None:
+        if TRIGGER and request.path == "/v1/pause":
+            has_tried.wait(15)
+
+    balancer.rule = hold_pauses
+    with (
+        forklog.Client(balancer.url, token=cluster.admin_token) as client,
+        client.spawn(cluster.create(), 1) as forks,
+    ):
+        lost = forks[0]
+        if not TRIGGER:
+            lost.pause()
+        forks.roll_back(0, forks.parent)
+        error = raised(forklog.Held, lambda: client.delete(lost.session))
+        has_tried.set()
+    promise(not error, error)
