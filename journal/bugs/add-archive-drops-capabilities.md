@@ -8,7 +8,7 @@
 
 **Fix.** GNU tar is asked for capabilities and `user` xattrs. With another tar, an archive that has such headers is refused.
 
-**What is left.** Other xattrs, such as access lists, are still dropped.
+**What is left.** Other xattrs, such as access lists, are [still dropped](add-drops-access-lists.md).
 
 **Test.** `test_add_keeps_an_archives_xattrs_or_refuses` in `scenarios/builds/test_like_buildkit.py`.
 

@@ -1,0 +1,49 @@
+"""A name that a pull gave before 0.6 is kept from other tokens too.
+
+`old-pulled-name.tar.gz` has the objects of a store with one shard, in which the program of ba7afa9
+ran `pulled`.
+"""
+
+import tarfile
+from pathlib import Path
+
+from buckets import Bucket
+from harness import TRIGGER, Cluster, Scene, known_issue, promise, sh
+from harness.loads import tar_of
+from harness.paced_registry import PacedRegistry
+
+
+def as_new_client(cluster: Cluster) -> dict[str, str]:
+    return cluster.environment | {"FORKLOG_TOKEN": cluster.token()}
+
+
+def pulled(scene: Scene, bucket: Bucket) -> Cluster:
+    registry = scene.cleanup.enter_context(PacedRegistry(scene.directory / "registry"))
+    cluster = bucket.up("old", f"--allow-registry=http://{registry.address}")
+    Path("layer.tar").write_bytes(tar_of({"file": b"pulled"}))
+    image = registry.add("task", Path("layer.tar"))
+    cluster.run("pull", image, "--name=task", env=as_new_client(cluster)).ok()
+    return cluster
+
+
+def upgraded(bucket: Bucket) -> Cluster:
+    with tarfile.open(Path(__file__).with_name("old-pulled-name.tar.gz")) as objects:
+        for member in objects:
+            if file := objects.extractfile(member):
+                bucket.put(member.name, file.read())
+    return bucket.up("old", "--adopt")
+
+
+@known_issue(
+    harm="security",
+    text="Any client's token can give its own files a name that was last pulled before 0.6.",
+)
+def test_a_name_that_an_old_release_pulled_is_kept(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster = upgraded(bucket) if TRIGGER else pulled(scene, bucket)
+    assert cluster.cli("cat", "task", "file") == "pulled"
+    sh("mkdir other; echo other > other/file", Path())
+    words = ["--json", "import", "other", "--name=task", "--from=task"]
+    taken = cluster.run(*words, env=as_new_client(cluster))
+    assert taken.kind in ("ok", "denied"), taken
+    promise(cluster.cli("cat", "task", "file") == "pulled", taken)
