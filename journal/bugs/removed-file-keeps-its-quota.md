@@ -10,4 +10,6 @@
 
 **Test.** `scenarios/mounts/test_quota_after_removal.py`.
 
-**Cost.** While a program keeps a removed file open, each `EDQUOT` comes a second later.
+**What failed.** The first fix waited anew in each change. The independent test of that fix kept one empty removed file open, as pytest does, and `cp -r` of 20 files into a full mount took 20 s to fail. A file that has outlasted one wait is now not waited for again.
+
+**Cost.** The first `EDQUOT` after an open file was removed comes a second later. Such a file's room still comes back a moment after its close.

@@ -1,5 +1,8 @@
 """Deleting gives room back once the file is closed."""
 
+import errno
+import time
+
 from harness import Scene, promise
 
 
@@ -13,3 +16,18 @@ def test_a_removed_file_makes_room_for_the_next(scene: Scene) -> None:
             refusals += 1
         file.unlink()
     promise(refusals == 0, refusals)
+
+
+def test_an_open_removed_file_delays_only_one_refusal(scene: Scene) -> None:
+    top, tries = scene.up("--host-arg=--quota-mib=1").resume().path, 30
+    with (top / "removed").open("wb"), (top / "large").open("wb", buffering=0) as large:
+        (top / "removed").unlink()
+        began, refusals = time.monotonic(), 0
+        while refusals < tries:
+            try:
+                large.write(b"x" * 100_000)
+            except OSError as error:
+                assert error.errno == errno.EDQUOT
+                refusals += 1
+        # Waiting each time would take a second for each.
+        promise(time.monotonic() - began < tries / 2)

@@ -164,10 +164,6 @@ impl View {
         }
     }
 
-    pub fn has_orphans(&self) -> bool {
-        !self.orphans.is_empty()
-    }
-
     pub fn orphans(&self) -> Vec<(Ino, Arc<Orphan>)> {
         self.orphans.clone().into_iter().collect()
     }

@@ -49,14 +49,36 @@ pub(crate) struct Shared {
     damage: Mutex<Option<(u64, Instant)>>,
     /// The workspaces whose programs also read these files, and so share their damage.
     readers: Mutex<Vec<Weak<Shared>>>,
+    /// The orphans, in order, that have outlasted a wait for the quota. Programs keep those open.
+    lasting_orphans: Mutex<Vec<Ino>>,
     owner: Owner,
 }
 
 impl Shared {
     fn new(view: View, owner: Owner) -> Arc<Self> {
         let view = RwLock::new(Arc::new(view));
-        let (write_lock, failure, streams, damage, readers) = Default::default();
-        Arc::new(Self { view, write_lock, failure, streams, damage, readers, owner })
+        let (write_lock, failure, streams, damage, readers, lasting_orphans) = Default::default();
+        Arc::new(Self {
+            view,
+            write_lock,
+            failure,
+            streams,
+            damage,
+            readers,
+            lasting_orphans,
+            owner,
+        })
+    }
+
+    /// Whether a change that has been over the quota `since` then should still wait for the orphans of
+    /// `view`. Each orphan is waited out only once, so that a run of refusals stays quick.
+    fn awaits_orphans(&self, view: &View, since: Instant) -> bool {
+        let orphans = Vec::from_iter(view.orphans().into_iter().map(|(ino, _)| ino));
+        let lasting = &mut *self.lasting_orphans.lock();
+        if since.elapsed() >= ORPHAN_ROOM_TIMEOUT {
+            lasting.clone_from(&orphans);
+        }
+        orphans.iter().any(|ino| lasting.binary_search(ino).is_err())
     }
 
     pub fn damage(&self) -> Option<Damage> {
@@ -346,8 +368,16 @@ impl Workspace {
             saver.admit(touches).await;
             self.check_alive()?;
             let view = self.shared.view();
-            let (rotations, had_orphans) = (view.rotations, view.has_orphans());
+            let rotations = view.rotations;
             let mut planned = plan(view.clone()).await;
+            // A removed file counts until the kernel forgets it, which is a moment after its close.
+            let mut may_get_room = |fault: Option<&Fault>, view: &View| {
+                matches!(fault, Some(Fault::Refused(Errno::DQUOT)))
+                    && self
+                        .shared
+                        .awaits_orphans(view, *over_quota_since.get_or_insert_with(Instant::now))
+            };
+            let mut awaits_room = may_get_room(planned.as_ref().err(), &view);
             if planned.is_ok() {
                 let writing = self.shared.write_lock.lock().await;
                 if saver.is_frozen() {
@@ -355,7 +385,9 @@ impl Workspace {
                     continue;
                 }
                 if !Arc::ptr_eq(&view, &self.shared.view.read()) {
-                    planned = plan(self.shared.view()).await;
+                    let newer = self.shared.view();
+                    planned = plan(newer.clone()).await;
+                    awaits_room = may_get_room(planned.as_ref().err(), &newer);
                 }
                 drop(view);
                 if let Ok(Plan { steps, answer }) = planned {
@@ -371,11 +403,7 @@ impl Workspace {
                     return saver.apply(steps).map(|()| answer);
                 }
             }
-            // A removed file counts until the kernel forgets it, which is a moment after its close.
-            if matches!(planned, Err(Fault::Refused(Errno::DQUOT)))
-                && had_orphans
-                && over_quota_since.get_or_insert_with(Instant::now).elapsed() < ORPHAN_ROOM_TIMEOUT
-            {
+            if awaits_room {
                 Box::pin(sleep(QUOTA_PAUSE)).await;
             } else if let Err(fault) = planned {
                 self.wait_out(fault, rotations).await?;
