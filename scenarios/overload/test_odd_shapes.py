@@ -76,4 +76,4 @@ def test_evicting_a_deep_image_kills_no_host(cluster: Cluster) -> None:
         held = Path(f"/proc/{cluster.pid('host-0')}/fd").iterdir()
         return sum(os.path.realpath(it) == "/dev/fuse" for it in held)
 
-    eventually(lambda: mounts() == 4)
+    eventually(lambda: mounts() == 0)
