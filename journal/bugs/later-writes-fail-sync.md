@@ -11,3 +11,5 @@
 **Test.** `test_later_writes_fail_no_sync` in `scenarios/outcomes/test_slow_stores.py`.
 
 **Cost.** One more call at each look, which only a slow save causes.
+
+**What is left.** The test failed once in a whole run on a machine with a load of about 80: the `sync` gave up after 30 s. Eight runs by themselves passed, four of them on 0.6. The cause is not known. One guess is that packs of the later writes took the link before the first save's last one. The caller counts no progress past its first backlog until the position moves.

@@ -83,6 +83,8 @@ fn trace(init: Pid) -> Option<Sender> {
         ptrace(libc::PTRACE_PEEKSIGINFO, &raw const wanted as usize, &raw mut records as usize)
     });
     ptrace(libc::PTRACE_DETACH, 0, 0);
+    // The kernel does not keep a command's SIGSTOP from an init that is being traced.
+    let _ = rustix::process::kill_process(init, rustix::process::Signal::CONT);
     let is_outside = records[..count?].iter().any(|it| {
         // SAFETY: a record of `kill` has a sender, who has no id in the init's namespace if outside.
         it.si_signo == libc::SIGTERM && it.si_code == libc::SI_USER && unsafe { it.si_pid() } == 0
