@@ -153,11 +153,6 @@ def test_a_tasks_own_limit_is_not_charged_for_fsync(scene: Scene) -> None:
     promise(rewards_of(cluster, {"own": task}) == {"own": 1})
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Harbor's time limits count the first 100 ms of each `fsync`, so on a healthy S3 a right"
-    " solution that saves hundreds of times can time out, unless the trial has `fsync=background`.",
-)
 def test_harbors_limits_leave_out_the_stores_ordinary_latency(scene: Scene) -> None:
     cluster = scene.up("--runtime=runc", "--profile=s3")
     cluster.image(TOOLS, "--name=task")

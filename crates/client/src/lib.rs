@@ -133,6 +133,7 @@ impl Client {
             user: None,
             time_limit: None,
             timeout: None,
+            grace: None,
             spares_daemons: false,
             kills_daemons: false,
             no_services: false,

@@ -10,22 +10,41 @@ from collections.abc import AsyncIterator, Callable, Iterator
 
 # It keeps a limit that is nearly over from spinning while the clock is stopped.
 SLEEP_MIN = 0.02
+# An endless loop of saves looks like a long one, and must still reach its limit.
+GRACE_FACTOR = 9
+
+
+def grace_for(limit: float | None) -> float:
+    """How much of the store's ordinary latency a limit of so many seconds leaves out."""
+    return GRACE_FACTOR * (limit or 0)
 
 
 class Clock:
     def __init__(self) -> None:
         self.excused = 0.0
-        self.on_excuse: Callable[[float], object] | None = None
+        self.latency = 0.0
+        """The waits that are not excused, and that each limit leaves out up to its grace."""
+        self.on_excuse: Callable[[float, float], object] | None = None
         self._stops, self._stopped_at = 0, 0.0
 
     def read(self) -> float:
         return (self._stopped_at if self._stops else time.monotonic()) - self.excused
 
-    def excuse(self, seconds: float) -> None:
-        if seconds > 0 and not self._stops:
+    def excuse(self, seconds: float, latency: float = 0) -> None:
+        if not self._stops:
             self.excused += seconds
+            self.latency += latency
             if self.on_excuse is not None:
-                self.on_excuse(seconds)
+                self.on_excuse(seconds, latency)
+
+    def start_timer(self) -> Callable[[float], float]:
+        """The result tells how much is left of a limit of so many seconds, which starts now."""
+        began, before = self.read(), self.latency
+
+        def left_of(limit: float) -> float:
+            return began + limit + min(self.latency - before, grace_for(limit)) - self.read()
+
+        return left_of
 
     @contextlib.contextmanager
     def stopped(self) -> Iterator[None]:
@@ -44,12 +63,12 @@ class Clock:
         if seconds is None:
             yield
             return
-        loop, end = asyncio.get_running_loop(), self.read() + seconds
+        loop, left_of = asyncio.get_running_loop(), self.start_timer()
         timer: asyncio.TimerHandle
 
         def look() -> None:
             nonlocal timer
-            if (left := end - self.read()) > 0:
+            if (left := left_of(seconds)) > 0:
                 timer = loop.call_later(max(left, SLEEP_MIN), look)
             else:
                 scope.reschedule(loop.time())
@@ -71,23 +90,26 @@ class SessionClock(Clock):
 
     def __init__(self, trials: Clock) -> None:
         super().__init__()
-        self._trials, self._owed = trials, 0.0
+        self._trials, self._owed, self._owed_latency = trials, 0.0, 0.0
         self._waiters, self._was_awaited = 0, False
 
     @contextlib.contextmanager
     def awaited(self) -> Iterator[None]:
         if not self._was_awaited:
-            self._owed, self._was_awaited = self._trials.excused, True
+            self._owed, self._owed_latency = self._trials.excused, self._trials.latency
+            self._was_awaited = True
         self._waiters += 1
         try:
             yield
         finally:
             self._waiters -= 1
 
-    def note_report(self, seconds: float) -> None:
-        self.excuse(seconds)
+    def note_report(self, seconds: float, latency: float) -> None:
+        self.excuse(seconds, latency)
         if self._was_awaited:
             # Forks wait side by side, so the trial is owed the longest wait and not their sum.
             self._owed += seconds
-            self._trials.excuse(self._owed - self._trials.excused)
+            self._owed_latency += latency
+            owed = self._owed - self._trials.excused, self._owed_latency - self._trials.latency
+            self._trials.excuse(*(max(it, 0) for it in owed))
         self._was_awaited = self._waiters > 0

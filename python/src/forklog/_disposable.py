@@ -18,7 +18,7 @@ from typing import Any, Self, Unpack, cast
 import anyio
 
 from . import _recipes, _shared_client
-from ._clock import SessionClock
+from ._clock import SessionClock, grace_for
 from ._config import key_or_fresh
 from ._disturbance import Disturbance, EntrypointEnded
 from ._exec import ExecOptions
@@ -491,7 +491,8 @@ class DisposableSession:
             case _:
                 return
         options = options | {"time_limit": check.timeout, "output_limit": MESSAGE_BYTES_MAX}
-        began, tries, longest = self._clock.read(), 0, 0.0
+        options["grace"] = grace_for(check.timeout)
+        left_of, tries, longest = self._clock.start_timer(), 0, 0.0
         while True:
             asked = self._clock.read()
             try:
@@ -503,8 +504,8 @@ class DisposableSession:
                 outcome = str(timeout)
             # Docker counts each interval from the end of the probe before.
             tries, longest = tries + 1, max(longest, self._clock.read() - asked)
-            deadline = began + check.start_period + check.retries * (check.interval + longest)
-            if tries >= check.retries and self._clock.read() > deadline:
+            limit = check.start_period + check.retries * (check.interval + longest)
+            if tries >= check.retries and left_of(limit) < 0:
                 raise CannotStart(f"the container is not healthy: {outcome}")
             await asyncio.sleep(HEALTH_POLL_INTERVAL)
 

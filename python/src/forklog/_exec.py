@@ -38,6 +38,8 @@ class StartOptions(TypedDict, total=False):
     image: str | None
     """The base to use as the root, if the workspace is no image. The first command fixes it."""
     time_limit: float | None
+    grace: float | None
+    """For up to so many seconds, the time limit leaves out even the store's ordinary latency."""
     spares_daemons: bool
     """Whether the time limit kills only its process group."""
     no_services: bool
@@ -331,6 +333,8 @@ def _request(
     # An input that happens to be empty is still a pipe, and not `/dev/null`.
     if "stdin" in options:
         request["stdin_base64"] = encoded(stdin or b"")
+    if grace := options.get("grace"):
+        request["grace"] = grace
     if options.get("spares_daemons"):
         request["spares_daemons"] = True
     if options.get("no_services"):

@@ -26,7 +26,7 @@ class Probe:
     ) -> None:
         self._servers, self._mount = servers, mount
         self._disturbance, self._clock = disturbance, clock
-        self._counts, self._outages = {"outages": 0.0, "waited": 0.0}, 0.0
+        self._counts, self._outages = {"outages": 0.0, "waited": 0.0, "latency": 0.0}, 0.0
         self._turn = asyncio.Lock()
 
     async def run(self) -> None:
@@ -39,7 +39,7 @@ class Probe:
                 except Fenced:
                     break
                 except Exception:
-                    self._clock.note_report(0)
+                    self._clock.note_report(0, 0)
                 await asyncio.sleep(PROBE_INTERVAL)
             timing.cancel()
 
@@ -51,7 +51,7 @@ class Probe:
             self._counts = {name: reply.get(name, it) for name, it in before.items()}
         # An upgrade starts the host's counts again.
         growth = {name: max(self._counts[name] - it, 0) for name, it in before.items()}
-        self._clock.note_report(growth["waited"])
+        self._clock.note_report(growth["waited"], growth["latency"])
         self._outages += growth["outages"]
         self._disturbance.held_up += growth["outages"]
         self._disturbance.processes_waited(self._outages)

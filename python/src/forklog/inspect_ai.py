@@ -12,6 +12,7 @@ import math
 import os
 import re
 import shlex
+import time
 from pathlib import Path, PurePosixPath
 from typing import Literal, Self, Unpack, overload
 
@@ -34,10 +35,11 @@ from inspect_ai.util import (
     is_dockerfile,
     sandboxenv,
 )
-from inspect_ai.util._limit import _TimeLimit, time_limit_tree
+from inspect_ai.util._limit import _TimeLimit, _WorkingLimit, time_limit_tree, working_limit_tree
 from inspect_ai.util._sandbox.docker.config import COMPOSE_DOCKERFILE_YAML, COMPOSE_GENERIC_YAML
 
 from . import _compose
+from ._clock import grace_for
 from ._disposable import Container, DisposableSession
 from ._disturbance import Disturbance
 from ._exec import ExecOptions
@@ -75,22 +77,39 @@ class _Limits:
     """A sample's time limits, which are put off while forklog keeps its commands waiting."""
 
     def __init__(self) -> None:
-        self._open, self._context = set[_TimeLimit](), contextvars.copy_context()
+        self._context = contextvars.copy_context()
+        # Each open limit has the latency that it has left out so far.
+        self._open = dict[_TimeLimit | _WorkingLimit, float]()
+        self._unreported, self._reported_at = 0.0, time.monotonic()
 
     def note_callers(self) -> None:
         """Inspect shows its limits only to the code that runs under them."""
-        self._open = {it for it in self._open if it._end_time is None}
-        self._context, limit = contextvars.copy_context(), time_limit_tree.get()
-        while limit is not None:
-            self._open.add(limit)
-            limit = limit.parent
+        self._context = contextvars.copy_context()
+        for limit in (time_limit_tree.get(), working_limit_tree.get()):
+            while limit is not None:
+                self._open.setdefault(limit, 0.0)
+                limit = limit.parent
 
-    def put_off(self, seconds: float) -> None:
-        self._context.run(report_sample_waiting_time, seconds)
-        for limit in self._open:
-            if limit._start_time is not None and limit._end_time is None:
-                limit._start_time += min(seconds, limit.usage)
+    def put_off(self, seconds: float, latency: float) -> None:
+        self._open = {it: given for it, given in self._open.items() if it._end_time is None}
+        left = {it: max(grace_for(it.limit) - given, 0) for it, given in self._open.items()}
+        # Inspect keeps one count of waits for all the working limits of a sample.
+        working = [it for it in left if isinstance(it, _WorkingLimit) and it.limit is not None]
+        shared = min([latency, *(left[it] for it in working)])
+        self._report(seconds + shared)
+        for limit in left:
+            grace = shared if limit in working else min(latency, left[limit])
+            self._open[limit] += grace
+            if isinstance(limit, _TimeLimit) and limit._start_time is not None:
+                limit._start_time += min(seconds + grace, limit.usage)
                 limit._refresh_deadline()
+
+    def _report(self, seconds: float) -> None:
+        """Inspect takes a wait to have just ended, and drops what overlaps the one before."""
+        now, owed = time.monotonic(), self._unreported + seconds
+        if fitting := min(owed, now - self._reported_at):
+            self._context.run(report_sample_waiting_time, fitting)
+            self._unreported, self._reported_at = owed - fitting, now
 
 
 @sandboxenv(name="forklog")
@@ -188,6 +207,7 @@ class ForklogSandbox(SandboxEnvironment):
             env=env,
             user=user,
             time_limit=timeout or None,
+            grace=grace_for(timeout),
             # Docker's provider runs the command under `timeout`, which ends a process group.
             spares_daemons=bool(timeout),
             # Half of it is for the start of a stream, and half for the end.

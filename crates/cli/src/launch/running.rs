@@ -72,6 +72,7 @@ impl Launcher<'_> {
         let limits = Limits {
             time_limit: self.flags.time_limit,
             timeout: self.cx.timeout,
+            grace: Duration::ZERO,
             spares_daemons: false,
         };
         let running = invocation.start(&self.mount, sandbox.as_deref())?;

@@ -28,6 +28,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::LeaseMount;
 pub use crate::excuses::Streams;
 use crate::excuses::{Activity, Excuses, Reading};
+use crate::grace::Grace;
 use crate::pace::Pace;
 use crate::registry::{
     ACCEPT_PAUSE, address, bind_patiently, is_listed, listen_async, registry_of,
@@ -68,8 +69,16 @@ pub struct Limits {
     /// It matters only with a time limit, which it makes certain to return. The longer of the two
     /// is for how long the command may wait with no progress.
     pub timeout: Duration,
+    /// How much of the price of its waits is given back.
+    pub grace: Duration,
     /// Whether the time limit kills only the command's process group.
     pub spares_daemons: bool,
+}
+
+impl Limits {
+    pub fn new(time_limit: Option<Duration>, timeout: Duration) -> Self {
+        Self { time_limit, timeout, grace: Duration::ZERO, spares_daemons: false }
+    }
 }
 
 pub struct Clock {
@@ -85,6 +94,7 @@ pub struct Clock {
     /// How much of that was over at the last reading.
     stood_before: Duration,
     excuses: Excuses,
+    grace: Grace,
     watch: Option<Watch>,
     answered: Instant,
     asked: Option<Instant>,
@@ -133,6 +143,7 @@ impl Clock {
             stood: Duration::ZERO,
             stood_before: Duration::ZERO,
             excuses: Excuses::default(),
+            grace: Grace::up_to(limits.grace),
             watch: None,
             answered: started,
             asked: None,
@@ -161,7 +172,7 @@ impl Clock {
 
     /// For how long it has been stopped.
     fn waited(&self) -> Duration {
-        self.stood + self.silence() + self.excuses.total()
+        self.stood + self.silence() + self.excuses.total() + self.grace.given()
     }
 
     /// For how long outages have kept the lease waiting.
@@ -174,7 +185,9 @@ impl Clock {
     }
 
     pub fn elapsed(&self) -> Duration {
-        self.started.elapsed().saturating_sub(self.stood + self.excuses.total())
+        self.started
+            .elapsed()
+            .saturating_sub(self.stood + self.excuses.total() + self.grace.given())
     }
 
     pub fn has_credit(&self) -> bool {
@@ -253,16 +266,35 @@ impl Clock {
         let answered = Instant::now();
         self.asked = None;
         self.stood += Some(answered - asked).filter(|it| *it > usual).unwrap_or_default();
+        let may_gain = self.excuses.is_overdue(&reading)
+            || !self.grace.is_spent() && self.excuses.has_waited(&reading);
         let activity = match &mut self.watch {
-            Some(watch) => watch.activity(self.excuses.is_overdue(&reading)).await,
+            Some(watch) => watch.activity(may_gain).await,
             None => Activity::Busy,
         };
         let stood = self.stood - std::mem::replace(&mut self.stood_before, self.stood);
         let interval = (answered - self.answered).saturating_sub(stood);
         self.answered = answered;
         let streams = Streams { is_input_awaited, ..streams };
-        self.excuses.note(reading, (interval, stood), streams, activity);
+        let excuses = &mut self.excuses;
+        let (waited, excused) = (excuses.in_mount(), excuses.total());
+        excuses.note(reading, (interval, stood), streams, activity);
+        let is_idle = activity != Activity::Busy;
+        self.grace.note(excuses.in_mount() - waited, excuses.total() - excused, is_idle);
+        if self.grace.is_undecided()
+            && reading.waits.longest.is_some()
+            && self.has_waited_since(answered).await
+        {
+            self.grace.note_computation();
+        }
         Ok(is_backed_up || reading.stands_still || reading.waits.longest.is_some())
+    }
+
+    /// Whether one request has been waiting in the mount for all that time.
+    async fn has_waited_since(&self, then: Instant) -> bool {
+        let time = then.elapsed();
+        let waits = timeout(TICK, waits_of(&self.registry, self.lease)).await;
+        waits.is_ok_and(|it| it.longest >= Some(time))
     }
 
     fn interrupted(&self, cause: &str) -> Error {
@@ -289,19 +321,22 @@ pub struct LeaseWaits {
     pub outages: Duration,
     /// For how long the clock of a command with a time limit would have been stopped.
     pub excused: Duration,
+    /// How much more would have been given back to one with no bound on its grace.
+    pub latency: Duration,
 }
 
 impl LeaseClocks {
     /// The first call starts the lease's clock, which runs until the lease ends.
     pub fn waited(&self, mount: LeaseMount) -> io::Result<LeaseWaits> {
         let (mut readings, lease) = (self.0.lock(), mount.lease);
-        if let Some(&(taken, LeaseWaits { outages, excused })) = readings.get(&lease) {
+        if let Some(&(taken, waits)) = readings.get(&lease) {
             // A host that has just been thawed may answer before its clock has woken.
             let late = taken.elapsed().saturating_sub(TICK);
             let stood = if late > SILENCE_MAX { late } else { Duration::ZERO };
-            return Ok(LeaseWaits { outages: outages + stood, excused: excused + stood });
+            let (outages, excused) = (waits.outages + stood, waits.excused + stood);
+            return Ok(LeaseWaits { outages, excused, ..waits });
         }
-        let limits = Limits { time_limit: Some(FOREVER), timeout: FOREVER, spares_daemons: false };
+        let limits = Limits { grace: FOREVER, ..Limits::new(Some(FOREVER), FOREVER) };
         let mut clock =
             Clock::start(File::open(registry_of(&mount.mount_dir))?.into(), lease, limits, true);
         readings.insert(lease, (Instant::now(), LeaseWaits::default()));
@@ -315,7 +350,8 @@ impl LeaseClocks {
                 // The host may also have been frozen during the look at the threads.
                 let looked = clock.answered.elapsed();
                 clock.stood += if looked > SILENCE_MAX { looked } else { Duration::ZERO };
-                let waits = LeaseWaits { outages: clock.outages(), excused: clock.waited() };
+                let (outages, latency) = (clock.outages(), clock.grace.given());
+                let waits = LeaseWaits { outages, excused: clock.waited() - latency, latency };
                 readings.lock().insert(lease, (Instant::now(), waits));
                 clock.sleep(TICK).await;
             }

@@ -94,6 +94,7 @@ impl Account {
 #[derive(Default)]
 pub struct Excuses {
     last: Option<Reading>,
+    in_mount: Duration,
     /// What the first rule has excused.
     over_price: Duration,
     /// The price of uploaded bytes that no wait has paid yet.
@@ -117,6 +118,11 @@ pub struct Excuses {
 impl Excuses {
     pub fn total(&self) -> Duration {
         self.over_price + self.granted.waited
+    }
+
+    /// For how long the lease has waited in the mount, whether or not that was excused.
+    pub fn in_mount(&self) -> Duration {
+        self.in_mount
     }
 
     /// What counts towards giving the command up. A wait that advances has a price, and so ends.
@@ -148,6 +154,10 @@ impl Excuses {
         now.waits.overdue > self.before(now, Duration::MAX).waits.overdue
     }
 
+    pub fn has_waited(&self, now: &Reading) -> bool {
+        now.waits.total > self.before(now, Duration::MAX).waits.total
+    }
+
     /// Takes in a reading, `interval` after the last. The caller has excused the time for which the host
     /// or the machine `stood`, and has left it out of the interval.
     pub fn note(
@@ -167,6 +177,7 @@ impl Excuses {
                     .map(|time| time.saturating_sub(stood))
             }
         };
+        self.in_mount += waited;
 
         let bytes = now.uploaded_bytes.saturating_sub(before.uploaded_bytes);
         let owed = self.debt + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);

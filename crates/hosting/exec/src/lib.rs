@@ -19,6 +19,7 @@ mod container;
 mod excuses;
 mod file_systems;
 mod given_limits;
+mod grace;
 mod greeting;
 mod init;
 mod mount;

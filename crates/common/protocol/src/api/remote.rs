@@ -41,6 +41,10 @@ pub struct Exec {
     /// `interrupted`. By default 30, and at least its time limit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub timeout: Option<f64>,
+    /// For up to so many seconds in all, the time limit leaves out even the ordinary latency of reads and
+    /// saves, as long as no thread of the container can run meanwhile.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub grace: Option<f64>,
     /// Whether the time limit kills only the command's process group, as `timeout` does.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub spares_daemons: bool,
@@ -89,6 +93,9 @@ pub struct ExecProgress {
     /// It comes with `outages`: for how many seconds the clock of a time limit would have stood.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waited: Option<f64>,
+    /// It comes with `outages`: how many more seconds a `grace` with no end would have left out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub latency: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -119,7 +126,8 @@ pub struct ExecOutcome {
     /// A background process still had its streams 2 s after its exit. Later output is dropped.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub output_open: bool,
-    /// For how long its clock was stopped, for an outage or for waits that took longer than their price.
+    /// For how long its clock was stopped, for an outage, for waits that took longer than their price, or
+    /// by its `grace`.
     pub waited_seconds: f64,
     /// For how long outages kept its lease waiting, if they did. Mere slowness is not counted.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -126,8 +126,10 @@ impl Relay {
             let failed = |cause| Error::unavailable(format!("cannot start a clock: {cause}"));
             let mount = LeaseMount { lease, mount_dir: self.mount_dir.clone() };
             let waits = self.clocks.waited(mount).map_err(failed)?;
-            let [outages, waited] = [waits.outages, waits.excused].map(|it| Some(it.as_secs_f64()));
-            return Ok(Wire::Json.encode(&ExecProgress { outages, waited, ..Default::default() }));
+            let [outages, waited, latency] =
+                [waits.outages, waits.excused, waits.latency].map(|it| Some(it.as_secs_f64()));
+            let counts = ExecProgress { outages, waited, latency, ..Default::default() };
+            return Ok(Wire::Json.encode(&counts));
         }
         let answer = while_wanted(async {
             if let Some(image) = image

@@ -222,7 +222,7 @@ impl Services {
     }
 
     async fn await_early_failure(&self) {
-        let limits = Limits { time_limit: None, timeout: EXEC_TIMEOUT, spares_daemons: false };
+        let limits = Limits::new(None, EXEC_TIMEOUT);
         let (mut clock, mut states) = (self.containers.clock(limits), self.states.subscribe());
         let is_settled = |it: &States| {
             it.failure().is_some() || it.by_name.values().all(|state| state.outcome.is_some())
