@@ -6,6 +6,10 @@
 
 **Cause.** The pause starts before the resume is sent, since the child's place may be the only one.
 
-**Not fixed, and not tried.** The pause should start once the resume is granted or queued. The roll-back does not learn that it is queued, and a pause that waited for the grant would bring back the older bug, which is worse.
+**Fix.** The pause starts once the resume is granted or queued, which `in_turn` now tells its caller. The renewals stop at the same moment. A pause that waited for the grant alone would have brought back the older bug. Being queued was not enough, as the second test showed: a call for a draining host is queued too. So the child's place must also be one that the call could use.
 
-**Test.** `test_a_roll_back_to_an_unknown_host_leaves_the_child_mounted` in `scenarios/clients/test_roll_backs.py`, an expected failure.
+**What is left.** A roll-back that queues for any host or for the child's own, even one that is draining, and then runs out of time, has paused its child. It raises `Unavailable`, after which the caller repeats it.
+
+**Cost.** In a full cluster a roll-back takes one more turn of the queue.
+
+**Tests.** `test_a_roll_back_to_an_unknown_host_leaves_the_child_mounted` in `scenarios/clients/test_roll_backs.py`, and the one for a draining host.

@@ -6,6 +6,8 @@
 
 **Cause.** The pause runs in the background, so that a frozen host does not hold the roll-back up.
 
-**Not fixed, and not tried.** A short wait would only make it rarer. A fix that is left to try is for `delete` to wait for its own client's pause of that session. `force=True` avoids it.
+**Fix.** The client knows which sessions it is pausing in the background. Without `force`, `delete` waits for that pause, and so does `delete_labelled`, which had the same fault. A short wait in `roll_back` would only have made it rarer, and a full one would wait for a frozen host.
 
-**Test.** `test_the_lost_session_can_be_deleted_at_once` in `scenarios/clients/test_roll_backs.py`, an expected failure.
+**What is left.** To another client the session is held until the pause ends, as during any pause.
+
+**Test.** `test_the_lost_session_can_be_deleted_at_once` in `scenarios/clients/test_roll_backs.py`.

@@ -14,7 +14,6 @@ from harness import (
     Request,
     Scene,
     eventually,
-    known_issue,
     promise,
     within,
 )
@@ -137,11 +136,6 @@ def test_a_repeated_roll_back_leaves_a_host_that_has_died(scene: Scene) -> None:
         promise(not raised(forklog.Unavailable, lambda: forks.roll_back(0, forks.parent).sync()))
 
 
-@known_issue(
-    harm="other",
-    text="A `roll_back` that is refused because its `host` is unknown or draining has still paused"
-    " the child, whose next call is `Fenced`.",
-)
 def test_a_roll_back_to_an_unknown_host_leaves_the_child_mounted(cluster: Cluster) -> None:
     with cluster.client() as client, client.spawn(cluster.create(), 1) as forks:
         missing = forklog.models.Point(session=forks[0].session, position=99)
@@ -150,12 +144,20 @@ def test_a_roll_back_to_an_unknown_host_leaves_the_child_mounted(cluster: Cluste
         promise(not within(10, lambda: client.show(forks[0].session).holder is None))
 
 
-@known_issue(
-    harm="other",
-    text="`roll_back` can return before it has paused the lost session, so a `delete` of that"
-    " without `force` can be `Held`.",
-)
-def test_the_lost_session_can_be_deleted_at_once(scene: Scene) -> None:
+def test_a_roll_back_to_a_draining_host_leaves_the_child_mounted(scene: Scene) -> None:
+    cluster = scene.up(hosts=2)
+    with (
+        forklog.Client(cluster.url, token=cluster.admin_token, timeout=5) as client,
+        client.spawn(cluster.create(), 1, hosts=["host-0"]) as forks,
+    ):
+        client.drain("host-1")
+        with pytest.raises(forklog.Unavailable):
+            forks.roll_back(0, forks.parent, host="host-1")
+        promise(not raised(forklog.Fenced, forks[0].sync))
+
+
+@pytest.mark.parametrize("by", ["id", "label"])
+def test_the_lost_session_can_be_deleted_at_once(scene: Scene, by: str) -> None:
     cluster, has_tried = scene.up(), threading.Event()
     balancer = scene.proxy(cluster.url)
 
@@ -172,6 +174,11 @@ def test_the_lost_session_can_be_deleted_at_once(scene: Scene) -> None:
         if not TRIGGER:
             lost.pause()
         forks.roll_back(0, forks.parent)
-        error = raised(forklog.Held, lambda: client.delete(lost.session))
+        client.label(lost.session, {"state": "lost"})
+        deletes = {
+            "id": lambda: client.delete(lost.session),
+            "label": lambda: client.delete_labelled({"state": "lost"}),
+        }
+        error = raised(forklog.Held, deletes[by])
         has_tried.set()
     promise(not error, error)

@@ -78,6 +78,7 @@ class AsyncClient:
         self._servers = Servers(find_endpoint(url, token, ca, cluster), timeout)
         self._call = self._servers.call
         self._renewals = Renewals(self._servers)
+        self._background_pauses = dict[str, asyncio.Task[None]]()
 
     async def close(self) -> None:
         """Closes the connections. Workspaces stay mounted, until their `ttl` if they have one."""
@@ -457,7 +458,14 @@ class AsyncClient:
 
     async def delete(self, session: str, *, force: bool = False) -> None:
         """Deletes a session that nobody holds, or ends its lease by `force`. Its forks live on."""
+        if not force:
+            await self._finish_pause(session)
         await self._call("delete", {"session": session} | ({"force": True} if force else {}))
+
+    async def _finish_pause(self, session: str) -> None:
+        """A `roll_back` of this client's may still be pausing it."""
+        if pausing := self._background_pauses.get(session):
+            await asyncio.wait([pausing])
 
     async def delete_labelled(self, labels: Labels, *, force: bool = False) -> list[str]:
         """Deletes every session that has all of `labels`, and returns their ids.
@@ -479,7 +487,13 @@ class AsyncClient:
 
     async def _delete_until_none(self, labels: Labels, force: bool, deleted: list[str]) -> None:
         # Forks inherit labels, so more may have been made meanwhile.
-        while found := [info async for info in self.sessions(labels)]:
+        while True:
+            pausing = set() if force else set(self._background_pauses)
+            if not (found := [info async for info in self.sessions(labels)]):
+                return
+            if pausing := pausing.intersection(info.session for info in found):
+                await asyncio.gather(*map(self._finish_pause, pausing))
+                continue
             for info in found:
                 if info.holder and info.holder.live and not force:
                     message = f"session {info.session} is mounted on {info.holder.host}"

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 import os
 import shutil
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
@@ -17,7 +18,7 @@ from ._exec import AsyncProcess, ExecOptions, StartOptions
 from ._files import Owner
 from ._output import OUTPUT_BYTES_MAX, CompletedCommand
 from ._ports import AsyncForward
-from ._queue import GIVEN_UP, Wait
+from ._queue import GIVEN_UP, ON_QUEUED, Wait
 from ._replays import Replays
 from ._startup import StartupOptions
 from .errors import Fenced, ForklogError, Invalid, NotFound, Unavailable
@@ -320,17 +321,36 @@ class AsyncWorkspaces(_Pausing):
         elif (holder := (await self._client.show(attempt.session)).holder) and not holder.live:
             # The old key would wait for that host for ever.
             attempt.lost_mounts += 1
-        # Its place may be the only one. To pause it first would wait for a host that is frozen.
-        self._client._renewals.stop(lost.lease)
-        self._abandoned.add(lost)
-        self._client._servers.cancel_at_close(asyncio.create_task(self._release(lost)))
+        abandon = functools.cache(lambda: self._abandon(lost))
+
+        def make_room(answer: ForklogError) -> None:
+            """Its place may be the only one, on its host or within its team's limit."""
+            if host in (None, "any", lost.host) or answer.code == "over_quota":
+                abandon()
+
+        outer = ON_QUEUED.set(make_room)
         try:
             key = f"{attempt.key}/resume/{attempt.lost_mounts}"
-            return await self._mount(attempt.session, lost, host or "any", key=key)
+            fork = await self._mount(attempt.session, lost, host or "any", key=key)
         except Fenced as cause:
             attempt.lost_mounts += 1
             message = f"the new mount was lost too: {cause.message}"
             raise Unavailable(message, "make the same call again") from cause
+        finally:
+            ON_QUEUED.reset(outer)
+        abandon()
+        return fork
+
+    def _abandon(self, lost: AsyncWorkspace) -> None:
+        """To wait for the pause would be to wait for a host that may be frozen."""
+        client = self._client
+        if lost.session not in client._background_pauses:
+            client._renewals.stop(lost.lease)
+            self._abandoned.add(lost)
+            pausing = asyncio.create_task(self._release(lost))
+            client._background_pauses[lost.session] = pausing
+            pausing.add_done_callback(lambda _: client._background_pauses.pop(lost.session))
+            client._servers.cancel_at_close(pausing)
 
     async def _mount(
         self,
