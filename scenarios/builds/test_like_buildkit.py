@@ -96,20 +96,20 @@ def test_a_platform_keeps_its_variant(cluster: Cluster) -> None:
     assert "line 1" in refused["message"] and "variant" in refused["message"]
 
 
-def test_add_keeps_an_archives_xattrs_or_refuses(cluster: Cluster) -> None:
+def test_add_keeps_an_archives_xattrs_with_any_tar(cluster: Cluster) -> None:
     cluster.image("", "--name=busybox")
     cluster.image(GNU_TAR, "--name=gnu")
     xattrs = {"security.capability": bytes([1, 0, 0, 2, 0, 0x20]) + bytes(14), "user.note": b"1"}
     directory = context("ARG IMAGE=gnu\nFROM $IMAGE\nADD tool.tar /")
-    with tarfile.open(directory / "tool.tar", "w") as archive:
+    with tarfile.open(directory / "tool.tar", "w:gz") as archive:
         member = tarfile.TarInfo("tool")
         member.size = 1
         member.pax_headers = {f"SCHILY.xattr.{name}": it.decode() for name, it in xattrs.items()}
         archive.addfile(member, io.BytesIO(b"x"))
-    build(cluster, directory).ok()
-    tool = cluster.resume(cluster.create("built")).path / "tool"
-    assert {name: os.getxattr(tool, name) for name in xattrs} == xattrs
-    assert "GNU tar" in build(cluster, directory, "--build-arg=IMAGE=busybox").json["error"]["hint"]
+    for image in ("gnu", "busybox"):
+        build(cluster, directory, f"--build-arg=IMAGE={image}").ok()
+        tool = cluster.resume(cluster.create("built")).path / "tool"
+        assert {name: os.getxattr(tool, name) for name in xattrs} == xattrs
 
 
 def test_a_copy_from_a_stage_is_cached_by_its_files(cluster: Cluster) -> None:

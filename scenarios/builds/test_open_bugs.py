@@ -8,18 +8,6 @@ from .tools import GATE, build, context, request, stored, waiting_step
 
 
 @known_issue(
-    harm="wrong answer",
-    text="In an image whose `tar` is busybox's, `ADD` gives an archive's directories the"
-    " build's time.",
-)
-def test_add_keeps_the_times_of_directories_with_any_tar(cluster: Cluster) -> None:
-    cluster.image("", "--name=busybox")
-    files = f"mkdir a; touch {'a/' * TRIGGER}b; touch -d @1500000000 a; tar cf a.tar a"
-    build(cluster, context("FROM busybox\nADD a.tar /", files)).ok()
-    promise((cluster.resume(cluster.create("built")).path / "a").stat().st_mtime == 1500000000)
-
-
-@known_issue(
     harm="other",
     text="A `RUN` that signals its own shell, as `kill 0` does, fails. Under Docker that shell is"
     " process 1 and lives on.",

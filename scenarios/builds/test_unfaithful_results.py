@@ -1,4 +1,4 @@
-"""Builds that succeed with other files than they were given."""
+"""No build succeeds with other files than it was given."""
 
 import io
 import os
@@ -12,10 +12,6 @@ from .test_like_buildkit import GNU_TAR
 from .tools import build, context
 
 
-@known_issue(
-    harm="wrong answer",
-    text="`ADD` drops an archive's xattrs, such as access lists, except capabilities and `user.*`.",
-)
 def test_add_keeps_an_archives_access_list(cluster: Cluster) -> None:
     cluster.image(GNU_TAR, "--name=gnu")
     name = "system.posix_acl_access" if TRIGGER else "user.note"
@@ -37,11 +33,6 @@ def test_add_keeps_an_archives_access_list(cluster: Cluster) -> None:
     promise(name in kept, kept)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A build uses a cached step whose pack has changed in the store, and succeeds with a file"
-    " that cannot be read. `--no-cache` mends it.",
-)
 def test_a_cached_step_whose_pack_has_changed_is_taken_again(scene: Scene) -> None:
     bucket, data = Bucket(scene), os.urandom(12 << 20)
     cluster, directory = bucket.up("c"), context("FROM scratch\nCOPY data /\nWORKDIR /app")
@@ -58,3 +49,43 @@ def test_a_cached_step_whose_pack_has_changed_is_taken_again(scene: Scene) -> No
     with cluster.client() as client:
         assert client.read("built", "data") == data
     promise(read.code == 0, read.err)
+
+
+def test_add_keeps_the_times_of_directories_with_any_tar(cluster: Cluster) -> None:
+    cluster.image("", "--name=busybox")
+    files = f"mkdir a; touch {'a/' * TRIGGER}b; touch -d @1500000000 a; tar cf a.tar a"
+    build(cluster, context("FROM busybox\nADD a.tar /", files)).ok()
+    promise((cluster.resume(cluster.create("built")).path / "a").stat().st_mtime == 1500000000)
+
+
+def test_add_needs_no_program_for_a_plain_archive(cluster: Cluster) -> None:
+    """The second archive meets the first one's symlinks, for which the destination is the root."""
+    files = """mkdir -p 1/real 2/through 2/replaced; ln -s /real 1/through; ln -s real 1/replaced
+        seq 2000000 > 2/through/file; ln 2/through/file 2/twin; truncate -s 1G 2/holes
+        tar cf 1.tar -C 1 .; tar cSf 2.tar -C 2 through/file twin replaced holes
+        head -c 5000 2.tar > short.tar"""
+    directory = context("FROM scratch\nADD 1.tar 2.tar /in/", files)
+    build(cluster, directory).ok()
+    top = cluster.resume(cluster.create("built")).path / "in"
+    assert (top / "real/file").read_bytes() == (directory / "2/twin").read_bytes()
+    assert (top / "real/file").samefile(top / "twin")
+    assert (top / "replaced").is_dir() and not (top / "replaced").is_symlink()
+    assert (top / "holes").stat().st_size == 1 << 30
+    (directory / "Dockerfile").write_text("FROM scratch\nADD short.tar /")
+    assert "cut short" in build(cluster, directory).json["error"]["message"]
+
+
+def test_a_command_that_meets_a_damaged_step_has_it_taken_again(scene: Scene) -> None:
+    bucket, data = Bucket(scene), os.urandom(12 << 20)
+    cluster, directory = bucket.up("c", "--runtime=runc"), context("FROM busybox\nCOPY data /")
+    cluster.image("", "--name=busybox")
+    (directory / "data").write_bytes(data)
+    build(cluster, directory).ok()
+    cluster.call("gc")
+    (key,) = (key for key in bucket.keys("c/packs/") if data[:16] in bucket.get(key))
+    bucket.put(key, bucket.get(key).replace(data[:16], bytes(16)))
+    cluster.call("cluster", "restart", "server-0")
+    with (directory / "Dockerfile").open("a") as file:
+        file.write("\nRUN cat /data | wc -c > /size; rm /data")
+    build(cluster, directory).ok()
+    assert cluster.cli("cat", "built", "size") == str(len(data))

@@ -21,7 +21,7 @@ use crate::steps::{Action, Context, Scope, Session, Sessions};
 use crate::{Digest, at_line, digest_of};
 
 /// Raise it with any change to what a step leaves, so that no earlier result is used.
-const CACHE_VERSION: u32 = 4;
+const CACHE_VERSION: u32 = 5;
 /// A step that keeps losing its host may be what kills them.
 const TRIES: u32 = 4;
 /// For the `ARG`s that all the stages together pass on to later ones.
@@ -228,14 +228,23 @@ impl<'a> Builder<'a> {
 
     async fn build_once(&self, plan: &Plan, context: Option<&Context>) -> Result<Made> {
         let (mut done, budget, mut inherited_bytes) = (Done::default(), Budget::default(), 0);
+        // For each stage, the image that it started from, through however many earlier ones.
+        let mut images = BTreeMap::new();
         for (&index, inputs) in &plan.stages {
             let (stage, Done { stages, steps }) = (&plan.file.stages[index], &mut done);
             let start = self.persist(|| self.first_base(inputs, stages, &stage.from.place));
             let mut base = self.reported(&stage.from.place, steps, start).await?;
-            let inherited = match inputs.from {
-                Origin::Stage(earlier) => stages[&earlier].1.clone(),
-                _ => Variables::new(),
+            let (inherited, image) = match &inputs.from {
+                Origin::Stage(earlier) => {
+                    (stages[earlier].1.clone(), Option::clone(&images[earlier]))
+                }
+                Origin::Image(image) => {
+                    let find = || self.find_once(image, inputs.platform.as_ref());
+                    (Variables::new(), Some(self.persist(find).await?.0))
+                }
+                Origin::Scratch => (Variables::new(), None),
             };
+            images.insert(index, image);
             let settings = self.persist(|| settings_of(&base)).await?;
             let mut scope = Scope::new(settings, inherited, plan.file.escape, &budget);
             for Written { place, what } in &stage.steps {
@@ -269,9 +278,16 @@ impl<'a> Builder<'a> {
         }
         let (_, (last, _)) = done.stages.pop_last().expect("the target is among them");
         if self.has_used_cache.load(Relaxed) {
-            self.persist(|| self.bases.check_stored(&last)).await?;
+            let image = images.pop_last().and_then(|(_, image)| image);
+            self.persist(|| self.check_steps(&last, image.as_ref())).await?;
         }
         self.persist(|| self.give_name(&last, done.steps.clone())).await
+    }
+
+    /// Builds that wait for one another to check a base share the next reading of it.
+    async fn check_steps(&self, last: &BaseFiles, image: Option<&BaseFiles>) -> Result<()> {
+        let turn = self.turns.wait(digest_of(&last.id), &self.call.limits).await?;
+        turn.unless_done_meanwhile(self.bases.check_steps(last, image)).await
     }
 
     async fn give_name(&self, last: &BaseFiles, cached: Vec<bool>) -> Result<Made> {

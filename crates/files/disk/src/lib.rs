@@ -28,6 +28,7 @@ use futures::{Stream, StreamExt, stream};
 use tokio::sync::Semaphore;
 
 pub use archive::{ArchiveOptions, ArchivePlan, digest_archive, import_archive};
+pub use archive::{Body, Listed, list_archive};
 pub use compare::have_same_files;
 pub use digest::digests_of_directory;
 pub use export::{ExportOptions, Exported, export};
@@ -97,11 +98,11 @@ type Xattrs = Vec<(Bytes, Bytes)>;
 
 /// What is stored for an inode, apart from its names and its data.
 #[derive(Clone)]
-struct Attributes {
-    inode: Inode,
-    xattrs: Xattrs,
+pub struct Attributes {
+    pub inode: Inode,
+    pub xattrs: Xattrs,
     /// Where a symlink points.
-    target: Option<Bytes>,
+    pub target: Option<Bytes>,
 }
 
 /// Whether Linux lets an inode of this kind have the xattr. Other systems, and some file systems,

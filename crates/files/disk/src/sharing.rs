@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use forklog_core::{ChunkHash, ChunkRef, Error, ErrorKind, Freshness, PackId};
 use forklog_core::{Reservation, Result, Snapshot};
 use forklog_tree::bulk::{Item, Known, store_map};
-use forklog_tree::{Chunks, PackWriter, Reached, Tree, batches, read_verified};
+use forklog_tree::{Chunks, PackWriter, Reached, Tree, verify};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::ImportOptions;
@@ -21,10 +21,6 @@ use crate::ImportOptions;
 pub(crate) const SAMPLES: usize = 16;
 
 const PROBES_AT_ONCE: usize = 64;
-
-/// A server answers reads this small with no reservation, so they never wait behind their own import.
-const CHECKED_BYTES: u64 = 1 << 20;
-const CHECKS_AT_ONCE: usize = 8;
 
 pub type Digest = [u8; 32];
 
@@ -106,13 +102,7 @@ impl<'a> Shared<'a> {
         // and are still charged.
         let reached = tree.reach_within(&Reservation::unlimited(), |_| true).await?;
         let shared = reached.chunks().filter(|chunk| chunk.pack.upload != writer.upload());
-        let reads = batches(shared.copied(), CHECKED_BYTES, |chunk| chunk.stored_len.into());
-        let check = async |batch: Vec<ChunkRef>| {
-            let outcomes = read_verified(&**self.chunks.packs(), &batch).await;
-            outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))
-        };
-        let checks = Vec::from_iter(reads.into_iter().map(check));
-        match stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).try_collect().await {
+        match verify(&**self.chunks.packs(), shared.copied().collect()).await {
             Err(error) if error.kind == ErrorKind::Corrupt => Err(Error::corrupt(format!(
                 "the import would share damaged data of another base: {}",
                 error.message

@@ -30,5 +30,5 @@ pub use image::{
 };
 pub use map::{Difference, KEY_BYTES_MAX, KeyRange, Layered, Map, VALUE_BYTES_MAX};
 pub use quoted::Quoted;
-pub use verify::read_verified;
+pub use verify::{VERIFY_BYTES, read_verified, verify};
 pub use writer::{PackWriter, batches};

@@ -2,11 +2,26 @@
 
 use bytes::Bytes;
 use forklog_core::{ChunkRef, ErrorKind, Freshness, Packs, Rereads, Result, compute};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::chunk;
+use crate::{batches, chunk};
 
 const READS_AT_ONCE: usize = 32;
+/// A server answers reads this small with no reservation, so they never wait behind their own import.
+const BATCH_BYTES: u64 = 1 << 20;
+const BATCHES_AT_ONCE: usize = 8;
+/// The stored bytes that [`verify`] holds at a time.
+pub const VERIFY_BYTES: u64 = BATCH_BYTES * BATCHES_AT_ONCE as u64;
+
+/// `Corrupt` unless the store has the right bytes for every chunk.
+pub async fn verify(packs: &dyn Packs, chunks: Vec<ChunkRef>) -> Result<()> {
+    let check = async |batch: Vec<ChunkRef>| {
+        read_verified(packs, &batch).await.into_iter().try_for_each(|outcome| outcome.map(drop))
+    };
+    let reads = batches(chunks, BATCH_BYTES, |chunk| chunk.stored_len.into());
+    let checks = Vec::from_iter(reads.into_iter().map(check));
+    stream::iter(checks).buffer_unordered(BATCHES_AT_ONCE).try_collect().await
+}
 
 /// The stored bytes of one chunk, and its plain bytes.
 pub(crate) async fn read_from_store(packs: &dyn Packs, chunk: &ChunkRef) -> Result<(Bytes, Bytes)> {

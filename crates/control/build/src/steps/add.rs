@@ -1,4 +1,4 @@
-//! What `ADD` does beyond `COPY`: it downloads, and it unpacks.
+//! What `ADD` does beyond `COPY`: it downloads, and it decompresses archives.
 //!
 //! Both happen in a container of the step's parent, with that image's programs. So a URL reaches only
 //! what the build's network allows, and no server decompresses a caller's file. Only the files that
@@ -31,35 +31,21 @@ else echo 'ADD of a URL needs curl, wget or python3 in the image'; exit 127
 fi
 chmod 600 "$2""#;
 
-/// It makes no output for a compressed file that is not an archive.
-const UNPACK: &str = r#"set -ef
-for it in tar ${3% *}; do
+/// It makes no output for a compressed file that is not an archive. The status 2 is gzip's warning of
+/// bytes after the end, which BuildKit never reads.
+const DECOMPRESS: &str = r#"set -e
+for it in tar $3; do
     command -v $it > /dev/null || { echo "ADD of this file needs $it in the image"; exit 127; }
 done
-if ! $3 < "$1" 2> /dev/null | tar -tf - 2> /dev/null | read -r first; then
-    [ "$3" = cat ] || exit 0
-    echo "the image's tar cannot read this archive"; exit 1
-fi
-xattrs='--xattrs --xattrs-include=user.* --xattrs-include=security.capability'
-if ! tar $xattrs --version > /dev/null 2>&1; then
-    xattrs=
-    $3 < "$1" | grep -qE '[0-9] SCHILY\.xattr\.(user\.|security\.capability=)' && found=0 || found=$?
-    [ $found = 1 ] || { echo 'ADD needs GNU tar in the image, or grep and an archive with no xattrs'; exit 127; }
-fi
-mkdir "$2"
-umask 477
-$3 < "$1" | tar -xpf - --numeric-owner $xattrs -C "$2""#;
+$3 -dc < "$1" 2> /dev/null | tar -tf - 2> /dev/null | read -r first || exit 0
+$3 -dc < "$1" > "$2" || [ "$? $3" = '2 gzip' ]"#;
 
-/// Under that script's umask, tar gives this to a directory that the archive does not list. The mark
-/// keeps an archive of only `tmp/a` from changing the mode of the image's `/tmp`.
-pub const IMPLIED_DIRECTORY_MODE: u16 = 0o300;
-
-/// How each format starts, and the command that turns it into plain bytes.
+/// How each format starts, and the program that turns it into plain bytes.
 const COMPRESSIONS: [(&[u8], &str); 4] = [
-    (b"\x1f\x8b\x08", "gzip -dc"),
-    (b"BZh", "bzip2 -dc"),
-    (b"\xfd7zXZ\0", "xz -dc"),
-    (b"\x28\xb5\x2f\xfd", "zstd -dc"),
+    (b"\x1f\x8b\x08", "gzip"),
+    (b"BZh", "bzip2"),
+    (b"\xfd7zXZ\0", "xz"),
+    (b"\x28\xb5\x2f\xfd", "zstd"),
 ];
 const TAR_HEADER_BYTES: usize = 512;
 
@@ -86,8 +72,8 @@ fn file_name(url: &str) -> Bytes {
     Bytes::copy_from_slice(last.unwrap_or(b"__unnamed__"))
 }
 
-/// Gives the contents of each archive among the sources, by the archive's inode.
-pub async fn unpack_all(
+/// Gives the plain form of each archive among the sources, by the source's inode.
+pub async fn find_archives(
     builder: &Builder<'_>,
     parent: &BaseFiles,
     files: Files<'_>,
@@ -97,32 +83,31 @@ pub async fn unpack_all(
 ) -> Result<HashMap<Ino, Output>> {
     let (job, mut candidates) =
         (builder.bases.work().reserve(LISTING_BYTES).await?, BTreeMap::new());
+    let mut archives = HashMap::new();
     for source in sources {
         for Member { entry, .. } in files.matches(source, &job).await? {
             if entry.kind == Kind::File {
                 let start = files.tree.read(entry.ino, 0, TAR_HEADER_BYTES).await?;
-                candidates.extend(decoder_for(&start).map(|decoder| (entry.ino, decoder)));
+                // As in Docker, a file's bytes decide, and not its name.
+                if is_tar_header(&start) {
+                    archives.insert(entry.ino, (files.tree.clone(), unnamed(entry)));
+                } else if let Some(it) = COMPRESSIONS.iter().find(|it| start.starts_with(it.0)) {
+                    candidates.insert(entry.ino, it.1);
+                }
             }
         }
     }
     drop(job);
-    let (copying, mut unpacked) =
-        (Copying { destination: INPUT.into(), ..Copying::default() }, HashMap::new());
+    let copying = Copying { destination: INPUT.into(), ..Copying::default() };
     for (ino, decoder) in candidates {
         let mut copier = copying.start(builder, parent).await?;
         copier.add(Item::Member(files, unnamed(Entry { ino, kind: Kind::File }))).await?;
         let with_archive = copier.publish(&builder.unique_name(step)).await?;
         builder.discard_later(with_archive.id);
-        let run = Run::as_root(UNPACK, &[INPUT, OUTPUT, decoder], env.clone());
-        unpacked.extend(output_of(builder, &with_archive, run, step).await?.map(|it| (ino, it)));
+        let run = Run::as_root(DECOMPRESS, &[INPUT, OUTPUT, decoder], env.clone());
+        archives.extend(output_of(builder, &with_archive, run, step).await?.map(|it| (ino, it)));
     }
-    Ok(unpacked)
-}
-
-/// It is `None` for what cannot be an archive. As in Docker, a file's bytes decide, and not its name.
-fn decoder_for(start: &[u8]) -> Option<&'static str> {
-    let compression = COMPRESSIONS.into_iter().find(|(mark, _)| start.starts_with(mark));
-    compression.map(|(_, decoder)| decoder).or(is_tar_header(start).then_some("cat"))
+    Ok(archives)
 }
 
 /// The oldest format has no mark, but every header has the sum of its bytes.

@@ -13,12 +13,13 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use serde::Serialize;
 
-use super::add::{IMPLIED_DIRECTORY_MODE, download, unpack_all};
+use super::add::{download, find_archives};
 use super::context::Context;
 use super::editor::Editor;
 use super::ownership::{Chmod, Overrides, ROOT, owner_in};
 use super::paths::Way;
 use super::sources::{Files, Member};
+use super::unpack::unpack;
 use crate::builder::Builder;
 use crate::dockerfile::Variables;
 
@@ -39,7 +40,7 @@ pub struct Copying {
     pub is_into_directory: bool,
     pub chown: Option<String>,
     pub chmod: Option<String>,
-    /// For an `ADD`, the variables of the commands that download and unpack.
+    /// For an `ADD`, the variables of the commands that download and decompress.
     pub add: Option<Variables>,
 }
 
@@ -61,8 +62,8 @@ pub enum Item<'a> {
         text: &'a str,
     },
     Member(Files<'a>, Member),
-    /// The directory into which an archive has been unpacked.
-    Unpacked(&'a Tree, Member),
+    /// A plain tar file, whose members are wanted.
+    Archive(&'a Tree, Ino),
 }
 
 impl Copying {
@@ -87,7 +88,7 @@ impl Copying {
         step: &StepName,
     ) -> Result<BaseFiles> {
         // The commands come first, so that no memory is reserved while they run.
-        let (files, mut downloads, mut unpacked) =
+        let (files, mut downloads, mut archives) =
             (self.files(context), HashMap::new(), HashMap::new());
         for input in &self.inputs {
             if let (Input::Url(url), Some(env)) = (input, &self.add) {
@@ -95,7 +96,7 @@ impl Copying {
             }
         }
         if let (Some(files), Some(env)) = (files, &self.add) {
-            unpacked = unpack_all(builder, parent, files, &self.sources(), env, step).await?;
+            archives = find_archives(builder, parent, files, &self.sources(), env, step).await?;
         }
         let mut copier = self.start(builder, parent).await?;
         for input in &self.inputs {
@@ -108,8 +109,8 @@ impl Copying {
                 Input::Files(source) => {
                     let files = files.ok_or_else(|| Error::invalid("it has no context"))?;
                     for member in files.matches(source, &copier.editor.job).await? {
-                        let item = match unpacked.get(&member.entry.ino) {
-                            Some((tree, top)) => Item::Unpacked(tree, top.clone()),
+                        let item = match archives.get(&member.entry.ino) {
+                            Some((tree, plain)) => Item::Archive(tree, plain.entry.ino),
                             None => Item::Member(files, member),
                         };
                         copier.add(item).await?;
@@ -176,11 +177,14 @@ impl Copier<'_> {
             }
             Item::Member(files, top) => {
                 let owner = asked.owner.or(files.filter.map(|_| ROOT));
-                self.add_tree(files, top, &Overrides { owner, ..asked }, false).await
+                self.add_tree(files, top, &Overrides { owner, ..asked }).await
             }
-            Item::Unpacked(tree, top) => {
+            Item::Archive(tree, ino) => {
                 let overrides = Overrides { chmod: None, ..asked };
-                self.add_tree(Files { tree, filter: None }, top, &overrides, true).await
+                let path = self.copying.destination.as_bytes();
+                let top = self.editor.make_directories(path, &overrides).await?;
+                self.reserve_buffers().await?;
+                unpack(&mut self.editor, (tree, ino), top, &overrides).await
             }
         }
     }
@@ -194,7 +198,7 @@ impl Copier<'_> {
     async fn place_for_file(&mut self, own_name: Bytes) -> Result<(Ino, Bytes)> {
         let mut way = Way::to(&self.editor.tree, self.copying.destination.as_bytes()).await?;
         let is_directory = way.end().is_some_and(|it| it.kind == Kind::Directory);
-        let name = match way.0.pop_if(|_| !is_directory && !self.copying.is_into_directory) {
+        let name = match way.names.pop_if(|_| !is_directory && !self.copying.is_into_directory) {
             Some((name, _)) => {
                 self.is_destination_a_file = true;
                 name
@@ -209,10 +213,8 @@ impl Copier<'_> {
         files: Files<'_>,
         top: Member,
         overrides: &Overrides,
-        is_unpacked: bool,
     ) -> Result<()> {
         let (mut dirs, mut copies, mut dates) = (Vec::new(), HashMap::new(), Vec::new());
-        let for_parents = Overrides { owner: self.asked.owner, chmod: overrides.chmod.clone() };
         for Member { name, entry, depth, .. } in files.walk(top, &self.editor.job).await? {
             dirs.truncate(depth);
             let (dir, name) = match dirs.last() {
@@ -220,16 +222,15 @@ impl Copier<'_> {
                 // Of a directory that is itself a source, only the contents are copied.
                 None if entry.kind == Kind::Directory => {
                     let path = self.copying.destination.as_bytes();
-                    dirs.push(self.editor.make_directories(path, &for_parents).await?);
+                    dirs.push(self.editor.make_directories(path, &self.asked).await?);
                     continue;
                 }
                 None => self.place_for_file(name).await?,
             };
             let inode = overrides.apply(files.tree.named_inode(entry.ino).await?);
             let ino = if entry.kind == Kind::Directory {
-                let is_implied = is_unpacked && inode.mode == IMPLIED_DIRECTORY_MODE;
-                let ino = self.add_directory(dir, name, inode, is_implied, &for_parents).await?;
-                dates.extend((!is_implied).then_some((ino, inode.mtime)));
+                let ino = self.add_directory(dir, name, inode).await?;
+                dates.push((ino, inode.mtime));
                 dirs.push(ino);
                 ino
             } else if let Some(&ino) = copies.get(&entry.ino) {
@@ -241,30 +242,16 @@ impl Copier<'_> {
                 self.add_contents(files, entry, inode.size, ino).await?;
                 ino
             };
-            self.add_xattrs(files.tree, entry.ino, ino).await?;
+            self.editor.set_xattrs(ino, files.tree.xattrs(entry.ino).await?).await?;
         }
-        // Each new name has dated its directory.
-        for (ino, mtime) in dates {
-            self.editor.change(ino, |dir| Inode { mtime, ..dir }).await?;
-        }
-        Ok(())
+        self.editor.restore_dates(dates).await
     }
 
-    async fn add_directory(
-        &mut self,
-        dir: Ino,
-        name: Bytes,
-        model: Inode,
-        is_implied: bool,
-        for_parents: &Overrides,
-    ) -> Result<Ino> {
+    async fn add_directory(&mut self, dir: Ino, name: Bytes, model: Inode) -> Result<Ino> {
         let Inode { mode, uid, gid, mtime, .. } = model;
         match self.editor.tree.lookup(dir, &name).await? {
-            None if is_implied => {
-                self.editor.create(dir, name, Inode { mode: 0o755, ..model }).await
-            }
             None => self.editor.create(dir, name, model).await,
-            Some(Entry { kind: Kind::Directory, ino }) if !is_implied => self
+            Some(Entry { kind: Kind::Directory, ino }) => self
                 .editor
                 .change(ino, |old| Inode { mode, uid, gid, mtime, ..old })
                 .await
@@ -272,19 +259,9 @@ impl Copier<'_> {
             // A symlink, such as `/bin` in many images, leads to the directory that gets the files.
             Some(_) => {
                 let path = self.editor.tree.path_of(&Link { parent: dir, name }).await?;
-                self.editor.make_directories(&path, for_parents).await
+                self.editor.make_directories(&path, &self.asked).await
             }
         }
-    }
-
-    async fn add_xattrs(&mut self, tree: &Tree, source: Ino, ino: Ino) -> Result<()> {
-        for (name, value) in tree.xattrs(source).await? {
-            // This label belongs to the machine that the file came from.
-            if name != "security.selinux" {
-                self.editor.set(Key::Xattr { ino, name }, value).await?;
-            }
-        }
-        Ok(())
     }
 
     async fn add_contents(
@@ -307,14 +284,19 @@ impl Copier<'_> {
                 self.unread.extents.push(((ino, offset), extent));
                 self.unread.bytes += u64::from(chunk.len);
                 if self.unread.bytes >= BATCH_BYTES {
-                    if !std::mem::replace(&mut self.unread.has_buffers, true) {
-                        self.editor.job.charge(BUFFER_BYTES).await?;
-                    }
+                    self.reserve_buffers().await?;
                     self.store_unread().await?;
                 }
             }
         }
         Ok(())
+    }
+
+    async fn reserve_buffers(&mut self) -> Result<()> {
+        match std::mem::replace(&mut self.unread.has_buffers, true) {
+            true => Ok(()),
+            false => self.editor.job.charge(BUFFER_BYTES).await,
+        }
     }
 
     async fn store_unread(&mut self) -> Result<()> {

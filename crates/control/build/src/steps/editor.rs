@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use forklog_core::{Error, Reservation, Result, Timestamp};
 use forklog_server::{BaseDraft, BaseFiles, BuildBases, StepName};
-use forklog_tree::{Entry, Extent, Ino, Inode, Key, Kind, Numbering, Quoted, Tree, is_name};
+use forklog_tree::{
+    Entry, Extent, Ino, Inode, Key, Kind, Numbering, PackWriter, Quoted, Tree, is_name,
+};
 
 use super::ownership::{Chmod, Overrides};
 use super::paths::Way;
@@ -54,11 +56,20 @@ impl<'a> Editor<'a> {
 
     /// Gives the directory that `path` leads to, and makes whatever is missing on the way.
     pub async fn make_directories(&mut self, path: &[u8], overrides: &Overrides) -> Result<Ino> {
+        self.make_directories_under(Ino::ROOT, path, overrides).await
+    }
+
+    /// As [`Self::make_directories`], with `dir` for the root.
+    pub async fn make_directories_under(
+        &mut self,
+        mut dir: Ino,
+        path: &[u8],
+        overrides: &Overrides,
+    ) -> Result<Ino> {
         // BuildKit gives these a mode only if it is a number.
         let mode = if let Some(Chmod::Octal(mode)) = overrides.chmod { mode } else { 0o755 };
         let inode = Inode { mode, ..overrides.apply(Inode::new(Kind::Directory, mode, self.now)) };
-        let mut dir = Ino::ROOT;
-        for (name, entry) in Way::to(&self.tree, path).await?.0 {
+        for (name, entry) in Way::under(&self.tree, dir, path).await?.names {
             dir = match entry {
                 Some(Entry { kind: Kind::Directory, ino }) => ino,
                 Some(_) => {
@@ -113,6 +124,28 @@ impl<'a> Editor<'a> {
     pub async fn change(&mut self, ino: Ino, change: impl FnOnce(Inode) -> Inode) -> Result<()> {
         let inode = Inode { ctime: self.now, ..change(self.tree.named_inode(ino).await?) };
         self.set(Key::Inode(ino), inode.encode()).await
+    }
+
+    /// Each new name has dated its directory.
+    pub async fn restore_dates(&mut self, directories: Vec<(Ino, Timestamp)>) -> Result<()> {
+        for (ino, mtime) in directories {
+            self.change(ino, |dir| Inode { mtime, ..dir }).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn set_xattrs(&mut self, ino: Ino, xattrs: Vec<(Bytes, Bytes)>) -> Result<()> {
+        for (name, value) in xattrs {
+            // This label belongs to the machine that the file came from.
+            if name != "security.selinux" {
+                self.set(Key::Xattr { ino, name }, value).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn writer(&self) -> &PackWriter {
+        &self.draft.writer
     }
 
     /// Stores runs of bytes of files that have just been made.

@@ -11,6 +11,7 @@ mod run;
 mod scope;
 mod sessions;
 mod sources;
+mod unpack;
 
 use forklog_core::Result;
 use forklog_server::{BaseFiles, StepName};

@@ -11,29 +11,38 @@ const TEXT_BYTES_MAX: usize = 1 << 20;
 
 /// The names that lead from the root to some place, with no symlink among them. Each has its entry,
 /// unless nothing is there.
-pub struct Way(pub Vec<(Bytes, Option<Entry>)>);
+pub struct Way {
+    root: Ino,
+    pub names: Vec<(Bytes, Option<Entry>)>,
+}
 
 impl Way {
     pub async fn to(tree: &Tree, path: &[u8]) -> Result<Self> {
+        Self::under(tree, Ino::ROOT, path).await
+    }
+
+    /// Takes the directory `root` for the root, which no symlink leads out of.
+    pub async fn under(tree: &Tree, root: Ino, path: &[u8]) -> Result<Self> {
         let backwards =
             |path: &[u8]| Vec::from_iter(path.rsplit(|it| *it == b'/').map(Bytes::copy_from_slice));
         if path.len() > PATH_BYTES_MAX {
             return Err(Error::invalid(format!("a path has at most {PATH_BYTES_MAX} bytes")));
         }
-        let (mut way, mut names, mut links) = (Self(Vec::new()), backwards(path), 0..LINKS_MAX);
+        let (mut way, mut names, mut links) =
+            (Self { root, names: Vec::new() }, backwards(path), 0..LINKS_MAX);
         while let Some(name) = names.pop() {
             tokio::task::coop::consume_budget().await;
             let entry = match (&name[..], way.end()) {
                 (b"" | b".", _) => continue,
                 (b"..", _) => {
-                    way.0.pop();
+                    way.names.pop();
                     continue;
                 }
                 (_, Some(dir)) => tree.lookup(dir.ino, &name).await?,
                 (_, None) => None,
             };
             let Some(Entry { kind: Kind::Symlink, ino }) = entry else {
-                way.0.push((name, entry));
+                way.names.push((name, entry));
                 continue;
             };
             if links.next().is_none() {
@@ -41,7 +50,7 @@ impl Way {
             }
             let target = tree.target(ino).await?;
             if target.starts_with(b"/") {
-                way.0.clear();
+                way.names.clear();
             }
             names.extend(backwards(&target));
         }
@@ -49,12 +58,12 @@ impl Way {
     }
 
     pub fn end(&self) -> Option<Entry> {
-        self.0.last().map_or(Some(Entry::ROOT), |(_, entry)| *entry)
+        self.names.last().map_or(Some(Entry { ino: self.root, ..Entry::ROOT }), |(_, entry)| *entry)
     }
 
     /// It has no leading slash.
     pub fn path(&self) -> Vec<u8> {
-        Vec::from_iter(self.0.iter().map(|(name, _)| &name[..])).join(&b'/')
+        Vec::from_iter(self.names.iter().map(|(name, _)| &name[..])).join(&b'/')
     }
 }
 

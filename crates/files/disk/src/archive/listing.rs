@@ -30,14 +30,14 @@ const FILE_BYTES_MAX: u64 = (1 << 44) - 4096;
 
 /// A member whose fields are all sound. Its path has no `..`.
 #[derive(Clone)]
-pub(crate) struct Listed {
+pub struct Listed {
     pub path: Bytes,
     pub body: Body,
     pub extents: Extents,
 }
 
 #[derive(Clone)]
-pub(crate) enum Body {
+pub enum Body {
     Inode(Attributes),
     /// Another name for what this path stands for.
     HardLink(Bytes),

@@ -15,12 +15,13 @@ use forklog_core::{ChunkRef, Error, Reservation, Result};
 use tokio::io::AsyncRead;
 
 pub use self::export::{ArchiveOptions, ArchivePlan};
-pub(crate) use self::listing::{Body, EXTENT_COST_BYTES, Listed, Lister};
+pub use self::listing::{Body, Listed};
+pub(crate) use self::listing::{EXTENT_COST_BYTES, Lister};
 pub(crate) use self::read::{FilesDigest, Reader, unreadable};
 pub(crate) use self::unpacked::Unpacked;
 use super::image::decompressed;
 use super::sharing::{Digest, Shared};
-use super::{ImportOptions, Quoted};
+use super::{ImportOptions, Quoted, can_hold};
 use forklog_tree::PackWriter;
 
 const BLOCK_BYTES: usize = 512;
@@ -48,6 +49,25 @@ pub async fn import_archive(
     }
     let items = unpacked.into_items(&shared.known, writer, &options, job).await?;
     Ok((shared.store(items, shared.likeliest(), writer).await?, files.finish()))
+}
+
+/// Stores the data of an uncompressed tar stream, and gives its members in order, as Docker reads
+/// them. It makes no tree of them.
+pub async fn list_archive(
+    input: impl AsyncRead + Unpin + Send,
+    writer: &PackWriter,
+    job: &Reservation,
+) -> Result<Vec<Listed>> {
+    let options = ImportOptions::default();
+    let mut shared = Shared::new(&options, writer.chunks(), job).await?;
+    let (mut members, _) =
+        Lister::new(Reader::of_layer(input, job), job).list(&mut shared, writer).await?;
+    for member in &mut members {
+        if let Body::Inode(it) = &mut member.body {
+            it.xattrs.retain(|xattr| can_hold(it.inode.kind, xattr));
+        }
+    }
+    Ok(members)
 }
 
 /// A digest of the files in a tar stream, in their order and without their times. It stores nothing.

@@ -14,7 +14,7 @@ use forklog_log::Txn;
 use forklog_protocol::api::{At, BASES_SHARD, Build, BuildCachePage, BuildProgress};
 use forklog_protocol::api::{CachedStep, Limits, ListBuildCache, Network};
 use forklog_protocol::{Author, author, namespace, while_wanted};
-use forklog_tree::{PackWriter, Tree};
+use forklog_tree::{PackWriter, Reached, Tree, VERIFY_BYTES, verify};
 use futures::future::BoxFuture;
 
 use super::imports::check_stored;
@@ -179,11 +179,20 @@ impl BuildBases {
         Ok(self.files(finish(txn, made).await?, root))
     }
 
-    /// `Corrupt` if the store lacks a pack that the base needs.
-    pub async fn check_stored(&self, base: &BaseFiles) -> Result<()> {
-        let job = self.work().reserve_shared(Tree::FIRST_REACH_BYTES).await?;
-        let reached = base.tree.reach_within(&job, |_| true).await?;
-        check_stored(&self.leader.node, reached.chunks()).await
+    /// `Corrupt` if the store lacks a pack that the base needs, or has other bytes for anything that
+    /// its steps have added to `image`. Taking them again would not mend the image's own bytes.
+    pub async fn check_steps(&self, base: &BaseFiles, image: Option<&BaseFiles>) -> Result<()> {
+        let node = &self.leader.node;
+        let job = self.work().reserve_shared(Tree::FIRST_REACH_BYTES + VERIFY_BYTES).await?;
+        job.charge(VERIFY_BYTES).await?;
+        let all = base.tree.reach_within(&job, |_| true).await?;
+        let images = match image {
+            Some(image) => image.tree.reach_within(&job, |_| true).await?,
+            None => Reached::default(),
+        };
+        check_stored(node, all.chunks().filter(|it| images.has(it))).await?;
+        verify(&*node.packs, Vec::from_iter(all.chunks().filter(|it| !images.has(it)).copied()))
+            .await
     }
 
     /// The network that a session of `base` would get now. It is unknown until a host has been heard.
