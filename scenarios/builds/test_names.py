@@ -3,10 +3,13 @@
 import threading
 from pathlib import Path
 
+import pytest
+
+import forklog
 from harness import PATIENCE, Cluster, Result, Scene, eventually
 from harness.loads import tar_of
 from harness.paced_registry import PacedRegistry
-from harness.proxies import Request
+from harness.proxies import Reply, Request
 
 from .tools import GATE, build, context, follow, request, stored, waiting_step
 
@@ -121,3 +124,28 @@ def test_builds_that_race_for_one_name_all_succeed(scene: Scene) -> None:
     ]
     bases = {Result.of(it).ok().out.strip() for it in running}
     assert len(bases) == 24 and cluster.call("show", "built")["base"] in bases
+
+
+@pytest.mark.parametrize("caller", ["command", "python"])
+def test_a_build_that_gives_its_name_is_never_denied(scene: Scene, caller: str) -> None:
+    """The answer that has the base is lost, and the caller's token is refused from then on."""
+    cluster, has_named = scene.up(), threading.Event()
+    proxy, directory = scene.proxy(cluster.address("server-0")), context("FROM scratch")
+
+    def lose_the_outcome(call: Request) -> Reply:
+        if has_named.is_set():
+            call.headers["authorization"] = "Bearer refused"
+        reply = call.forward()
+        if b'"built":{' in reply.body:
+            has_named.set()
+            raise ConnectionError
+        return reply
+
+    proxy.rule = lose_the_outcome
+    if caller == "command":
+        assert build(cluster, directory, *cluster.through(proxy.url)).kind == "unavailable"
+    else:
+        client = cluster.client(proxy.url, token=cluster.admin_token)
+        with client, pytest.raises(forklog.Unavailable):
+            client.build(directory, name="built")
+    assert "built" in stored(cluster)["bases"]

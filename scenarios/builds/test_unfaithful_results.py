@@ -6,7 +6,7 @@ import struct
 import tarfile
 
 from buckets import Bucket
-from harness import TRIGGER, Cluster, Scene, known_issue, promise
+from harness import TRIGGER, Cluster, Scene, promise
 
 from .test_like_buildkit import GNU_TAR
 from .tools import build, context

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from buckets import Bucket
-from harness import TRIGGER, Cluster, Scene, known_issue, promise
+from harness import TRIGGER, Cluster, Scene, promise
 from harness.loads import tar_of
 from harness.paced_registry import PacedRegistry
 
@@ -42,11 +42,6 @@ def test_a_pull_keeps_a_repair_that_lacks_the_images_key(scene: Scene, damage: s
     promise(cluster.call("pull", name)["base"] == pulled)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If release 0.4 repaired a damaged image with `pull --no-share`, a pull of it under a new"
-    " name gives the damaged base.",
-)
 def test_a_pull_under_another_name_keeps_an_old_repair(scene: Scene) -> None:
     cluster, name, _, text = repaired(scene, "lost" if TRIGGER else "none")
     cluster.call("pull", name, "--name=other")

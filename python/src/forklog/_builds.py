@@ -11,7 +11,7 @@ from typing import Any
 from . import _archives, _logins, models
 from ._patterns import Filter, Rules
 from ._servers import Servers
-from .errors import ForklogError, Invalid, NotFound
+from .errors import Denied, ForklogError, Invalid, NotFound, Unavailable
 
 OnEvent = Callable[[models.BuildEvent], object]
 
@@ -83,14 +83,19 @@ def _may_name_a_symlink(top: Path, sources: Filter) -> bool:
 async def follow(
     servers: Servers, request: Mapping[str, Any], on_event: OnEvent | None
 ) -> models.Built:
-    after = None
+    after, may_be_named = None, False
 
     async def until_built(*, cancel: bool) -> models.Built:
-        nonlocal after
+        nonlocal after, may_be_named
         while True:
             body = {**request, "after": after, "cancel": cancel}
-            answer = await servers.call("build", body, long=True)
-            after = answer["next"]
+            try:
+                answer = await servers.call("build", body, long=True)
+            except Denied as refusal:
+                if may_be_named:
+                    raise Unavailable(f"the build may have given its name: {refusal}") from None
+                raise
+            after, may_be_named = answer["next"], may_be_named or answer["naming"]
             if on_event is not None and not cancel:
                 for event in answer["events"]:
                     on_event(models.BuildEvent(**event))

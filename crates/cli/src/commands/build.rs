@@ -193,15 +193,21 @@ fn read_if_there(path: &Path) -> Result<Option<String>> {
 
 /// Shows the build's progress until it ends. A first signal cancels it, and a second stops waiting.
 async fn follow(client: &Client, mut build: Build) -> Result<Built> {
-    let (mut signals, mut line) = (Signals::catch()?, String::new());
+    let (mut signals, mut line, mut may_be_named) = (Signals::catch()?, String::new(), false);
     loop {
         let progress = match signals.unless_stopped(client.call_long(&build)).await {
+            Some(Err(error)) if error.kind == ErrorKind::Denied && may_be_named => {
+                return Err(Error::unavailable(format!(
+                    "the build may have given its name: {error}"
+                )));
+            }
             Some(progress) => progress?,
             None if std::mem::replace(&mut build.cancel, true) => {
                 return Err(Error::interrupted("the build ends by itself within a minute"));
             }
             None => continue,
         };
+        may_be_named |= progress.naming;
         for event in progress.events {
             show(event, &mut line);
         }

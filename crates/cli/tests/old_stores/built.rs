@@ -37,3 +37,25 @@ fn what_0_6_built_is_named_by_check_and_mended_by_a_build() {
         assert!(checked.stdout.contains(&format!("{old}: 3 of its files")), "{checked}");
     }
 }
+
+#[test]
+fn check_names_a_session_that_gained_a_repeated_number_under_0_6() {
+    let rig = Rig::new();
+    rig.upload(objects_in(&Path::new(STORE).with_file_name("used-by-0.6.0")));
+    rig.adopt();
+    let (harmed, sound) = (rig.labelled("harmed"), rig.labelled("sound"));
+    rig.shell.sh(&format!("forklog run {sound} -- touch new; forklog check {sound}"));
+    for scope in ["", &harmed] {
+        let checked = rig.shell.try_sh(&format!("forklog check {scope}"));
+        assert_eq!((checked.code, checked.stdout.lines().count()), (1, 1), "{checked}");
+        assert!(checked.stdout.contains(&format!("{harmed}: 1 of its files")), "{checked}");
+    }
+}
+
+#[test]
+fn tmp_make() {
+    let rig = Rig::new();
+    let dir = Path::new(STORE).with_file_name("used-by-0.6.0");
+    rig.shell.sh(&format!("export PATH=/tmp/f/old:$PATH; forklog --version | grep 0.6; {}; sh -e {}/history.sh; forklog cluster down", rig.up_command(), dir.display()));
+    rig.download(&dir.join("objects"));
+}

@@ -342,7 +342,7 @@ impl<'a> Builder<'a> {
     /// An image that 0.6.0 built, or that was committed from one, may repeat inode numbers.
     async fn renumbered(&self, image: Found, place: &Place) -> Result<Found> {
         let job = self.bases.work().reserve_shared(Tree::FIRST_REACH_BYTES).await?;
-        if image.0.tree.repeated_numbers(&job).await?.is_empty() {
+        if image.0.tree.number_faults(&job).await?.repeated.is_empty() {
             return Ok(image);
         }
         drop(job);

@@ -15,6 +15,8 @@ const EVENT_COST_BYTES: usize = 64;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Events that come this close together share an answer.
 const GATHERING: Duration = Duration::from_millis(50);
+/// Ends the place of an answer that says that the name is about to be given.
+const NAMING_MARK: &str = "n";
 
 pub struct Progress {
     /// Tells this run's places from those of a run on an earlier leader.
@@ -74,7 +76,8 @@ impl Progress {
         obstacle.is_some()
     }
 
-    /// Returns once a new call has come. None does from a caller that has died or has been refused.
+    /// Returns once a caller has heard that the name is next, and has called again. One that has died or
+    /// has been refused does not.
     pub async fn await_caller(&self) {
         self.state.send_modify(|state| state.phase = Phase::AwaitingCaller);
         _ = self.state.subscribe().wait_for(|state| state.phase == Phase::Naming).await;
@@ -82,9 +85,10 @@ impl Progress {
 
     /// Waits a while for what follows the place `after`.
     pub async fn read(&self, after: Option<&str>) -> Result<BuildProgress> {
-        let seen = after.and_then(|it| it.strip_prefix(&self.run)?.parse().ok()).unwrap_or(0);
+        let place = after.and_then(|it| it.strip_prefix(&self.run)).unwrap_or_default();
+        let seen = place.trim_end_matches(NAMING_MARK).parse().unwrap_or(0);
         self.state.send_modify(|state| {
-            if state.phase == Phase::AwaitingCaller {
+            if state.phase == Phase::AwaitingCaller && place.ends_with(NAMING_MARK) {
                 state.phase = Phase::Naming;
             }
         });
@@ -103,12 +107,14 @@ impl Progress {
     }
 
     fn answer(&self, seen: usize) -> Result<BuildProgress> {
-        let State { first, events, outcome, obstacle, .. } = &*self.state.borrow();
+        let State { first, events, outcome, obstacle, phase, .. } = &*self.state.borrow();
         if let (None, Some(obstacle)) = (outcome, obstacle) {
             // Its events wait, since each answer with some would start the caller's timeout again.
             return Err(obstacle.clone());
         }
-        let next = format!("{}{}", self.run, first + events.len());
+        let naming = matches!(phase, Phase::AwaitingCaller | Phase::Naming);
+        let mark = if naming { NAMING_MARK } else { "" };
+        let next = format!("{}{}{mark}", self.run, first + events.len());
         let gap = events.front().filter(|_| seen < *first).map(|oldest| BuildEvent {
             kind: BuildEventKind::Note,
             text: "some output is left out, since it came faster than it was read".into(),
@@ -118,7 +124,7 @@ impl Progress {
         let events = Vec::from_iter(gap.into_iter().chain(unseen));
         match outcome.clone().transpose() {
             Err(failure) if events.is_empty() => Err(failure),
-            built => Ok(BuildProgress { events, next, built: built.unwrap_or_default() }),
+            built => Ok(BuildProgress { events, next, naming, built: built.unwrap_or_default() }),
         }
     }
 }

@@ -110,8 +110,9 @@ impl Pulls {
         let refresh_git_index = call.refresh_git_index.then_some(GitOwner { uid: 0, gid: 0 });
         let (held, has_waited) = Default::default();
         let claims = HeldLayers { all: &self.layers, namespace, held, has_waited };
-        let (transfers, held) = (&self.transfers, &claims);
+        let (transfers, held, is_new) = (&self.transfers, &claims, &AtomicBool::new(false));
         let build = |writer, options| async move {
+            is_new.store(true, Ordering::Relaxed);
             let options = ImportOptions { no_share: call.no_share, refresh_git_index, ..options };
             loop {
                 let turn = transfers.turn_for_pull(&of.registry.turn).await?;
@@ -128,7 +129,12 @@ impl Pulls {
         let client = transfers.client(OnBehalf::OfPull(namespace));
         let base = client.import_with(begin, None, build).await?;
         let pulled = Pulled { base, digest: of.top.1.clone() };
-        Ok(PulledImage { pulled, import: usual, asked_at: of.asked_at })
+        Ok(PulledImage {
+            pulled,
+            import: usual,
+            is_new: is_new.load(Ordering::Relaxed),
+            asked_at: of.asked_at,
+        })
     }
 }
 

@@ -33,9 +33,7 @@ pub use compare::have_same_files;
 pub use digest::digests_of_directory;
 pub use export::{ExportOptions, Exported, export};
 pub use git_index::GitOwner;
-pub use image::{
-    Claims, DOCUMENT_BYTES_MAX, INDEX_TYPES, MANIFEST_TYPES, RemoteImage, Repository, layers_of,
-};
+pub use image::{Claims, DOCUMENT_BYTES_MAX, INDEX_TYPES, MANIFEST_TYPES, RemoteImage, Repository};
 pub use image::{Platform, Selection, digests_of_image, import_image, import_image_archive};
 pub use import::{ImportOptions, import};
 pub use remove::remove_tree;

@@ -170,6 +170,8 @@ pub struct PulledImage {
     pub pulled: Pulled,
     /// The import that every plain pull of this image repeats.
     pub import: BeginImport,
+    /// Whether this pull stored it, and did not find it stored.
+    pub is_new: bool,
     /// When the registry was asked what the reference stands for.
     pub asked_at: tokio::time::Instant,
 }

@@ -64,7 +64,7 @@ pub enum PatternPart {
 
 /// Makes a base of a Dockerfile. It waits up to 5 s for progress. Send it again, with the answer's
 /// `next` as `after`, until the answer has `built`. A build that nobody asks about for a minute ends,
-/// and none gives its name until it is asked about after its last step.
+/// and none gives its name until its caller has heard `naming` and asked again.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Build {
@@ -114,6 +114,9 @@ call!(Build => BuildProgress, "build", Json, Write);
 pub struct BuildProgress {
     pub events: Vec<BuildEvent>,
     pub next: String,
+    /// The call that has this `next` lets the build give its name. From then on, a refusal of the
+    /// caller's token does not say that the name has stayed.
+    pub naming: bool,
     /// It comes with the last events. A failure comes as an error, after them.
     pub built: Option<Built>,
 }

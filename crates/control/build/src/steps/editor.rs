@@ -46,7 +46,7 @@ impl<'a> Editor<'a> {
 
     /// Leaves each inode number with one inode, and changes nothing else.
     pub async fn renumber(&mut self) -> Result<()> {
-        for ino in self.tree.repeated_numbers(&self.job).await? {
+        for ino in self.tree.number_faults(&self.job).await?.repeated {
             let number = Some(self.numbering.take());
             let inode = Inode { number, ..self.tree.named_inode(ino).await? };
             self.set(Key::Inode(ino), inode.encode()).await?;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use forklog_core::{Error, Result};
-use forklog_tree::{Entry, Kind, Quoted, Tree};
+use forklog_tree::{Entry, Ino, Kind, Quoted, Tree};
 
 // These are as in Linux.
 const LINKS_MAX: usize = 40;

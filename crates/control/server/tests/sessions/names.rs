@@ -52,11 +52,18 @@ fn serve_pulls(rig: &Arc<Rig>) -> Tag {
         let pull = async move {
             sleep(takes).await;
             let begin = if call.no_share { rig.begin_import(None, None) } else { import.clone() };
-            let base = match rig.ok(begin.clone()).await {
-                ImportBegun::Done(first) => first.base,
-                ImportBegun::Open { .. } => rig.ok(rig.upload_base(begin, &[]).await).await.base,
+            let (base, is_new) = match rig.ok(begin.clone()).await {
+                ImportBegun::Done(first) => (first.base, false),
+                ImportBegun::Open { .. } => {
+                    (rig.ok(rig.upload_base(begin, &[]).await).await.base, true)
+                }
             };
-            Ok(PulledImage { pulled: Pulled { base, digest: String::new() }, import, asked_at })
+            Ok(PulledImage {
+                pulled: Pulled { base, digest: String::new() },
+                import,
+                is_new,
+                asked_at,
+            })
         };
         pull.boxed()
     };

@@ -29,7 +29,6 @@ pub use self::manifest::Selection;
 use self::manifest::{Image, Named};
 pub use self::platform::Platform;
 pub use self::remote::{Claims, RemoteImage, Repository};
-pub use self::stored::layers_of;
 use self::stream::Received;
 use crate::archive::{FilesDigest, Unpacked};
 use crate::{Digest, ImportOptions, Progress};

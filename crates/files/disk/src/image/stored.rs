@@ -53,11 +53,6 @@ struct Member {
     extents: Vec<(u64, Bytes)>,
 }
 
-/// The SHA-256 of each tar archive that the image in `tree` was made of, lowest first.
-pub async fn layers_of(tree: &Tree) -> Result<Vec<Digest>> {
-    Ok(Contents::of(tree).await?.0.iter().map(|row| row.diff_id).collect())
-}
-
 impl Contents {
     pub async fn of(tree: &Tree) -> Result<Self> {
         match tree.raw().get(&table_key()).await?.as_deref() {

@@ -57,9 +57,12 @@ pub struct Numbering {
 
 impl Numbering {
     pub async fn of(tree: &Tree) -> Result<Self> {
+        Ok(Self { next: Self::stored_in(tree).await?.max(FIRST_TRUSTED) })
+    }
+
+    async fn stored_in(tree: &Tree) -> Result<u64> {
         let stored = tree.raw().get(&Key::NextNumber.encode()).await?;
-        let stored = stored.as_deref().map(Self::decode).transpose()?;
-        Ok(Self { next: stored.map_or(0, |it| it.next).max(FIRST_TRUSTED) })
+        Ok(stored.as_deref().map(Self::decode).transpose()?.map_or(0, |it| it.next))
     }
 
     /// The same count, which will not give out `number` or a smaller one.
@@ -106,26 +109,37 @@ impl Numbering {
     }
 }
 
+/// What the builds of 0.6.0 have left wrong with a tree's numbers.
+#[derive(Default)]
+pub struct NumberFaults {
+    /// The inodes whose number one with a smaller id has too.
+    pub repeated: Vec<Ino>,
+    /// Whether the stored count has yet to pass a number in use, which 0.6.0 would give out again.
+    pub has_low_count: bool,
+}
+
 impl Tree {
-    /// The inodes whose number one with a smaller id has too, as the builds of 0.6.0 left them.
-    pub async fn repeated_numbers(&self, job: &Reservation) -> Result<Vec<Ino>> {
-        let (mut seen, mut repeated, mut rest) = (HashSet::new(), Vec::new(), KeyRange::all());
+    pub async fn number_faults(&self, job: &Reservation) -> Result<NumberFaults> {
+        let (mut seen, mut found, mut rest) =
+            (HashSet::new(), NumberFaults::default(), KeyRange::all());
         // A build chose the ids of all that it made, so one lookup clears an imported tree.
         let chosen = KeyRange { start: Key::Inode(Ino(FIRST_CHOSEN_ID)).encode(), end: None };
         if self.raw().scan(&chosen, 1).await?.is_empty() {
-            return Ok(repeated);
+            return Ok(found);
         }
+        let next = Numbering::stored_in(self).await?;
         loop {
             let (page, mut count) = (self.raw().scan(&rest, KEYS_PER_PAGE).await?, 0);
             for (key, value) in &page {
                 if let Key::Inode(ino) = Key::decode(key)?
                     && let Some(number) = Inode::decode(value)?.number
                 {
-                    repeated.extend((!seen.insert(number)).then_some(ino));
+                    found.has_low_count |= number >= next;
+                    found.repeated.extend((!seen.insert(number)).then_some(ino));
                     count += 1;
                 }
             }
-            let Some((last, _)) = page.get(KEYS_PER_PAGE - 1) else { return Ok(repeated) };
+            let Some((last, _)) = page.get(KEYS_PER_PAGE - 1) else { return Ok(found) };
             rest = rest.after(last);
             job.charge(count * SEEN_BYTES).await?;
             tokio::task::coop::consume_budget().await;

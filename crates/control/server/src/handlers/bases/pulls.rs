@@ -2,15 +2,12 @@
 
 use std::sync::Arc;
 
-use forklog_core::{BaseId, Error, ErrorKind, Namespace, Result, Snapshot, offload};
-use forklog_disk::layers_of;
+use forklog_core::{Error, Namespace, Result, offload};
 use forklog_ledger::answers::Answer;
-use forklog_ledger::bases::{self, Base};
 use forklog_ledger::keys::{IdempotencyKey, Scope};
-use forklog_ledger::{Reader, finish, origins};
+use forklog_ledger::{bases, finish, origins};
 use forklog_protocol::api::{Pull, Pulled, PulledImage};
 use forklog_protocol::{Attempt, Call, author, namespace, while_wanted};
-use forklog_tree::Tree;
 use futures::future::BoxFuture;
 
 use crate::handlers::limits;
@@ -46,7 +43,21 @@ async fn pull(leader: Arc<ShardLeader>, mut call: Pull, attempt: Attempt) -> Res
     let (last, mut is_afresh) =
         (leader.pulled_names.watch(namespace, bases::shortest(&name)), call.no_share);
     let mut image = while_wanted(puller(namespace, call.clone())).await?;
-    if while_wanted(would_undo_repair(&leader, &name, image.pulled.base)).await? {
+    let (id, import) = (image.pulled.base, &image.import);
+    let call_key = IdempotencyKey::new(Scope::Shard, &import.key, import)?.within(namespace);
+    let is_old_under_new_name = async || -> Result<bool> {
+        Ok(!image.is_new
+            && bases::holder_of(&leader.shard, namespace, &name).await? != Some(id)
+            && call_key.lookup(&leader.shard).await? == Some(id))
+    };
+    // A damaged base gets no further name. Pulls take turns to find out, so that only the first reads it.
+    let turn = match is_old_under_new_name().await? {
+        true => Some(while_wanted(leader.in_flight.enter(&call_key)).await?),
+        false => None,
+    };
+    let node = leader.node.clone();
+    let is_sound = while_wanted(offload(async move { check::is_sound(&node, id).await }));
+    if turn.is_some() && is_old_under_new_name().await? && !is_sound.await? {
         is_afresh = true;
         image = while_wanted(puller(namespace, Pull { no_share: true, ..call })).await?;
     }
@@ -63,29 +74,6 @@ async fn pull(leader: Arc<ShardLeader>, mut call: Pull, attempt: Attempt) -> Res
     };
     while !naming.commit().await? {}
     Ok(naming.image.pulled)
-}
-
-/// Whether `id` is damaged, and would take `name` back from a later base. A repair by an earlier
-/// release left the image's key with the damaged one. Another image's base is no repair, so a tag
-/// that moves back costs no reading of the files.
-async fn would_undo_repair(leader: &ShardLeader, name: &str, id: BaseId) -> Result<bool> {
-    let holder = bases::holder_of(&leader.shard, id.0.namespace(), name).await?;
-    let Some(later) = holder.filter(|holder| *holder > id) else { return Ok(false) };
-    let layers = async |id: BaseId| {
-        let Some(base) = leader.shard.row::<Base>(id).await? else { return Ok(None) };
-        match layers_of(&Tree::open(leader.node.chunks.clone(), &Snapshot::of_root(base.root)))
-            .await
-        {
-            Err(error) if error.kind == ErrorKind::Corrupt => Ok(None),
-            layers => layers.map(Some),
-        }
-    };
-    let Some(own) = layers(id).await? else { return Ok(true) };
-    if own.is_empty() || layers(later).await? != Some(own) {
-        return Ok(false);
-    }
-    let node = leader.node.clone();
-    offload(async move { Ok(!check::is_sound(&node, id).await?) }).await
 }
 
 struct Naming<'a> {

@@ -89,10 +89,10 @@ impl Turns {
 async fn check(node: Arc<Node>, turns: Arc<Turns>, call: Check) -> Result<Checked> {
     let turn = if call.session.is_some() { &turns.one_family } else { &turns.everything };
     let _turn = turn.acquire().await.expect("it is never closed");
-    let (checker, mut own_base) = (Checker::new(&node), None);
+    let (checker, mut own) = (Checker::new(&node), None);
     let (mut problems, ()) = match call.session {
         Some(session) => {
-            own_base = Some(node.call(session.shard(), &Show { session }).await?.base);
+            own = Some(node.call(session.shard(), &Show { session }).await?);
             let logs = shards::problems(&node, vec![session.shard()], false);
             try_join(logs, checker.families(vec![session.family])).await?
         }
@@ -105,7 +105,7 @@ async fn check(node: Arc<Node>, turns: Arc<Turns>, call: Check) -> Result<Checke
     checker.follow_pins().await?;
     let checked = std::mem::take(&mut *checker.found.lock());
     let mut harmed = checker.problems.into_inner();
-    numbers::problems(&node, own_base).await?.into_iter().for_each(|it| harmed.add(it));
+    numbers::problems(&node, own).await?.into_iter().for_each(|it| harmed.add(it));
     problems.extend(harmed.into_list());
     Ok(Checked { problems, ..checked })
 }
