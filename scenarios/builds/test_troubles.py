@@ -109,3 +109,13 @@ def test_a_callers_timeout_ends_its_wait_for_a_registry(scene: Scene) -> None:
     address = f"127.0.0.1:{deaf.getsockname()[1]}"
     cluster = scene.up(f"--allow-registry=http://{address}")
     assert build(cluster, context(f"FROM {address}/a"), "--timeout=70").kind == "unavailable"
+
+
+def test_freeing_the_cache_keeps_only_the_step_that_a_run_is_using(cluster: Cluster) -> None:
+    cluster.image("", "--name=busybox")
+    cluster.post("build", json=request("k", f"FROM busybox\nENV A=1\nENV B=2\n{GATE}"))
+    with cluster.client() as client:
+        waiting_step(client)
+    build(cluster, context("FROM scratch\nENV C=3"), name="later").ok()
+    assert "kept a step" in cluster.run("build-cache", "--free").ok().err
+    assert stored(cluster)["steps"] == ["ENV B=2"]

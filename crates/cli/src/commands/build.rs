@@ -274,7 +274,7 @@ impl From<ImageFlags> for ImageChanges {
 
 #[derive(clap::Args)]
 pub struct CacheArgs {
-    /// Delete the steps that would be listed. The bases that builds have named stay whole
+    /// Delete the steps that would be listed, except those that have sessions. The bases that builds have named stay whole
     #[arg(long)]
     free: bool,
     /// Only the steps that were taken longer ago than this, such as 30d
@@ -305,10 +305,17 @@ impl CacheArgs {
         }
         let delete = async |step: &CachedStep| {
             let base = step.base.to_string();
-            client.call(&DeleteBase { base: base.clone() }).await.map(|_| base)
+            match client.call(&DeleteBase { base: base.clone() }).await {
+                Err(error) if error.kind == ErrorKind::Held => {
+                    note(format_args!("kept a step: {}", error.message));
+                    Ok(None)
+                }
+                answer => answer.map(|_| Some(base)),
+            }
         };
-        let mut deleted = Vec::new();
-        let outcome = delete_each(&steps, delete, &mut deleted).await;
+        let mut answers = Vec::new();
+        let outcome = delete_each(&steps, delete, &mut answers).await;
+        let deleted = Vec::from_iter(answers.into_iter().flatten());
         outcome.map_err(|error| stopped_after(deleted.len(), error))?;
         Ok(Report::lines(&Deleted { deleted: deleted.clone() }, deleted))
     }
