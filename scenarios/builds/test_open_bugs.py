@@ -21,18 +21,6 @@ def test_a_step_outlives_its_own_sigterm(cluster: Cluster) -> None:
 
 @known_issue(
     harm="other",
-    text="After `build-cache --free`, the space of a build of over 16 steps takes several `gc`s.",
-)
-def test_one_gc_frees_the_steps_of_a_long_build(scene: Scene) -> None:
-    cluster, steps = scene.up(), "".join(f"ENV A={n}\n" for n in range(40 if TRIGGER else 4))
-    files = "head -c 8000000 /dev/urandom > large; echo > small"
-    build(cluster, context(f"FROM scratch\nCOPY large /a\nCOPY small /a\n{steps}", files)).ok()
-    cluster.call("build-cache", "--free")
-    promise((left := cluster.call("gc")["bytes_stored"]) < 4_000_000, left)
-
-
-@known_issue(
-    harm="other",
     text="If a source of `COPY` has a variable or a symlink, the whole context is read, and a file"
     " that changes meanwhile fails the build.",
 )

@@ -31,11 +31,6 @@ def test_imports_from_a_committed_base_let_earlier_ones_go(scene: Scene) -> None
     promise((stored := cluster.call("gc")["bytes_stored"]) < 4 << 20, stored)
 
 
-@known_issue(
-    harm="other",
-    text="After a damaged base is deleted, `gc` still ends with `corrupt` while a base that was"
-    " committed from one of its sessions remains, although `check` finds nothing.",
-)
 def test_gc_fails_only_for_what_check_names(scene: Scene) -> None:
     bucket = Bucket(scene)
     cluster = bucket.up("c")
@@ -51,3 +46,7 @@ def test_gc_fails_only_for_what_check_names(scene: Scene) -> None:
     cluster.call("cluster", "down")
     cluster.call("cluster", "up")
     promise(cluster.run("gc").code == 0 or cluster.run("check").code == 1)
+    if TRIGGER:
+        cluster.call("export", "new", "tree")
+        cluster.call("delete", "new")
+    assert cluster.call("gc")["bytes_stored"] == 0

@@ -91,6 +91,11 @@ impl<'a> Claims<'a> {
         if self.base.is_some() || self.is_proxy { &[] } else { &self.pins }
     }
 
+    /// Whether only other families' pins are left of a base. A session's hold always has a point.
+    pub(crate) fn is_deleted_base(&self) -> bool {
+        self.base.is_none() && self.family.is_none() && self.holds().all(|it| it.point.is_none())
+    }
+
     /// What open uploads and other families hold.
     pub fn holds(&self) -> impl Iterator<Item = &Hold> {
         let of_uploads = self.open.values().flat_map(|open| &open.holds);

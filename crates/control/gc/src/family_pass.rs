@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use forklog_core::{FamilyId, Reservation, Result, UploadId};
+use forklog_core::{ErrorKind, FamilyId, Reservation, Result, UploadId};
 use forklog_ledger::pins::Use;
 use forklog_ledger::scan::{Kind, Scan};
 use forklog_ledger::{families, history};
@@ -54,7 +54,14 @@ impl Collector {
             let (own, uploads) = (uploads_from(family, 0), uploads_from(family, number));
             let bytes_max = self.limits.family_mark_bytes;
             let mut marker = Marker::new(&self.chunks, job, own, uploads, bytes_max);
-            let marks = mark(&plan, &mut marker).await?;
+            let marks = match mark(&plan, &mut marker).await {
+                // Deleting a damaged base is all that its owner can do. It stays whole while it is
+                // pinned, and the loss of each pin brings another pass.
+                Err(error) if error.kind == ErrorKind::Corrupt && plan.claims.is_deleted_base() => {
+                    break;
+                }
+                marks => marks?,
+            };
             if number == 0 {
                 plan.apply().await?;
             }

@@ -1,10 +1,12 @@
 //! `gc`: collects every shard now.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{Error, FamilyId, Result, ShardId};
 use forklog_gc::Effort;
+use forklog_ledger::families;
 use forklog_protocol::api::{BASES_SHARD, Collected, Gc};
 use forklog_protocol::{call, while_wanted};
 use futures::future::join_all;
@@ -13,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::PASSES_AT_ONCE;
-use super::pass::{dirty_families, sweep_family, sweep_sessions};
+use super::pass::{Swept, dirty_families, sweep_family, sweep_sessions};
 use crate::{Node, Routes, ShardLeader};
 
 /// A released pin leaves garbage in another family, which may release a pin in turn. A busy cluster
@@ -25,10 +27,12 @@ const PAUSE: Duration = Duration::from_millis(400);
 /// No family has this number.
 const WHOLE_CLUSTER: u64 = 0;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 enum Step {
     /// Sweeps the sessions and the families that have changed.
     Sweep,
+    /// Sweeps those of these families that have changed.
+    Follow(BTreeSet<FamilyId>),
     /// Deletes condemned packs, thins sparse ones, and compacts the shard's own log.
     Finish,
 }
@@ -46,6 +50,8 @@ struct Round {
     collected: Collected,
     /// Whether another round may free more.
     has_unpinned: bool,
+    /// The families that have outlived one which pinned them.
+    released: BTreeSet<FamilyId>,
     /// The first pass that failed. One damaged family must not keep the space of all the others.
     failure: Option<Error>,
 }
@@ -63,6 +69,7 @@ async fn gc(leader: Arc<ShardLeader>, Gc {}: Gc) -> Result<Collected> {
         node: &leader.node,
         shards,
         total: Collected::default(),
+        released: BTreeSet::new(),
         silence: None,
         failure: None,
     };
@@ -71,6 +78,11 @@ async fn gc(leader: Arc<ShardLeader>, Gc {}: Gc) -> Result<Collected> {
         run.failure = None;
         if !run.on_every_shard(Step::Sweep).await {
             break;
+        }
+        // A chain of these, such as a build's steps, leads to ever earlier families, and so it ends.
+        while !run.released.is_empty() {
+            let released = std::mem::take(&mut run.released);
+            run.on_every_shard(Step::Follow(released)).await;
         }
     }
     run.on_every_shard(Step::Finish).await;
@@ -82,6 +94,7 @@ struct Run<'a> {
     /// Those that have answered so far. One that does not is not waited for in every round.
     shards: Vec<ShardId>,
     total: Collected,
+    released: BTreeSet<FamilyId>,
     /// Why the first shard that is left out did not answer.
     silence: Option<Error>,
     failure: Option<Error>,
@@ -90,9 +103,15 @@ struct Run<'a> {
 impl Run<'_> {
     /// Says whether another round may free more.
     async fn on_every_shard(&mut self, step: Step) -> bool {
-        let (node, mut has_unpinned) = (self.node, false);
+        let (node, step, mut has_unpinned) = (self.node, &step, false);
         let calls = std::mem::take(&mut self.shards).into_iter().map(|shard| async move {
-            let call = CollectShard { shard, step };
+            let mut call = CollectShard { shard, step: step.clone() };
+            if let Step::Follow(families) = &mut call.step {
+                families.retain(|it| it.shard == shard);
+                if families.is_empty() {
+                    return (shard, Ok(Round::default()));
+                }
+            }
             (shard, persist(|| node.call(shard, &call)).await)
         });
         for (shard, answer) in join_all(calls).await {
@@ -104,6 +123,7 @@ impl Run<'_> {
             self.total.bytes_stored += round.collected.bytes_stored;
             self.total.bytes_live += round.collected.bytes_live;
             self.failure = self.failure.take().or(round.failure);
+            self.released.extend(round.released);
             has_unpinned |= round.has_unpinned;
         }
         has_unpinned
@@ -116,7 +136,15 @@ async fn collect_shard(leader: Arc<ShardLeader>, call: CollectShard) -> Result<R
         Step::Sweep => {
             let swept = sweep_sessions(&leader, Effort::Thorough, |_| true).await;
             round.collect_all(&leader, dirty_families(&leader).await?).await?;
-            round.note(swept.map(|()| false))?;
+            round.note(swept.map(|()| Swept::default()))?;
+        }
+        Step::Follow(released) => {
+            let (view, mut changed) = (leader.shard.view(), Vec::new());
+            for family in released {
+                let changes = view.next_page(&mut families::dirty_rows(family)).await?;
+                changed.extend((!changes.is_empty()).then_some(family));
+            }
+            round.collect_all(&leader, changed).await?;
         }
         Step::Finish => {
             let mut survey = leader.collector.survey(Effort::Thorough).await?;
@@ -146,9 +174,12 @@ impl Round {
     }
 
     /// Only a failure that another attempt may mend fails the call.
-    fn note(&mut self, pass: Result<bool>) -> Result<()> {
+    fn note(&mut self, pass: Result<Swept>) -> Result<()> {
         match pass {
-            Ok(has_unpinned) => self.has_unpinned |= has_unpinned,
+            Ok(swept) => {
+                self.has_unpinned |= swept.may_free_more;
+                self.released.extend(swept.outlived_by);
+            }
             Err(error) if error.is_retryable() => return Err(error),
             Err(error) => _ = self.failure.get_or_insert(error),
         }

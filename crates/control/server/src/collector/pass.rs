@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use forklog_core::{FamilyId, Result, SessionId, UploadId, offload};
 use forklog_gc::{Claims, Effort, Limits, Progress};
-use forklog_ledger::pins::{self, Pin, Standing};
+use forklog_ledger::pins::{self, Pin, Standing, Use};
 use forklog_ledger::uploads::{Open, Purpose};
 use forklog_ledger::{bases, families, private};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -19,14 +19,22 @@ const PIN_CALLS_AT_ONCE: usize = 64;
 const FAMILY_PASS_BYTES: u64 = 8 << 20;
 const SESSION_PASS_BYTES: u64 = 128 << 10;
 
-/// One pass over a whole family. Says whether another round may free more, as it may once a pin on
-/// another family is loosened.
+/// What a pass has left for other passes.
+#[derive(Default)]
+pub struct Swept {
+    /// Whether another round may free more, as it may once a pin on another family is loosened.
+    pub may_free_more: bool,
+    /// The earlier families that this one had pinned for as long as it lasted, if it is gone now.
+    pub outlived_by: Vec<FamilyId>,
+}
+
+/// One pass over a whole family.
 #[tracing::instrument(name = "collection", skip_all, fields(%family))]
 pub async fn sweep_family(
     leader: &Arc<ShardLeader>,
     family: FamilyId,
     effort: Effort,
-) -> Result<bool> {
+) -> Result<Swept> {
     if bases::may_be_deleted(&leader.shard, family).await? {
         leader.repair_mirrors().await?;
     }
@@ -59,10 +67,12 @@ pub async fn sweep_family(
             open.values().any(is_work) || claims.pins_in_doubt().iter().any(is_undecided);
         let has_narrowed = base.is_some() && !claims.uses.is_empty();
         let may_free_more = !ended.is_empty() || has_narrowed || pass.progress == Progress::Part;
+        let lifelong = ended.iter().filter(|it| claims.uses[it] == Use::WhileFamilyLasts);
+        let outlived_by = lifelong.map(|(owner, _)| *owner).collect();
         if is_pending {
             pass.progress = pass.progress.max(Progress::Most);
         }
-        pass.finish().await.map(|()| may_free_more)
+        pass.finish().await.map(|()| Swept { may_free_more, outlived_by })
     })
     .await
 }
