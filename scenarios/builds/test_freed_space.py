@@ -21,3 +21,15 @@ def test_one_gc_frees_a_chain_of_commands_across_shards(scene: Scene) -> None:
     for base in ("built", "busybox"):
         cluster.call("delete", base)
     assert cluster.call("gc")["bytes_stored"] == 0
+
+
+def test_a_build_that_nobody_knows_of_leaves_nothing(cluster: Cluster) -> None:
+    cluster.image("", "--name=busybox")
+    before, text = stored(cluster), f"FROM busybox\n{GATE}\nCOPY file /"
+    cluster.post("build", json=request("k", text, context=cluster.base(), temporary_context=True))
+    with cluster.client() as client:
+        waiting_step(client)
+    if TRIGGER:
+        cluster.call("cluster", "kill", "server-0")
+        cluster.call("cluster", "restart", "server-0")
+    promise(within(80, lambda: stored(cluster) == before), stored(cluster))

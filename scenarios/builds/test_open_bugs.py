@@ -33,17 +33,3 @@ def test_a_source_with_a_variable_needs_no_other_file(scene: Scene) -> None:
     promise(not any(log[:16] in it for it in writes))
 
 
-@known_issue(
-    harm="other",
-    text="A build that loses both its server and its caller leaves a session and its context.",
-)
-def test_a_build_that_nobody_knows_of_leaves_nothing(cluster: Cluster) -> None:
-    cluster.image("", "--name=busybox")
-    before, text = stored(cluster), f"FROM busybox\n{GATE}\nCOPY file /"
-    cluster.post("build", json=request("k", text, context=cluster.base(), temporary_context=True))
-    with cluster.client() as client:
-        waiting_step(client)
-    if TRIGGER:
-        cluster.call("cluster", "kill", "server-0")
-        cluster.call("cluster", "restart", "server-0")
-    promise(within(80, lambda: stored(cluster) == before), stored(cluster))

@@ -121,9 +121,7 @@ impl ServerArgs {
         let pulls = Pulls::new(transfers.clone(), self.allow_registry);
         let puller = move |namespace, call| pulls.clone().pull(namespace, call).boxed();
         server.node().puller.get_or_init(|| Box::new(puller));
-        let builds = Builds::new(server.router());
-        let builder = move |bases, call| builds.clone().follow(bases, call).boxed();
-        server.node().builder.get_or_init(|| Box::new(builder));
+        server.node().builder.get_or_init(|| Builds::new(server.router()));
         let chunks = server.node().chunks.clone();
         let routes = routes.merge(forklog_web::routes(transfers, &credentials, chunks));
         let net = server.node().net.clone();

@@ -95,7 +95,13 @@ impl<'a> Builder<'a> {
 
     /// A success is in the build's record. A failure is not, until it is given to [`Self::fail`].
     pub async fn build(&self) -> Result<Built> {
-        let begin = || self.bases.begin_build(self.id, self.call.context.as_deref());
+        let begin = || {
+            self.bases.begin_build(
+                self.id,
+                self.call.context.as_deref(),
+                self.call.temporary_context,
+            )
+        };
         let (record, was_begun) = self.persist(begin).await?;
         (*self.context.lock(), *self.images.lock()) = (record.context, record.images);
         if was_begun {
@@ -112,6 +118,12 @@ impl<'a> Builder<'a> {
         let before = self.persist(|| self.bases.fail_build(self.id, &failure)).await?;
         *self.context.lock() = before.context;
         self.described(before.outcome.unwrap_or(Err(failure))?)
+    }
+
+    /// As [`Self::fail`], with nobody to tell. Says whether the build had no outcome until now.
+    pub async fn cut_short(&self, failure: &Error) -> bool {
+        let before = self.persist(|| self.bases.fail_build(self.id, failure)).await;
+        before.inspect(|it| *self.context.lock() = it.context).is_ok_and(|it| it.outcome.is_none())
     }
 
     fn plan(&self) -> Result<Plan> {
@@ -187,6 +199,10 @@ impl<'a> Builder<'a> {
         }
         let temporary = std::mem::take(&mut *self.temporary.lock());
         self.delete(temporary).await;
+        // A build that stays open is looked at again in a minute.
+        if !self.sessions.may_be_left() {
+            _ = self.bases.close_build(self.id).await;
+        }
     }
 
     pub async fn delete_context(&self) {

@@ -5,6 +5,7 @@
 //! and a build's outcome is in the ledger before anyone hears it or anything is deleted for it.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,9 @@ use forklog_client::Client;
 use forklog_core::{Error, Namespace, Result, offload};
 use forklog_protocol::api::{Build, BuildProgress};
 use forklog_protocol::{Address, Author, Call, Caller, Incoming, Net, Router, Servers, Transport};
-use forklog_server::BuildBases;
+use forklog_server::{BuildBases, OpenBuild};
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -50,6 +53,18 @@ struct Known {
 }
 
 impl Known {
+    fn new(namespace: Namespace, request_bytes: usize) -> Arc<Self> {
+        let (asked, cancelled, forgotten) = Default::default();
+        Arc::new(Self {
+            namespace,
+            request_bytes,
+            progress: Progress::new(),
+            asked,
+            cancelled,
+            forgotten,
+        })
+    }
+
     /// A stall of this server or of its store, however long, counts as one silence at the most.
     async fn deserted(&self, bases: &BuildBases) {
         let mut silences = 0;
@@ -69,25 +84,49 @@ impl Known {
     }
 }
 
+impl forklog_server::Builder for Builds {
+    fn follow(
+        self: Arc<Self>,
+        bases: BuildBases,
+        mut call: Build,
+    ) -> BoxFuture<'static, Result<BuildProgress>> {
+        Box::pin(async move {
+            let (after, cancel) = (call.after.take(), std::mem::take(&mut call.cancel));
+            let build = self.find_or_start(bases, call)?;
+            if cancel {
+                build.cancelled.cancel();
+            }
+            build.asked.notify_one();
+            build.progress.read(after.as_deref()).await
+        })
+    }
+
+    fn end_if_unknown(
+        self: Arc<Self>,
+        bases: BuildBases,
+        open: OpenBuild,
+    ) -> BoxFuture<'static, ()> {
+        // A caller that comes just now finds this, and so starts nothing under the cleaning.
+        let build = match self.known.lock().entry(open.id.1) {
+            Entry::Occupied(_) => return async {}.boxed(),
+            Entry::Vacant(free) => free.insert(Known::new(bases.namespace, 0)).clone(),
+        };
+        let call = Build { temporary_context: open.owns_context, ..Build::default() };
+        // As a task of its own, it takes the build off the table even if the term ends.
+        tokio::spawn(self.run(open.id.1, build, bases, call, Task::End)).map(drop).boxed()
+    }
+}
+
+enum Task {
+    SeeThrough,
+    /// Of the request, only whether it owns its context is known.
+    End,
+}
+
 impl Builds {
     /// `calls` are the server's own.
     pub fn new(calls: Arc<Router>) -> Arc<Self> {
         Arc::new(Self { calls, known: Mutex::default(), turns: StepTurns::default() })
-    }
-
-    /// Answers `build`.
-    pub async fn follow(
-        self: Arc<Self>,
-        bases: BuildBases,
-        mut call: Build,
-    ) -> Result<BuildProgress> {
-        let (after, cancel) = (call.after.take(), std::mem::take(&mut call.cancel));
-        let build = self.find_or_start(bases, call)?;
-        if cancel {
-            build.cancelled.cancel();
-        }
-        build.asked.notify_one();
-        build.progress.read(after.as_deref()).await
     }
 
     fn find_or_start(self: Arc<Self>, bases: BuildBases, call: Build) -> Result<Arc<Known>> {
@@ -97,34 +136,38 @@ impl Builds {
         if let Some(build) = known.get(&id) {
             return Ok(build.clone());
         }
-        let build = Arc::new(Known {
-            namespace: bases.namespace,
-            request_bytes,
-            progress: Progress::new(),
-            asked: Notify::new(),
-            cancelled: CancellationToken::new(),
-            forgotten: CancellationToken::new(),
-        });
+        let build = Known::new(bases.namespace, request_bytes);
         while !build.fits_among(known) {
             let told = known.extract_if(|_, build| build.progress.is_told()).next();
             let full = || Error::unavailable(format!("{} builds are under way", known.len()));
             told.ok_or_else(full)?.1.forgotten.cancel();
         }
         known.insert(id, build.clone());
-        tokio::spawn(offload(self.clone().run(id, build.clone(), bases, call)));
+        tokio::spawn(offload(self.clone().run(id, build.clone(), bases, call, Task::SeeThrough)));
         Ok(build)
     }
 
-    async fn run(self: Arc<Self>, id: Digest, build: Arc<Known>, bases: BuildBases, call: Build) {
+    async fn run(
+        self: Arc<Self>,
+        id: Digest,
+        build: Arc<Known>,
+        bases: BuildBases,
+        call: Build,
+        task: Task,
+    ) {
         let (calls, namespace, author) = (self.calls.clone(), bases.namespace, bases.author);
         let net = Net(Arc::new(AsCaller { calls, namespace, author }));
         let client = Client::new(Servers::new(net, vec![Address("this server".into())]));
         let builder = Builder::new(id, &call, &bases, &client, &self.turns, &build.progress);
+        let work = match task {
+            Task::SeeThrough => see_through(&build, &builder).boxed(),
+            Task::End => end_deserted(&builder).boxed(),
+        };
         tokio::select! {
             biased;
             // The caller's next call starts it again, on the next leader.
             () = bases.deposed() => {}
-            () = Box::pin(see_through(&build, &builder)) => {}
+            () = work => {}
         }
         self.known.lock().retain(|_, other| !Arc::ptr_eq(other, &build));
         builder.sessions.finish_deleting().await;
@@ -137,7 +180,7 @@ async fn see_through(build: &Known, builder: &Builder<'_>) {
         biased;
         () = build.cancelled.cancelled() => (Err(Error::interrupted("the build was cancelled")), true),
         () = build.deserted(bases) => {
-            (Err(Error::interrupted("nobody asked about the build for a minute")), false)
+            (Err(desertion()), false)
         }
         outcome = Box::pin(builder.build()) => (outcome, true),
     };
@@ -158,6 +201,19 @@ async fn see_through(build: &Known, builder: &Builder<'_>) {
     if owns_context && !build.progress.is_told() {
         builder.delete_context().await;
     }
+}
+
+/// A build that has an outcome may have told it, and its context is then its caller's to delete.
+async fn end_deserted(builder: &Builder<'_>) {
+    if builder.call.temporary_context && builder.cut_short(&desertion()).await {
+        builder.delete_context().await;
+    }
+    builder.sessions.sweep(builder).await;
+    builder.clean_up().await;
+}
+
+fn desertion() -> Error {
+    Error::interrupted("nobody asked about the build for a minute")
 }
 
 /// Makes a build's calls with a client's rights in its caller's namespace. Every token that may

@@ -18,6 +18,8 @@ use crate::{Reader, Row, families, sessions};
 /// These rows lie among the shard's keys, where every release expects rows of their kind. This start
 /// of their digests keeps them together.
 const PREFIX: &[u8; 6] = b"answer";
+const LISTED_PREFIX: &[u8; 8] = b"answerls";
+const LISTED_REQUEST: Digest = Digest(*b"a listed answer.");
 /// No connection, proxy or client keeps a request for anything like this long.
 const KEPT_SECONDS: i64 = 7 * 24 * 3600;
 /// A trainer may delete a hundred families a second, or be refused as often, so those rows go sooner.
@@ -51,6 +53,26 @@ impl Answer {
     fn under(mut key: Digest) -> Self {
         key.0[..PREFIX.len()].copy_from_slice(PREFIX);
         Self(IdempotencyKey { scope: Scope::Shard, key, request: key })
+    }
+
+    /// Puts it among the few that [`Self::listed`] gives.
+    pub(crate) fn in_list(self) -> Self {
+        let mut key = self.0.key;
+        key.0[..LISTED_PREFIX.len()].copy_from_slice(LISTED_PREFIX);
+        // Another answer may start the same way by chance, but it stands for itself as a request.
+        Self(IdempotencyKey { key, request: LISTED_REQUEST, ..self.0 })
+    }
+
+    /// Some of the answers that are in the list. They stay until they are [forgotten](Self::forget).
+    pub(crate) async fn listed<T: DeserializeOwned>(from: &impl Reader) -> Result<Vec<T>> {
+        let range = Key::new(SHARD_KEYS).bytes(LISTED_PREFIX).range();
+        let rows: Vec<Outcome> = from.rows(range, 4 * ROWS_AT_ONCE).await?;
+        let found = rows.iter().filter_map(|it| it.outcome_of(LISTED_REQUEST).transpose());
+        found.map(|it| it.map(|(_, answer): (i64, T)| answer)).collect()
+    }
+
+    pub(crate) fn forget(&self, txn: &mut Txn) {
+        keys::forget(txn, Scope::Shard, self.0.key);
     }
 
     pub async fn lookup<T: DeserializeOwned>(&self, from: &impl Reader) -> Result<Option<T>> {

@@ -1,11 +1,12 @@
 //! What a build has read and what it came to, kept for the leader that next hears of it.
 //!
-//! These rows are [answers](crate::answers), so they go by themselves.
+//! These rows are [answers](crate::answers), and a record goes by itself.
 
 use std::collections::BTreeMap;
 
 use forklog_core::{BaseId, Namespace, Result, Timestamp};
 use forklog_log::Txn;
+use forklog_protocol::Author;
 use serde::{Deserialize, Serialize};
 
 use crate::Reader;
@@ -32,12 +33,34 @@ pub struct Made {
 }
 
 /// Stands for a key, a request and a caller.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct BuildId(pub Namespace, pub [u8; 32]);
 
 impl BuildId {
     fn answer(self) -> Answer {
         Answer::of(self.0, 0, &["build", &blake3::Hash::from(self.1).to_hex()])
+    }
+}
+
+/// A build that has begun and has not cleaned up. A later leader can do that without its caller.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct OpenBuild {
+    pub id: BuildId,
+    pub author: Author,
+    pub owns_context: bool,
+}
+
+impl OpenBuild {
+    pub fn store(&self, txn: &mut Txn, now: Timestamp) {
+        self.id.answer().in_list().record(txn, self, now);
+    }
+
+    pub fn close(txn: &mut Txn, id: BuildId) {
+        id.answer().in_list().forget(txn);
+    }
+
+    pub async fn some(from: &impl Reader) -> Result<Vec<Self>> {
+        Answer::listed(from).await
     }
 }
 

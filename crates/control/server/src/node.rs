@@ -28,7 +28,7 @@ pub struct Node {
     /// Set it before the server takes calls.
     pub puller: std::sync::OnceLock<Puller>,
     /// Set it before the server takes calls.
-    pub builder: std::sync::OnceLock<Builder>,
+    pub builder: std::sync::OnceLock<Arc<dyn Builder>>,
     pub(crate) collection: Collection,
     /// The same store, as collectors reach it.
     pub(crate) collectors_store: Arc<dyn Store>,

@@ -65,7 +65,7 @@ pub enum PatternPart {
 /// Makes a base of a Dockerfile. It waits up to 5 s for progress. Send it again, with the answer's
 /// `next` as `after`, until the answer has `built`. A build that nobody asks about for a minute ends,
 /// and none gives its name until its caller has heard `naming` and asked again.
-#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Build {
     /// Calls with the same key and the same request are about one build. Its outcome is kept for a

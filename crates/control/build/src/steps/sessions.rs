@@ -1,5 +1,6 @@
 //! The sessions in which a build runs its commands.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use forklog_client::Client;
@@ -21,12 +22,13 @@ pub struct Sessions {
     labels: Labels,
     /// It is `None` until a session is asked for.
     deletions: Mutex<Option<JoinSet<()>>>,
+    has_sweep_failed: AtomicBool,
 }
 
 impl Sessions {
     pub fn of_build(id: Digest) -> Self {
         let labels = Labels::from([(LABEL.into(), blake3::Hash::from(id).to_hex()[..32].into())]);
-        Self { labels, deletions: Mutex::default() }
+        Self { labels, deletions: Mutex::default(), has_sweep_failed: false.into() }
     }
 
     /// Says whether this run has asked for any session.
@@ -38,9 +40,15 @@ impl Sessions {
 
     /// Deletes those whose ids were lost, with a server or with the answer to their `create`.
     pub async fn sweep(&self, builder: &Builder<'_>) {
-        if let Err(error) = self.try_to_sweep(builder).await {
+        let outcome = self.try_to_sweep(builder).await;
+        self.has_sweep_failed.store(outcome.is_err(), Relaxed);
+        if let Err(error) = outcome {
             tracing::warn!(%error, "a build may have left sessions behind");
         }
+    }
+
+    pub fn may_be_left(&self) -> bool {
+        self.has_sweep_failed.load(Relaxed)
     }
 
     async fn try_to_sweep(&self, builder: &Builder<'_>) -> Result<()> {
@@ -51,7 +59,7 @@ impl Sessions {
             builder.bases.confirm().await?;
             // A fork has the label too, but it is whoever forked that made it.
             for made in page.sessions.iter().filter(|it| it.parent.is_none()) {
-                delete(builder.client.clone(), made.session).await;
+                builder.client.call(&Delete::by_id(made.session, true)).await?;
             }
             list.after = page.next;
             if list.after.is_none() {

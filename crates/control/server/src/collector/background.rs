@@ -16,6 +16,7 @@ use super::pass::{dirty_families, sweep_family, sweep_sessions};
 use super::{Collection, PASSES_AT_ONCE, retention};
 use crate::ShardLeader;
 use crate::handlers::NO_FAMILY_LOCK;
+use crate::handlers::bases::builds;
 
 /// A family that never stops changing rests this many times as long as its last sweep took. More
 /// would feed on itself, since a longer rest leaves more garbage and so a longer sweep.
@@ -46,7 +47,7 @@ pub async fn run(leader: Arc<ShardLeader>, settings: Collection) {
     let sessions = every(&leader, settings.delay, || {
         leader.shard.unless_deposed(sweep_sessions(&leader, Effort::Routine, is_free))
     });
-    tokio::join!(biased; sessions, families, surveys, expiry);
+    tokio::join!(biased; sessions, families, surveys, expiry, builds::end_forgotten(&leader));
 }
 
 /// The first turn comes at a random time, so that short terms get their share of turns.

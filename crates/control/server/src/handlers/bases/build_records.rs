@@ -1,7 +1,7 @@
 //! The commits that begin and end a build. Each can be repeated, and the first to commit counts.
 
 use forklog_core::{BaseId, Error, Result};
-use forklog_ledger::build_records::{BuildId, BuildRecord, Made};
+use forklog_ledger::build_records::{BuildId, BuildRecord, Made, OpenBuild};
 use forklog_ledger::builds::{self, Built};
 use forklog_ledger::{Reader, bases, origins};
 use forklog_log::Txn;
@@ -15,18 +15,28 @@ impl BuildBases {
         &self,
         build: BuildId,
         context: Option<&str>,
+        owns_context: bool,
     ) -> Result<(BuildRecord, bool)> {
-        if let Some(record) = BuildRecord::of(&self.leader.shard, build).await? {
-            return self.leader.confirmed(Ok((record, true))).await;
-        }
-        let context = match context {
+        let earlier = BuildRecord::of(&self.leader.shard, build).await?;
+        let context = match context.filter(|_| earlier.is_none()) {
             Some(name) => self.open(name).await?.map(|base| base.id),
             None => None,
         };
         let mut txn = self.leader.shard.begin(NO_FAMILY_LOCK).await?;
+        OpenBuild { id: build, author: self.author, owns_context }.store(&mut txn, self.now());
+        if let Some(record) = earlier {
+            return txn.commit().await.map(|()| (record, true));
+        }
         let record = BuildRecord::begin(&mut txn, context).await?;
         record.store(&mut txn, build, self.now());
         txn.commit().await.map(|()| (record, false))
+    }
+
+    /// Notes that the build has cleaned up. If that is lost, the next leader only looks once more.
+    pub async fn close_build(&self, build: BuildId) -> Result<()> {
+        let mut txn = self.leader.shard.begin(NO_FAMILY_LOCK).await?;
+        OpenBuild::close(&mut txn, build);
+        txn.stage_in_turn().await.map(drop)
     }
 
     /// It waits for no commit, since nothing that comes of the image can be stored before it is.

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use forklog_core::{BaseId, ChunkRef, Error, ErrorKind, Namespace, Result, Snapshot};
 use forklog_core::{Timestamp, WorkBudget};
 use forklog_ledger::bases::{self, Base, Spelling};
+use forklog_ledger::build_records::OpenBuild;
 use forklog_ledger::builds::{self, Built};
 use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_ledger::pins::Use;
@@ -23,8 +25,40 @@ use crate::soft_state::Work;
 use crate::{Routes, ShardLeader};
 
 /// A build is a client of the server, so it lies outside this crate.
-pub type Builder =
-    Box<dyn Fn(BuildBases, Build) -> BoxFuture<'static, Result<BuildProgress>> + Send + Sync>;
+pub trait Builder: Send + Sync {
+    /// Answers `build`.
+    fn follow(
+        self: Arc<Self>,
+        bases: BuildBases,
+        call: Build,
+    ) -> BoxFuture<'static, Result<BuildProgress>>;
+
+    /// Ends an open build and cleans up for it, unless it is under way on this server.
+    fn end_if_unknown(
+        self: Arc<Self>,
+        bases: BuildBases,
+        build: OpenBuild,
+    ) -> BoxFuture<'static, ()>;
+}
+
+/// A caller that has not come to a new leader in this time has gone.
+const CALLERS_RETURN: Duration = Duration::from_secs(60);
+
+/// Ends the builds that have lost both their server and their caller.
+pub async fn end_forgotten(leader: &Arc<ShardLeader>) {
+    while leader.shard.id() == BASES_SHARD {
+        tokio::time::sleep(CALLERS_RETURN).await;
+        let Some(builder) = leader.node.builder.get() else { return };
+        let open = OpenBuild::some(&leader.shard.view()).await;
+        let open =
+            open.inspect_err(|error| tracing::warn!(%error, "could not list the open builds"));
+        for build in open.unwrap_or_default() {
+            let bases =
+                BuildBases { leader: leader.clone(), namespace: build.id.0, author: build.author };
+            builder.clone().end_if_unknown(bases, build).await;
+        }
+    }
+}
 
 pub fn register(routes: &mut Routes) {
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), build);
@@ -37,7 +71,7 @@ async fn build(leader: Arc<ShardLeader>, call: Build) -> Result<BuildProgress> {
     let builder = leader.node.builder.get();
     let builder = builder.ok_or_else(|| Error::denied("this server builds no images"))?;
     let bases = BuildBases { leader: leader.clone(), namespace: namespace()?, author: author()? };
-    match while_wanted(builder(bases, call)).await {
+    match while_wanted(builder.clone().follow(bases, call)).await {
         Err(refusal) => leader.confirmed(Err(refusal)).await,
         progress => progress,
     }
