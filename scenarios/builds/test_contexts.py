@@ -72,9 +72,18 @@ def test_only_what_the_steps_name_is_read(watched: Cluster) -> None:
     directory = context("FROM scratch\nCOPY ./src/main.py *.txt /\nADD */conf /conf")
     make(directory, "src/main.py a.txt etc/conf/b", "logs/run.log src/other")
     assert built_by_both(cluster, directory) == ["a.txt", "conf/b", "main.py"]
-    files = "mkdir src far; touch far/file; ln -s ../far src/link"
-    for steps in ("COPY src /src\nCOPY src/link/file /", "ARG A=far\nCOPY $A /"):
-        assert built_by_both(cluster, context(f"FROM scratch\n{steps}", files)) == ["file"]
+    files = """mkdir src far; touch far/file; ln -s ../far src/link
+        ln -s /src/link/../far/file file; ln -s loop loop"""
+    for steps in (
+        "COPY src /src\nCOPY src/link/file /",
+        "COPY src/link /",
+        "COPY file /",
+        "ARG A=far\nCOPY $A /",
+        "ARG A=f\nENV B=${A}a A=x\nFROM first\nCOPY ${B:-x}r /",
+    ):
+        directory = context(f"FROM scratch AS first\n{steps}", files)
+        make(directory, "", "logs/run.log")
+        assert built_by_both(cluster, directory) == ["file"], steps
 
 
 def test_only_a_comment_may_have_another_encoding(scene: Scene) -> None:

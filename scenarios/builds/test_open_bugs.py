@@ -21,12 +21,13 @@ def test_a_step_outlives_its_own_sigterm(cluster: Cluster) -> None:
 
 @known_issue(
     harm="other",
-    text="If a source of `COPY` has a variable or a symlink, the whole context is read, and a file"
-    " that changes meanwhile fails the build.",
+    text="If a source of `COPY` has a variable that only its image can supply, the whole context is"
+    " read, and a file that changes meanwhile fails the build.",
 )
-def test_a_source_with_a_variable_needs_no_other_file(scene: Scene) -> None:
+def test_a_source_with_an_images_variable_needs_no_other_file(scene: Scene) -> None:
     (cluster, proxy), writes = scene.up_behind_proxy(), []
-    directory = context(f"FROM scratch\nARG A=a\nCOPY {'$A' if TRIGGER else 'a'} /", "touch a")
+    build(cluster, context("FROM scratch\nENV A=a"), name="image").ok()
+    directory = context(f"FROM image\nCOPY {'$A' if TRIGGER else 'a'} /", "touch a")
     (directory / "log").write_bytes(log := os.urandom(20_000))
     proxy.rule = lambda write: writes.append(write.body)
     build(cluster, directory).ok()

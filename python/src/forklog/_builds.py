@@ -14,6 +14,8 @@ from ._servers import Servers
 from .errors import Denied, ForklogError, Invalid, NotFound, Unavailable
 
 OnEvent = Callable[[models.BuildEvent], object]
+LINKS_MAX = 1000
+"""Past this many symlinks in all, as in a loop of them, the whole context is sent."""
 
 
 def read_files(directory: Path, file: Path | None) -> dict[str, str]:
@@ -57,27 +59,56 @@ def packer(rules: Rules, sources: Rules | None) -> Callable[[Path], Iterator[byt
     """The server has made `rules` of `.dockerignore`, and `sources` of what the steps name."""
 
     def pack(top: Path) -> Iterator[bytes]:
-        kept, named = Filter(rules), Filter(sources or [])
-        if _may_name_a_symlink(top, named):
-            named = Filter([])
-        yield from _archives.pack(top, lambda *path: kept.sends(*path) and named.sends(*path))
+        kept, named = Filter(rules), None
+        # What cannot be read here may be ignored, and packing reports it if it is not.
+        with contextlib.suppress(OSError):
+            named = _Named(top, Filter(sources)) if sources else None
+
+        def sends(path: str, is_directory: bool) -> bool:
+            return kept.sends(path, is_directory) and (named is None or named.sends(path))
+
+        yield from _archives.pack(top, sends)
 
     return pack
 
 
-def _may_name_a_symlink(top: Path, sources: Filter) -> bool:
-    unread = [""]
-    while unread:
-        prefix = unread.pop()
-        try:
-            with os.scandir(top / prefix) as entries:
-                named = [it for it in entries if sources.names(prefix + it.name)]
-            if any(it.is_symlink() for it in named):
-                return True
-            unread += [f"{prefix}{it.name}/" for it in named if it.is_dir()]
-        except OSError:
-            return True
-    return False
+class _Named:
+    """The paths that the sources name, or that symlinks among those lead to."""
+
+    def __init__(self, top: Path, sources: Filter) -> None:
+        self._top, self._links_followed = top, 0
+        self._on_the_way: set[Path] = set()
+        self._whole: set[Path] = set()
+        # Each directory has the path by which a source names it, and the one with no symlink.
+        unread = [("", Path())]
+        while unread:
+            prefix, directory = unread.pop()
+            for entry in (top / directory).iterdir():
+                if sources.names(written := prefix + entry.name):
+                    real = self._follow(directory, entry.name)
+                    if sources.sends(written, False):
+                        self._whole.add(real)
+                    if (top / real).is_dir():
+                        unread.append((f"{written}/", real))
+
+    def sends(self, text: str) -> bool:
+        path = Path(text)
+        return path in self._on_the_way or not self._whole.isdisjoint([path, *path.parents])
+
+    def _follow(self, at: Path, name: str) -> Path:
+        """Where `name` leads from the directory `at`, if the context's top is the root."""
+        rest = [name]
+        while rest:
+            part = rest.pop()
+            at = Path() if part.startswith("/") else at.parent if part == ".." else at / part
+            self._on_the_way.add(at)
+            if at.name and (self._top / at).is_symlink():
+                self._links_followed += 1
+                if self._links_followed > LINKS_MAX:
+                    raise OSError("the sources lead through too many symlinks")
+                rest += reversed((self._top / at).readlink().parts)
+                at = at.parent
+        return at
 
 
 async def follow(

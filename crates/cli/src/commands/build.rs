@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use forklog_build::ContextFilter;
+use forklog_build::{ContextFilter, Named};
 use forklog_client::{Client, Import, delete_each, fresh_key, stopped_after};
 use forklog_core::{Error, ErrorKind, Result};
 use forklog_protocol::api::{Build, BuildEvent, BuildEventKind, Built, CachedStep, DeleteBase};
@@ -82,13 +81,13 @@ impl BuildArgs {
         if let Some(rules) = plan.context {
             let bar = progress_bar("sending the context {wide_bar} {bytes}/{total_bytes} {msg}");
             let filter = ContextFilter::new(&rules)?;
-            let mut named = ContextFilter::new(&plan.sources.unwrap_or_default())?;
-            if names_a_symlink(&self.dir, &named).unwrap_or(true) {
-                named = ContextFilter::new(&[])?;
-            }
+            let sources = plan.sources.map(|rules| ContextFilter::new(&rules)).transpose()?;
+            // What cannot be read here may be ignored, and the import reports it if it is not.
+            let named = sources.and_then(|sources| Named::find(&self.dir, sources).ok());
             let import = Import {
                 verbatim: Some(Arc::new(move |path, is_directory| {
-                    filter.sends(path, is_directory) && named.sends(path, is_directory)
+                    filter.sends(path, is_directory)
+                        && named.as_ref().is_none_or(|it| it.sends(path))
                 })),
                 progress: show_progress(&bar),
                 ..Import::default()
@@ -155,25 +154,6 @@ async fn login_for(client: &Client, image: &str) -> Result<Option<Login>> {
         },
         found => found,
     }
-}
-
-/// A source that is a symlink, or leads through one, may need any other file.
-fn names_a_symlink(top: &Path, sources: &ContextFilter) -> io::Result<bool> {
-    let mut unread = vec![PathBuf::new()];
-    while let Some(dir) = unread.pop() {
-        for entry in std::fs::read_dir(top.join(&dir))? {
-            let entry = entry?;
-            let path = dir.join(entry.file_name());
-            if sources.names(path.as_os_str().as_bytes()) {
-                let kind = entry.file_type()?;
-                if kind.is_symlink() {
-                    return Ok(true);
-                }
-                unread.extend(kind.is_dir().then_some(path));
-            }
-        }
-    }
-    Ok(false)
 }
 
 /// What is not UTF-8 becomes a zero byte. The server lets that pass in a comment, and refuses any

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use crate::cache::StepTurns;
 use crate::dockerfile::{Budget, Place, Variables, Written};
-use crate::plan::{Inputs, Origin, Plan};
+use crate::plan::{Inputs, Origin, Plan, bytes_of};
 use crate::platform::Platform;
 use crate::progress::Progress;
 use crate::steps::{Action, Context, Scope, Session, Sessions};
@@ -26,7 +26,6 @@ const CACHE_VERSION: u32 = 5;
 const TRIES: u32 = 4;
 /// For the `ARG`s that all the stages together pass on to later ones.
 const INHERITED_BYTES_MAX: usize = 1 << 20;
-const VARIABLE_COST_BYTES: usize = 100;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Builder<'a> {
@@ -283,8 +282,7 @@ impl<'a> Builder<'a> {
             }
             let arguments =
                 if plan.is_continued(index) { scope.into_arguments() } else { Variables::new() };
-            let sizes = arguments.iter().map(|(name, value)| name.len() + value.len());
-            inherited_bytes += sizes.sum::<usize>() + VARIABLE_COST_BYTES * arguments.len();
+            inherited_bytes += bytes_of(&arguments);
             if inherited_bytes > INHERITED_BYTES_MAX {
                 let message =
                     format!("the stages pass on over {INHERITED_BYTES_MAX} bytes of ARGs");

@@ -11,6 +11,7 @@ mod builder;
 mod builds;
 mod cache;
 mod dockerfile;
+mod named;
 mod patterns;
 mod plan;
 mod platform;
@@ -18,6 +19,7 @@ mod progress;
 mod steps;
 
 pub use builds::Builds;
+pub use named::Named;
 pub use patterns::ContextFilter;
 pub use plan::describe_plan;
 

@@ -6,8 +6,9 @@ use forklog_core::{Error, Result};
 use forklog_protocol::api::{BuildPlan, PlanBuild};
 
 use crate::at_line;
-use crate::dockerfile::{Budget, Variables, Written, is_url};
-use crate::dockerfile::{Copy, Dockerfile, Expander, Instruction, Place, Source, Stage};
+use crate::dockerfile::{Budget, Variables, Written};
+use crate::dockerfile::{Copy, Dockerfile, Expander, Instruction, Place, Stage};
+use crate::named::{in_context, sources_of};
 use crate::patterns::{ContextFilter, ignore_rules, source_rules};
 use crate::platform::Platform;
 
@@ -56,7 +57,7 @@ pub fn describe_plan(call: &PlanBuild) -> Result<BuildPlan> {
         instructions: plan.places().map(|place| place.text.clone()).collect(),
         images: images.into_iter().collect(),
         context: plan.first_use_of_context().map(|_| rules),
-        sources: plan.sources().and_then(|sources| source_rules(&sources)),
+        sources: sources_of(&plan, &call.args).and_then(|sources| source_rules(&sources)),
     })
 }
 
@@ -93,27 +94,8 @@ impl Plan {
 
     /// The line of the first step that reads the context.
     pub fn first_use_of_context(&self) -> Option<u32> {
-        self.uses_of_context().next().map(|(line, _)| line)
-    }
-
-    /// What the steps read of the context, unless a variable hides some of it.
-    fn sources(&self) -> Option<Vec<String>> {
-        let budget = &Budget::default();
-        let expander = Expander { escape: self.file.escape, variables: None, budget };
-        let plain =
-            |(_, word): (_, &str)| (!word.contains('$')).then(|| expander.word(word).ok())?;
-        self.uses_of_context().map(plain).collect()
-    }
-
-    /// Each source as it was written, after its line.
-    fn uses_of_context(&self) -> impl Iterator<Item = (u32, &str)> {
-        let copies = self.needed().flat_map(copies_in).filter(|(_, copy)| copy.from.is_none());
-        copies.flat_map(|(line, copy)| {
-            copy.sources.iter().filter_map(move |source| match source {
-                Source::Path(path) if is_url(path) != Ok(true) => Some((line, &**path)),
-                _ => None,
-            })
-        })
+        let mut copies = self.needed().flat_map(copies_in);
+        copies.find(|(_, copy)| in_context(copy).next().is_some()).map(|(line, _)| line)
     }
 
     /// Whether a later stage goes on from this one.
@@ -223,4 +205,10 @@ pub fn define(variables: &mut Variables, name: &str, value: String, budget: &Bud
         )));
     }
     Ok(())
+}
+
+/// The memory that they take.
+pub fn bytes_of(variables: &Variables) -> usize {
+    const COST_BYTES: usize = 100;
+    variables.iter().map(|(name, value)| COST_BYTES + name.len() + value.len()).sum()
 }

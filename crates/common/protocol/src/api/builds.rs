@@ -35,8 +35,8 @@ pub struct BuildPlan {
     pub images: Vec<String>,
     /// Which files to send. It is null if no step reads the context.
     pub context: Option<Vec<ContextRule>>,
-    /// Rules that send only what the steps name. They do not hold if a symlink matches one that sends,
-    /// or is on the way to a match. It is null if a variable hides what a step names.
+    /// Rules that send only what the steps name. If a symlink matches one that sends, or is on the way
+    /// to a match, what it leads to is needed too. It is null if a step may name anything.
     pub sources: Option<Vec<ContextRule>>,
 }
 
