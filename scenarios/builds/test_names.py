@@ -128,24 +128,23 @@ def test_builds_that_race_for_one_name_all_succeed(scene: Scene) -> None:
 
 @pytest.mark.parametrize("caller", ["command", "python"])
 def test_a_build_that_gives_its_name_is_never_denied(scene: Scene, caller: str) -> None:
-    """The answer that has the base is lost, and the caller's token is refused from then on."""
-    cluster, has_named = scene.up(), threading.Event()
-    proxy, directory = scene.proxy(cluster.address("server-0")), context("FROM scratch")
+    """The caller's token is refused from the moment in which the name is being stored."""
+    (cluster, proxy), file = scene.up_behind_proxy(), scene.directory / "own-token"
+    file.write_text(cluster.admin_token)
+    directory, may_commit = context("FROM scratch"), threading.Event()
 
-    def lose_the_outcome(call: Request) -> Reply:
-        if has_named.is_set():
-            call.headers["authorization"] = "Bearer refused"
-        reply = call.forward()
-        if b'"built":{' in reply.body:
-            has_named.set()
-            raise ConnectionError
-        return reply
+    def hold(write: Request) -> None:
+        if "/log/" in write.path and b"a-rare-name" in write.body:
+            file.write_text("refused")
+            may_commit.wait(PATIENCE)
 
-    proxy.rule = lose_the_outcome
+    proxy.rule = hold
     if caller == "command":
-        assert build(cluster, directory, *cluster.through(proxy.url)).kind == "unavailable"
+        done = build(cluster, directory, f"--token-file={file}", name="a-rare-name")
+        assert done.kind == "unavailable" and "may have given" in done.out, done
     else:
-        client = cluster.client(proxy.url, token=cluster.admin_token)
-        with client, pytest.raises(forklog.Unavailable):
-            client.build(directory, name="built")
-    assert "built" in stored(cluster)["bases"]
+        client = cluster.client(token_file=file)
+        with client, pytest.raises(forklog.Unavailable, match="may have given"):
+            client.build(directory, name="a-rare-name")
+    may_commit.set()
+    assert "a-rare-name" in stored(cluster)["bases"]

@@ -2,9 +2,9 @@
 
 import os
 
-from harness import TRIGGER, Cluster, Scene, known_issue, promise, within
+from harness import TRIGGER, Cluster, Scene, known_issue, promise
 
-from .tools import GATE, build, context, request, stored, waiting_step
+from .tools import build, context
 
 
 @known_issue(
@@ -32,5 +32,3 @@ def test_a_source_with_an_images_variable_needs_no_other_file(scene: Scene) -> N
     proxy.rule = lambda write: writes.append(write.body)
     build(cluster, directory).ok()
     promise(not any(log[:16] in it for it in writes))
-
-

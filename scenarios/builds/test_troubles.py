@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from buckets import Bucket
 from harness import Cluster, Result, Scene, eventually
 
-from .tools import GATE, build, cached, context, follow, request, waiting_step
+from .tools import GATE, build, cached, context, follow, request, stored, waiting_step
 
 
 def test_a_build_says_what_is_unavailable_and_goes_on_when_it_is_back(cluster: Cluster) -> None:

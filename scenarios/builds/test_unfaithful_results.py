@@ -89,3 +89,20 @@ def test_a_command_that_meets_a_damaged_step_has_it_taken_again(scene: Scene) ->
         file.write("\nRUN cat /data | wc -c > /size; rm /data")
     build(cluster, directory).ok()
     assert cluster.cli("cat", "built", "size") == str(len(data))
+
+
+def test_add_refuses_a_damaged_archive_but_not_a_trailer(cluster: Cluster) -> None:
+    cluster.image("", "--name=busybox")
+    files = """head -c 300K /dev/urandom > file; tar czf long.gz file; cp long.gz changed.gz
+        echo trailer >> long.gz; head -c 200K long.gz > short.gz
+        echo damage | dd of=changed.gz seek=400 conv=notrunc status=none"""
+    directory = context("FROM busybox\nARG IT\nADD $IT.gz /", files)
+    for name, kind in {"long": "ok", "changed": "invalid", "short": "invalid"}.items():
+        assert build(cluster, directory, f"--build-arg=IT={name}").kind == kind, name
+
+
+def test_add_leaves_unlisted_directories_open_below_a_setgid_one(cluster: Cluster) -> None:
+    cluster.image("", "--name=busybox")
+    files = "mkdir -p s/a; chmod 2775 s; touch s/a/b; tar cf a.tar --no-recursion s s/a/b"
+    build(cluster, context("FROM busybox\nADD a.tar /", files)).ok()
+    assert (cluster.resume(cluster.create("built")).path / "s/a").stat().st_mode & 0o777 == 0o755

@@ -1,7 +1,9 @@
 """Deleting gives room back once the file is closed."""
 
 import errno
+import tempfile
 import time
+from contextlib import suppress
 
 from harness import Scene, promise
 
@@ -31,3 +33,13 @@ def test_an_open_removed_file_delays_only_one_refusal(scene: Scene) -> None:
                 refusals += 1
         # Waiting each time would take a second for each.
         promise(time.monotonic() - began < tries / 2)
+
+
+def test_closing_a_removed_file_makes_room_even_after_a_refusal(scene: Scene) -> None:
+    top = scene.up("--host-arg=--quota-mib=1").resume().path
+    with (top / "log").open("wb", buffering=0) as log:
+        for _ in range(15):
+            with tempfile.TemporaryFile(dir=top, buffering=0) as file, suppress(OSError):
+                while file.write(b"x" * 4096):
+                    pass
+            log.write(b"x" * 8192)

@@ -108,3 +108,35 @@ def test_a_damaged_shard_of_bases_hides_no_damage_of_a_session(scene: Scene) -> 
     Node.server(cluster, "server-0", bucket.url("c"), url)
     checked = cluster.run("check", session)
     promise(f"{session}@1" in checked.out, checked)
+
+
+def test_a_shard_that_has_lost_its_checkpoint_hides_no_other_damage(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster = bucket.up("c", shards=2)
+    harmed, sound = cluster.base("head -c 600K /dev/urandom > file"), cluster.base()
+    while (session := cluster.create(sound)).startswith("s-0-"):
+        pass
+    for _ in range(3):
+        cluster.call("fork", session, "-n", 300)
+        cluster.call("gc")
+    bucket.delete(packs_of(bucket, harmed)[0])
+    assert (packs := {key: bucket.get(key) for key in bucket.keys("c/packs/1/0/")})
+    for key, pack in packs.items():
+        bucket.delete(key)
+        cluster.run("--timeout=10", "cluster", "restart", "server-0")
+        named = {it["at"] for it in cluster.run("--json", "check").json.get("problems", [])}
+        promise({harmed, "shard 1"} <= named, named)
+        bucket.put(key, pack)
+
+
+def test_a_session_that_has_replaced_its_bases_damage_can_be_exported(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster = bucket.up("c")
+    base = cluster.base("head -c 900K /dev/urandom > a; head -c 900K /dev/urandom > b")
+    session = written(cluster, cluster.create(base), "touch $(seq -f %0200g 1500)")
+    cluster.call("trim", session, "--before", cluster.call("show", session)["position"])
+    cluster.call("gc")
+    bucket.delete(packs_of(bucket, base)[-1])
+    cluster.call("cluster", "restart", "server-0")
+    assert cluster.run("check").code == 1 and cluster.run("check", session).code == 0
+    cluster.call("export", session, "tree")

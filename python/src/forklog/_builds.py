@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -114,7 +113,7 @@ class _Named:
 async def follow(
     servers: Servers, request: Mapping[str, Any], on_event: OnEvent | None
 ) -> models.Built:
-    after, may_be_named = None, False
+    after, may_be_named = "", False
 
     async def until_built(*, cancel: bool) -> models.Built:
         nonlocal after, may_be_named

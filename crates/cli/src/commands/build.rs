@@ -109,7 +109,7 @@ impl BuildArgs {
             limits: self.limits.into(),
             logins,
             refresh_git_index: self.refresh_git_index,
-            after: None,
+            after: Some(String::new()),
             cancel: false,
         };
         let built = follow(&client, build).await;

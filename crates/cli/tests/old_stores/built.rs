@@ -51,11 +51,3 @@ fn check_names_a_session_that_gained_a_repeated_number_under_0_6() {
         assert!(checked.stdout.contains(&format!("{harmed}: 1 of its files")), "{checked}");
     }
 }
-
-#[test]
-fn tmp_make() {
-    let rig = Rig::new();
-    let dir = Path::new(STORE).with_file_name("used-by-0.6.0");
-    rig.shell.sh(&format!("export PATH=/tmp/f/old:$PATH; forklog --version | grep 0.6; {}; sh -e {}/history.sh; forklog cluster down", rig.up_command(), dir.display()));
-    rig.download(&dir.join("objects"));
-}

@@ -467,6 +467,10 @@ impl<'a> Builder<'a> {
                 Err(error) => error,
             };
             use ErrorKind::{Fenced, Held, Interrupted, Invalid, Unavailable};
+            // Damaged data interrupts a command, and would do so in every try.
+            if let (Interrupted, Some(parent), true) = (error.kind, parent, self.has_used_cache.load(Relaxed)) {
+                self.bases.check_steps(parent, None).await?;
+            }
             match error.kind {
                 // One outage takes one try, however long it lasts.
                 Unavailable if self.stall(at_line(place.line, error.clone())).await => {}

@@ -87,8 +87,10 @@ impl Progress {
     pub async fn read(&self, after: Option<&str>) -> Result<BuildProgress> {
         let place = after.and_then(|it| it.strip_prefix(&self.run)).unwrap_or_default();
         let seen = place.trim_end_matches(NAMING_MARK).parse().unwrap_or(0);
+        // A caller that gives no place is not following the answers.
+        let may_name = after.is_none() || place.ends_with(NAMING_MARK);
         self.state.send_modify(|state| {
-            if state.phase == Phase::AwaitingCaller && place.ends_with(NAMING_MARK) {
+            if state.phase == Phase::AwaitingCaller && may_name {
                 state.phase = Phase::Naming;
             }
         });

@@ -64,7 +64,7 @@ pub enum PatternPart {
 
 /// Makes a base of a Dockerfile. It waits up to 5 s for progress. Send it again, with the answer's
 /// `next` as `after`, until the answer has `built`. A build that nobody asks about for a minute ends,
-/// and none gives its name until its caller has heard `naming` and asked again.
+/// and none gives its name until it is asked about after its last step.
 #[derive(Clone, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Build {
@@ -101,7 +101,8 @@ pub struct Build {
     /// As for `pull`, for images that have to be pulled.
     #[serde(default)]
     pub refresh_git_index: bool,
-    /// The `next` of the answer before.
+    /// The `next` of the answer before, or at first an empty text. A call with none may let the build
+    /// give its name before any answer has had `naming`.
     pub after: Option<String>,
     /// Stops the build, which then fails as `interrupted`.
     #[serde(default)]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forklog_core::{ChunkRef, Error, Result};
+use forklog_core::{ChunkRef, Error, ErrorKind, Result};
 use forklog_protocol::Wire;
 use forklog_protocol::api::{ReadChunks, Show, Subject};
 use forklog_tree::{Tree, read_verified};
@@ -53,10 +53,14 @@ async fn read_chunks(node: Arc<Node>, walks: Arc<Walks>, call: ReadChunks) -> Re
         foreign.retain(|chunk| chunk.pack.upload.family != family);
         if !foreign.is_empty() {
             let base = node.call(family.shard, &Show { session: at.session }).await?.base;
-            let reached = walk(&node, &walks, Subject::Base(base.to_string())).await?;
-            foreign.retain(|chunk| !reached.has(chunk));
+            match walk(&node, &walks, Subject::Base(base.to_string())).await {
+                Ok(reached) => foreign.retain(|chunk| !reached.has(chunk)),
+                // The session may have replaced all that is damaged.
+                Err(error) if error.kind == ErrorKind::Corrupt => {}
+                Err(error) => return Err(error),
+            }
         }
-        // What is left can only have come with a merge from another family.
+        // What is left may have come with a merge from another family.
         if !foreign.is_empty() {
             let reached = walk(&node, &walks, call.at.clone()).await?;
             if let Some(ChunkRef { pack, .. }) = foreign.iter().find(|chunk| !reached.has(chunk)) {

@@ -59,6 +59,12 @@ pub async fn list(node: Arc<Node>, call: ListSessions) -> Result<SessionPage> {
     Ok(SessionPage { sessions, next: None })
 }
 
+/// A page of one shard's sessions, for a caller that goes on past a shard that fails.
+pub async fn list_in(node: &Node, shard: ShardId, after: Option<SessionId>) -> Result<SessionPage> {
+    let call = ListShard { shard, labels: Labels::new(), after, limit: limits::page_size(None)? };
+    node.call(shard, &call).await
+}
+
 async fn list_shard(leader: Arc<ShardLeader>, call: ListShard) -> Result<SessionPage> {
     let read = async {
         let view = leader.shard.view();

@@ -119,6 +119,24 @@ pub async fn is_sound(node: &Node, base: BaseId) -> Result<bool> {
 
 async fn every_family(node: &Arc<Node>, checker: &Checker<'_>) -> Result<()> {
     // Bases go first, so that damage to one is reported under its own name.
+    checker.unless_damaged(format!("shard {BASES_SHARD}"), every_base(node, checker).await)?;
+    let mut families = Vec::new();
+    for shard in node.all_shards().await? {
+        let mut rest = Some(None);
+        while let Some(after) = rest
+            && let Some(page) = checker.unless_damaged(format!("shard {shard}"), listings::list_in(node, shard, after).await)?
+        {
+            families.extend(BTreeSet::from_iter(page.sessions.iter().map(|it| it.session.family)));
+            if families.len() >= TREES_AT_ONCE {
+                checker.families(std::mem::take(&mut families)).await?;
+            }
+            rest = page.next.map(|last| Some(SessionId { number: u64::MAX, ..last }));
+        }
+    }
+    checker.families(families).await
+}
+
+async fn every_base(node: &Node, checker: &Checker<'_>) -> Result<()> {
     let mut bases = Some(ListBases::default());
     while let Some(call) = bases {
         let page = node.call(BASES_SHARD, &call).await?;
@@ -132,14 +150,6 @@ async fn every_family(node: &Arc<Node>, checker: &Checker<'_>) -> Result<()> {
         checker.visits.lock().steps = families.iter().copied().collect();
         checker.families(families).await?;
         steps = page.next.map(|after| ListBuildCache { after: Some(after), ..call });
-    }
-    let mut sessions = Some(ListSessions::default());
-    while let Some(call) = sessions {
-        let page = listings::list(node.clone(), call.clone()).await?;
-        let families = BTreeSet::from_iter(page.sessions.iter().map(|info| info.session.family));
-        checker.families(Vec::from_iter(families)).await?;
-        let past_family = page.next.map(|last| SessionId { number: u64::MAX, ..last });
-        sessions = past_family.map(|after| ListSessions { after: Some(after), ..call });
     }
     Ok(())
 }
@@ -183,6 +193,18 @@ impl<'a> Checker<'a> {
         let reading = Semaphore::new((BATCHES_AT_ONCE * PERMITS_PER_BATCH) as usize);
         let (intact, found, problems, visits) = Default::default();
         Self { node, chunks, reading, intact, found, problems, visits }
+    }
+
+    /// Damage to the ledger's own rows is a problem like any other, and the check goes on without them.
+    fn unless_damaged<T>(&self, at: String, listing: Result<T>) -> Result<Option<T>> {
+        match listing {
+            Err(error) if error.kind == ErrorKind::Corrupt => {
+                let message = format!("it was not checked to its end: {}", error.message);
+                self.problems.lock().add(Problem { at, file: None, message });
+                Ok(None)
+            }
+            listing => listing.map(Some),
+        }
     }
 
     async fn follow_pins(&self) -> Result<()> {
@@ -241,7 +263,9 @@ impl<'a> Checker<'a> {
 
     /// The leader reserves memory to answer, so the check must hold none while it asks.
     async fn list(&self, list: ListNeeds) -> Result<Page> {
-        let Needs { needs, last } = self.node.call(list.family.shard, &list).await?;
+        let answer = self.node.call(list.family.shard, &list).await;
+        let none = Needs { needs: BTreeMap::new(), last: u64::MAX };
+        let Needs { needs, last } = self.unless_damaged(list.family.to_string(), answer)?.unwrap_or(none);
         Ok(Page { list: ListNeeds { last: Some(last), ..list }, needs })
     }
 

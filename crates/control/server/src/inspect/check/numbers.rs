@@ -1,10 +1,9 @@
 //! Finds the bases and sessions in which files share inode numbers, as the builds of 0.6.0 left them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use forklog_core::{BaseId, ErrorKind, Result};
-use forklog_protocol::api::{At, BASES_SHARD, ListBases, ListSessions, Problem, SessionInfo};
+use forklog_protocol::api::{At, BASES_SHARD, ListBases, Problem, SessionInfo};
 use forklog_protocol::api::{Subject, When};
 use forklog_tree::{NumberFaults, Tree};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -25,7 +24,7 @@ struct Search<'a> {
 
 /// Looks at one session and its base, or else at all of both. A cached step counts only if it has a
 /// session, since no build uses one of 0.6.0 again.
-pub async fn problems(node: &Arc<Node>, only: Option<SessionInfo>) -> Result<Vec<Problem>> {
+pub async fn problems(node: &Node, only: Option<SessionInfo>) -> Result<Vec<Problem>> {
     let mut search = Search { node, suspects_sessions: BTreeMap::new(), problems: Vec::new() };
     if let Some(session) = only {
         return search.sessions(vec![session]).await.map(|()| search.problems);
@@ -37,12 +36,14 @@ pub async fn problems(node: &Arc<Node>, only: Option<SessionInfo>) -> Result<Vec
         search.bases(page.bases.iter().map(|it| it.base).collect()).await?;
         bases = page.next.map(|after| ListBases { after: Some(after), ..call });
     }
-    let mut sessions = Some(ListSessions::default());
-    while let Some(call) = sessions.take_if(|_| search.problems.len() <= PROBLEMS_MAX)
-        && let Some(page) = if_readable(listings::list(node.clone(), call.clone()).await)?
-    {
-        search.sessions(page.sessions).await?;
-        sessions = page.next.map(|after| ListSessions { after: Some(after), ..call });
+    for shard in node.all_shards().await? {
+        let mut rest = Some(None);
+        while let Some(after) = rest.filter(|_| search.problems.len() <= PROBLEMS_MAX)
+            && let Some(page) = if_readable(listings::list_in(node, shard, after).await)?
+        {
+            search.sessions(page.sessions).await?;
+            rest = page.next.map(Some);
+        }
     }
     Ok(search.problems)
 }

@@ -59,7 +59,11 @@ pub async fn problems(node: &Node, shards: Vec<ShardId>, with_packs: bool) -> Re
         opens => opens.map(|()| Vec::new())?,
     };
     let audit = |shard| async move {
-        node.call(shard, &AuditLog { shard, with_packs }).await.map(|damage| (shard, damage))
+        match node.call(shard, &AuditLog { shard, with_packs }).await {
+            // This is the answer of a shard that damage keeps closed.
+            Err(damage) if damage.kind == ErrorKind::Corrupt => Ok((shard, Some(damage))),
+            answer => answer.map(|damage| (shard, damage)),
+        }
     };
     let mut audits = stream::iter(shards).map(audit).buffered(LOGS_AT_ONCE);
     while let Some((shard, damage)) = audits.try_next().await? {
