@@ -301,6 +301,11 @@ impl Workspace {
         self.shared.failure.wait().await.clone()
     }
 
+    /// If it has no name, it may be about to go, however long it has lasted.
+    pub fn note_closed(&self, ino: u64) {
+        self.shared.lasting_orphans.lock().retain(|it| *it != Ino(ino));
+    }
+
     /// The kernel no longer knows `ino`, so it can go if it has no name.
     pub fn forget(&self, ino: u64) {
         let ino = Ino(ino);

@@ -65,6 +65,7 @@ impl Connection {
     }
 
     pub fn release(&self, header: InHeader, mut args: Args<'_>) -> Answer {
+        self.workspace().inspect(|files| files.note_closed(ino_of(header.node)));
         let OpenFiles(counts) = &mut *self.open_files.lock();
         if may_be_mapped(args.take::<abi::ReleaseIn>()?.flags) {
             match counts.remove(&header.node) {
