@@ -8,8 +8,8 @@
 
 **Fix.** GNU tar is asked for capabilities and `user` xattrs. With another tar, an archive that has such headers is refused.
 
-**What is left.** Other xattrs, such as access lists, are [still dropped](add-drops-access-lists.md).
+**What followed.** That left other xattrs, such as access lists, and [was replaced](add-drops-access-lists.md).
 
-**Test.** `test_add_keeps_an_archives_xattrs_or_refuses` in `scenarios/builds/test_like_buildkit.py`.
+**Test.** `test_add_keeps_an_archives_xattrs_with_any_tar` in `scenarios/builds/test_like_buildkit.py`.
 
 **Cost.** With busybox's tar the archive is read once more, and the image needs `grep`.

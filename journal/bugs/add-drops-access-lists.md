@@ -1,11 +1,15 @@
-# `ADD` drops an archive's access lists
+# `ADD` gave whatever the image's `tar` made of an archive
 
-**Found by** the fix of [its other xattrs](add-archive-drops-capabilities.md), which left it. It is open.
+**Found by** the fix of [an archive's capabilities](add-archive-drops-capabilities.md), which left two faults, and the independent test of operators' tools, which found a third.
 
-**How it shows.** A member of an archive has `system.posix_acl_access`. The build succeeds, and the file has no xattr, although a workspace can hold that one.
+**How it showed.** Each build succeeded. A member's access list was gone. Under busybox's `tar`, every directory had the build's time. An unlisted directory below a set-group-id one had the mode 2300, which shut everyone out.
 
-**Cause.** GNU tar is asked only for capabilities and `user` xattrs.
+**Cause.** The archive was unpacked in a container, so the result depended on that image's `tar` and on the rights of a step. Unlisted directories were told by a mode that a umask gave them, and `mkdir` adds the set-group-id bit to that.
 
-**Not tried.** Asking it for the others too, and refusing an archive whose xattrs a step may not set.
+**Fix.** The server reads the archive itself, with the reader that it has for images' layers, and puts each member straight into the step's tree. Only decompressing is left to a container, so a plain archive needs no host and no program. The rules are those of Docker's `Unpack`: the destination is the root for every symlink, a directory replaces a symlink of its name, and an unlisted directory is root's.
 
-**Test.** `test_add_keeps_an_archives_access_list` in `scenarios/builds/test_unfaithful_results.py` is an expected failure.
+**What was rejected.** More flags for GNU tar, and a `touch` of each directory after busybox's. That would have been a third list of cases. Decompressing in the server would have added two decoders, and taken a caller's bomb out of the container's quota.
+
+**Test.** The tests of `ADD` in `scenarios/builds/test_unfaithful_results.py`.
+
+**Cost.** A member that would make a file of an existing directory is still refused, where Docker removes the directory. An archive's `bin/` now replaces a symlink `/bin`, as under Docker, where it used to go through it. Every cached step is taken once more.

@@ -15,7 +15,7 @@
 
 **What was rejected.** Renumbering in a mount, as for format 1. One inode does not show that it is a duplicate, two forks would number by their order of access, and an `--image` cannot save.
 
-**What is left.** Sessions of an older base keep its duplicates, since a stored position never changes. `check` does not name a session that gained a duplicate under 0.6.0 from a base that has none.
+**What is left.** Sessions of an older base keep its duplicates, since a stored position never changes. A session could also [gain one from a base that has none](check-misses-sessions-shared-numbers.md).
 
 **Tests.** `scenarios/builds/test_inode_numbers.py` goes through every instruction, a fork, a merge, a commit and a later `FROM`. `crates/cli/tests/old_stores/built.rs` opens a store that 0.6.0 wrote.
 

@@ -8,7 +8,7 @@
 
 **Fix.** After its last step a build answers the calls that wait, and gives its name only once a new one has come. That call stays to hear the outcome.
 
-**What is left.** The caller still hears `denied` if its token expires just then, and that answer is lost or the commit takes over 5 s.
+**What followed.** A token that expired just then [still gave `denied`](named-build-hears-denied.md).
 
 **Test.** `test_a_build_gives_no_name_until_its_caller_is_heard_again` in `scenarios/builds/test_names.py`.
 

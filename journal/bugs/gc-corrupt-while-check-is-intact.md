@@ -1,4 +1,4 @@
-# `gc` ends with `corrupt` while `check` names nothing (open)
+# `gc` ended with `corrupt` while `check` named nothing
 
 **Found by** the independent test of operators' tools.
 
@@ -6,6 +6,10 @@
 
 **Cause.** By reading, the committed base pins the session's family, which pins the old base by its root. The collector must walk that root to know what to keep. `check` follows only what a base or a position needs.
 
-**Fix.** None was tried. `check` could follow those pins, but would then name a sound base as the one to delete. The pin should be narrowed to what the committed base uses, which is [the open work on pins across shards](imports-from-commit-keep-deleted-bases.md).
+**Fix.** A pass over a deleted base that meets damage keeps all of that base, and succeeds. Its owner has done all that can be done, and whatever needs the damaged part is named by `check`. The loss of each pin brings another pass, and the last frees it.
 
-**Test.** `test_gc_fails_only_for_what_check_names` in `scenarios/stores/test_committed_bases.py` is expected to fail.
+**What was rejected.** `check` could follow those pins, but would then name a sound base as the one to delete.
+
+**Test.** `test_gc_fails_only_for_what_check_names` in `scenarios/stores/test_committed_bases.py`.
+
+**Cost.** None, since the failed pass freed nothing either.

@@ -14,4 +14,4 @@
 
 **Cost.** Such a repeat costs an import, and what it uploads is collected later. It is `key_reused` if the releases would rewrite a file differently, as may be so with `--refresh-git-index`. That was not tested.
 
-**What is left.** A pull under a new name [can still give a base that 0.4 had repaired](pull-undoes-repair.md). No fix was tried, and `test_a_pull_under_another_name_keeps_an_old_repair` in `scenarios/transfers/test_repaired_pulls.py` is expected to fail.
+A pull under a new name had [a like fault](pull-undoes-repair.md#a-pull-under-a-new-name).

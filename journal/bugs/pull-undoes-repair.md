@@ -20,8 +20,16 @@
 
 **Fix.** A base does not say that it was a repair, and an import can claim any layers, so the name's holder is not trusted. Instead a pull that would move a name back from a later base with the same layers first checks its own base. If that is damaged, the pull stores the image afresh, and the new base gets the key.
 
-**What is left.** Until then, a pull under a name that no repair has still gives the damaged base.
-
 **Test.** `scenarios/transfers/test_repaired_pulls.py`, in which an import stands in for the old repair. The tester's case, with the real 9e01e68, passes too.
 
 **Cost.** Such a pull reads the whole base once, also when a name goes back from a base with refreshed git indexes to the plain one.
+
+## A pull under a new name
+
+That left a pull under a name that no repair has, which still gave the damaged base.
+
+**Fix.** One rule replaces the comparison of layers: a pull that would give a further name to a base that was stored already first checks that base, and stores the image afresh if it is damaged. Such pulls of one image take turns, so of many under one name only the first reads it.
+
+**Test.** `test_a_pull_under_another_name_keeps_an_old_repair`, in the same file.
+
+**Cost.** A new name for a stored image, or a tag that moves back, reads the whole base once.

@@ -8,7 +8,7 @@
 
 **Fix.** A build that has used the cache reads the last needed byte of each pack of its result from the store, as an import does. If one is missing it starts again with no cache, which replaces the steps. If one is missing then too, as when the image is damaged, the build is `corrupt`.
 
-**What is left.** A pack whose bytes have changed [passes](rebuild-uses-changed-pack.md), and only `check` finds it. `--no-cache` mends that.
+**What followed.** A pack whose bytes had changed [still passed](rebuild-uses-changed-pack.md).
 
 **Test.** `test_a_cached_step_that_has_lost_a_pack_is_taken_again` in `scenarios/builds/test_troubles.py`.
 

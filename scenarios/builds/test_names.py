@@ -9,7 +9,7 @@ import forklog
 from harness import PATIENCE, Cluster, Result, Scene, eventually
 from harness.loads import tar_of
 from harness.paced_registry import PacedRegistry
-from harness.proxies import Reply, Request
+from harness.proxies import Request
 
 from .tools import GATE, build, context, follow, request, stored, waiting_step
 
@@ -127,7 +127,9 @@ def test_builds_that_race_for_one_name_all_succeed(scene: Scene) -> None:
 
 
 @pytest.mark.parametrize("caller", ["command", "python"])
-def test_a_build_that_gives_its_name_is_never_denied(scene: Scene, caller: str) -> None:
+def test_a_build_that_gives_its_name_is_never_denied(
+    scene: Scene, caller: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
     """The caller's token is refused from the moment in which the name is being stored."""
     (cluster, proxy), file = scene.up_behind_proxy(), scene.directory / "own-token"
     file.write_text(cluster.admin_token)
@@ -143,7 +145,8 @@ def test_a_build_that_gives_its_name_is_never_denied(scene: Scene, caller: str) 
         done = build(cluster, directory, f"--token-file={file}", name="a-rare-name")
         assert done.kind == "unavailable" and "may have given" in done.out, done
     else:
-        client = cluster.client(token_file=file)
+        monkeypatch.setenv("FORKLOG_TOKEN_FILE", str(file))
+        client = cluster.client()
         with client, pytest.raises(forklog.Unavailable, match="may have given"):
             client.build(directory, name="a-rare-name")
     may_commit.set()

@@ -120,7 +120,8 @@ def test_a_shard_that_has_lost_its_checkpoint_hides_no_other_damage(scene: Scene
         cluster.call("fork", session, "-n", 300)
         cluster.call("gc")
     bucket.delete(packs_of(bucket, harmed)[0])
-    assert (packs := {key: bucket.get(key) for key in bucket.keys("c/packs/1/0/")})
+    packs = {key: bucket.get(key) for key in bucket.keys("c/packs/1/0/")}
+    assert packs
     for key, pack in packs.items():
         bucket.delete(key)
         cluster.run("--timeout=10", "cluster", "restart", "server-0")

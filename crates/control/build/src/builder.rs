@@ -468,7 +468,9 @@ impl<'a> Builder<'a> {
             };
             use ErrorKind::{Fenced, Held, Interrupted, Invalid, Unavailable};
             // Damaged data interrupts a command, and would do so in every try.
-            if let (Interrupted, Some(parent), true) = (error.kind, parent, self.has_used_cache.load(Relaxed)) {
+            if let (Interrupted, Some(parent), true) =
+                (error.kind, parent, self.has_used_cache.load(Relaxed))
+            {
                 self.bases.check_steps(parent, None).await?;
             }
             match error.kind {

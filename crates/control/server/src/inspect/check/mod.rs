@@ -124,7 +124,10 @@ async fn every_family(node: &Arc<Node>, checker: &Checker<'_>) -> Result<()> {
     for shard in node.all_shards().await? {
         let mut rest = Some(None);
         while let Some(after) = rest
-            && let Some(page) = checker.unless_damaged(format!("shard {shard}"), listings::list_in(node, shard, after).await)?
+            && let Some(page) = checker.unless_damaged(
+                format!("shard {shard}"),
+                listings::list_in(node, shard, after).await,
+            )?
         {
             families.extend(BTreeSet::from_iter(page.sessions.iter().map(|it| it.session.family)));
             if families.len() >= TREES_AT_ONCE {
@@ -265,7 +268,8 @@ impl<'a> Checker<'a> {
     async fn list(&self, list: ListNeeds) -> Result<Page> {
         let answer = self.node.call(list.family.shard, &list).await;
         let none = Needs { needs: BTreeMap::new(), last: u64::MAX };
-        let Needs { needs, last } = self.unless_damaged(list.family.to_string(), answer)?.unwrap_or(none);
+        let Needs { needs, last } =
+            self.unless_damaged(list.family.to_string(), answer)?.unwrap_or(none);
         Ok(Page { list: ListNeeds { last: Some(last), ..list }, needs })
     }
 
