@@ -150,4 +150,5 @@ def test_a_build_that_gives_its_name_is_never_denied(
         with client, pytest.raises(forklog.Unavailable, match="may have given"):
             client.build(directory, name="a-rare-name")
     may_commit.set()
+    file.write_text(cluster.admin_token)
     assert "a-rare-name" in stored(cluster)["bases"]
