@@ -4,14 +4,11 @@ import os
 import threading
 from pathlib import Path
 
-from harness import PATIENCE, TRIGGER, Request, Result, Scene, eventually, known_issue, promise
+import pytest
+
+from harness import PATIENCE, TRIGGER, Request, Result, Scene, eventually, promise
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A `drain --wait` that is still waiting drains its host again after an `--undo` or a"
-    " restart.",
-)
 def test_a_waiting_drain_does_not_undo_an_undo(scene: Scene) -> None:
     cluster = scene.up()
     mount = cluster.resume()
@@ -27,11 +24,6 @@ def test_a_waiting_drain_does_not_undo_an_undo(scene: Scene) -> None:
     promise(is_ready())
 
 
-@known_issue(
-    harm="wrong answer",
-    text="`drain --pause` exits 0 and names no lease, although its host was killed and restarted"
-    " before a session's writes were saved.",
-)
 def test_a_drain_tells_of_writes_that_it_could_not_save(scene: Scene) -> None:
     cluster, store = scene.up_behind_proxy()
     mount, is_saving, may_save = cluster.resume(), threading.Event(), threading.Event()
@@ -58,11 +50,6 @@ def test_a_drain_tells_of_writes_that_it_could_not_save(scene: Scene) -> None:
     promise(is_saved or told.code != 0 or mount.lease in told.out + told.err, told)
 
 
-@known_issue(
-    harm="other",
-    text="`drain --pause` gives up at its `--timeout` if some saves wait for their turn, although"
-    " the host's uploads are advancing.",
-)
 def test_a_drain_waits_while_any_save_of_its_host_advances(scene: Scene) -> None:
     cluster, count = scene.up("--host-arg=--gbit-max=0.02"), 24 if TRIGGER else 1
     for child in cluster.call("fork", cluster.create(), f"-n{count}", "--resume")["children"]:
@@ -70,3 +57,22 @@ def test_a_drain_waits_while_any_save_of_its_host_advances(scene: Scene) -> None
     drained = cluster.run("--json", "--timeout=5", "cluster", "drain", "host-0", "--pause")
     assert drained.kind in ("ok", "unavailable"), drained
     promise(drained.kind == "ok", drained)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_waiting_drain_names_only_leases_that_were_lost(scene: Scene, is_killed: bool) -> None:
+    cluster = scene.up()
+    paused, last = cluster.resume(), cluster.resume()
+    link, sent = scene.link(cluster.url), bytearray()
+    link.watch = sent.extend
+    drain = cluster.start(*cluster.through(link.url), "cluster", "drain", "host-0", "--wait")
+    eventually(lambda: sent.count(b"host-0") > 1 and sent.endswith(b"host-0"))
+    cluster.call("pause", paused.lease)
+    if is_killed:
+        cluster.call("cluster", "kill", "host-0")
+        cluster.call("cluster", "restart", "host-0")
+    else:
+        cluster.call("pause", last.lease)
+    told = Result.of(drain)
+    assert (told.code != 0, last.lease in told.err) == (is_killed, is_killed), told
+    assert paused.lease not in told.err

@@ -45,10 +45,6 @@ def test_the_refusal_of_a_waiting_resume_stops_its_late_copy(scene: Scene) -> No
     promise(not cluster.call("show", session)["holder"])
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A late copy of a `drain` drains its host again after an `--undo` and a restart.",
-)
 def test_a_late_drain_spares_a_restarted_host(scene: Scene) -> None:
     cluster = scene.up()
     client, first = recorded_client(cluster)
@@ -61,10 +57,6 @@ def test_a_late_drain_spares_a_restarted_host(scene: Scene) -> None:
     promise(ready.is_success, ready.text)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A late copy of a `quota` puts its limit back after 16 later changes.",
-)
 def test_a_late_quota_undoes_none_of_many_later_ones(scene: Scene) -> None:
     client, first = recorded_client(scene.up())
     last = 20 if TRIGGER else 2

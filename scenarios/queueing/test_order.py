@@ -79,11 +79,6 @@ def test_a_bad_spawn_is_refused_before_it_is_queued(scene: Scene) -> None:
     promise(kinds == ["invalid", "invalid", "not_found"], kinds)
 
 
-@known_issue(
-    harm="other",
-    text="After Ctrl-C or SIGTERM, a command with `--wait` keeps its place in the queue as if it"
-    " had been killed.",
-)
 def test_an_interrupted_command_leaves_the_queue(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=1")
     cluster.resume()

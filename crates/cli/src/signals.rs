@@ -89,6 +89,16 @@ pub fn exit_once_signalled(code: u8) {
     });
 }
 
+/// Ends the process as `signal` would have if it had not been caught.
+pub fn die_of(signal: Signal) -> ! {
+    // SAFETY: the calls take no pointer, and only end the process.
+    unsafe {
+        libc::signal(signal.as_raw(), libc::SIG_DFL);
+        libc::raise(signal.as_raw());
+        libc::_exit(128 + signal.as_raw())
+    }
+}
+
 /// Whether a signal has been sent to this process, even if no thread has taken it yet.
 pub fn is_signalled() -> bool {
     // In this order, one that a thread takes meanwhile is not missed.

@@ -1,12 +1,12 @@
 //! Calls that may outlast the timeout, which bounds waiting and not work that is making progress.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use forklog_core::retry::{FOREVER, retry_while};
-use forklog_core::{Error, ErrorKind, Result, SessionId};
+use forklog_core::{Error, ErrorKind, LeaseId, Result, SessionId};
 use forklog_protocol::api::{
-    ListBases, Merge, MergeMany, Merged, MergedMany, Show, ShowUnsaved, Unsaved,
+    ListBases, Merge, MergeMany, Merged, MergedMany, Pause, Saved, Show, ShowUnsaved, Unsaved,
 };
 use forklog_protocol::{Call, Series};
 use futures::FutureExt;
@@ -111,7 +111,18 @@ impl Client {
     /// For a call that first has the holder of `session` save. It gets the timeout afresh for as
     /// long as the holder keeps uploading its backlog.
     pub async fn call_saving<C: Call>(&self, call: &C, session: SessionId) -> Result<C::Reply> {
-        self.call_advancing(call, &[session], &AtomicBool::new(false)).await
+        self.call_advancing(call, &[session], &AtomicU64::new(0)).await
+    }
+
+    /// Pauses leases of one host. Their uploads take turns, so the progress of any counts for all.
+    pub async fn pause_together(&self, leases: &[LeaseId]) -> Vec<Result<Saved>> {
+        let advances = &AtomicU64::new(0);
+        let pause = |lease: LeaseId| async move {
+            let saved = self.call_advancing(&Pause { lease }, &[lease.session], advances).await;
+            advances.fetch_add(saved.is_ok().into(), Ordering::Relaxed);
+            saved
+        };
+        join_all(leases.iter().copied().map(pause)).await
     }
 
     /// As [`Self::call_saving`]. It also gets the timeout afresh for as long as it goes on reading,
@@ -132,7 +143,7 @@ impl Client {
         sources: &[SessionId],
         session: SessionId,
     ) -> Result<C::Reply> {
-        let has_advanced = AtomicBool::new(false);
+        let advances = AtomicU64::new(0);
         let watch = async {
             let (mut last, mut reads, mut restarts) = (None, 0, 0);
             loop {
@@ -144,12 +155,12 @@ impl Client {
                     let has_read = work.merge_reads > reads && restarts <= MERGE_RESTARTS_MAX;
                     reads = work.merge_reads;
                     let is_merging = (has_moved || has_read) && now.holder.is_none();
-                    has_advanced.fetch_or(is_merging, Ordering::Relaxed);
+                    advances.fetch_add(is_merging.into(), Ordering::Relaxed);
                 }
             }
         };
         tokio::select! {
-            answer = self.call_advancing(call, sources, &has_advanced) => answer,
+            answer = self.call_advancing(call, sources, &advances) => answer,
             never = watch => never,
         }
     }
@@ -158,7 +169,7 @@ impl Client {
         &self,
         call: &C,
         saved: &[SessionId],
-        has_advanced: &AtomicBool,
+        advances: &AtomicU64,
     ) -> Result<C::Reply> {
         let series = self.servers.series(call);
         let answer = async {
@@ -167,7 +178,9 @@ impl Client {
                 answer => return answer,
             };
             let standstill = async {
-                while has_advanced.swap(false, Ordering::Relaxed) {
+                let mut seen = 0;
+                while advances.load(Ordering::Relaxed) > seen {
+                    seen = advances.load(Ordering::Relaxed);
                     sleep(self.timeout).await;
                 }
             };
@@ -199,7 +212,7 @@ impl Client {
                     (backlog_end, has_own_save) = (end_of(&now), true);
                 }
                 let has_sent = now.uploaded_bytes.min(backlog_end) > last.uploaded_bytes;
-                has_advanced.fetch_or(has_sent, Ordering::Relaxed);
+                advances.fetch_add(has_sent.into(), Ordering::Relaxed);
                 last = now;
             }
         };

@@ -1,11 +1,11 @@
 //! `cluster drain`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use forklog_client::Client;
-use forklog_core::{Error, ErrorKind, LeaseId, Result};
-use forklog_protocol::api::DrainHost;
-use futures::future::try_join_all;
+use forklog_core::{EndCause, Error, ErrorCode, ErrorKind, LeaseId, Result};
+use forklog_protocol::api::{DrainHost, Saved, ShowDraining};
+use futures::future::join_all;
 use tokio::time::Instant;
 
 use crate::context::Context;
@@ -30,30 +30,68 @@ pub struct DrainArgs {
 
 impl DrainArgs {
     pub async fn run(self, cx: &Context) -> Result<Report> {
-        let (client, started) = (cx.client()?, Instant::now());
-        let call = DrainHost { host: self.host, draining: !self.undo };
-        loop {
-            let state = client.call(&call).await?;
-            if state.leases.is_empty() || !(self.wait || self.pause) {
-                return Ok(Report::lines(&state, &state.leases));
-            }
-            if started.elapsed() > cx.timeout {
-                let left = state.leases.len();
-                return Err(Error::unavailable(format!("{} still has {left} mounts", state.host))
-                    .with_hint("it keeps draining; wait again, or add --pause"));
-            }
-            if self.pause {
-                try_join_all(state.leases.iter().map(|lease| pause(&client, *lease))).await?;
-            }
-            tokio::time::sleep(POLL).await;
+        let client = cx.client()?;
+        let (host, draining) = (self.host, !self.undo);
+        let mut state = client.call(&DrainHost { host: host.clone(), draining }).await?;
+        if !(self.wait || self.pause) {
+            return Ok(Report::lines(&state, &state.leases));
         }
+        // The first pauses have a timeout of their own, which leaves out saves that advance.
+        let (mut lost, mut waiting_since) = (BTreeSet::new(), None::<Instant>);
+        let emptied = async {
+            loop {
+                if !state.draining {
+                    return Err(Error::unavailable(format!("{host} is no longer draining"))
+                        .with_hint("it has restarted, or its drain was undone"));
+                } else if state.leases.is_empty() {
+                    return Ok(Report::lines(&state, &state.leases));
+                } else if waiting_since.is_some_and(|it| it.elapsed() > cx.timeout) {
+                    let left = state.leases.len();
+                    return Err(Error::unavailable(format!("{host} still has {left} mounts"))
+                        .with_hint("it keeps draining; wait again, or add --pause"));
+                }
+                let mut listed = std::mem::take(&mut state.leases);
+                if self.pause {
+                    note_losses(&listed, client.pause_together(&listed).await, &mut lost)?;
+                    listed.clear();
+                }
+                waiting_since.get_or_insert_with(Instant::now);
+                tokio::time::sleep(POLL).await;
+                state = client.call(&ShowDraining { host: host.clone() }).await?;
+                // A lease leaves the list however it ends, and the refusal of a sync says how.
+                listed.retain(|lease| !state.leases.contains(lease));
+                let answers = join_all(listed.iter().map(|lease| client.sync(*lease))).await;
+                note_losses(&listed, answers, &mut lost)?;
+            }
+        }
+        .await;
+        if lost.is_empty() {
+            return emptied;
+        }
+        let lost = Vec::from_iter(lost.iter().map(LeaseId::to_string)).join(", ");
+        Err(Error::fenced(format!("these leases of {host} ended with no last save: {lost}"))
+            .with_hint("their sessions lack whatever was written after their last syncs"))
     }
 }
 
-/// A lease that was lost meanwhile is off the host just the same.
-async fn pause(client: &Client, lease: LeaseId) -> Result<()> {
-    match client.pause(lease).await {
-        Err(error) if !matches!(error.kind, ErrorKind::Fenced | ErrorKind::NotFound) => Err(error),
-        _ => Ok(()),
+/// Adds each lease that ended with no last save, and at nobody's wish, to `lost`.
+fn note_losses(
+    leases: &[LeaseId],
+    answers: Vec<Result<Saved>>,
+    lost: &mut BTreeSet<LeaseId>,
+) -> Result<()> {
+    let mut outcome = Ok(());
+    for (lease, error) in leases.iter().zip(answers).filter_map(|(it, end)| Some((it, end.err()?)))
+    {
+        match (error.kind, error.cause) {
+            (ErrorKind::Fenced, Some(EndCause::HostLost | EndCause::Failed))
+                if !error.is(ErrorCode::NeverMounted) =>
+            {
+                lost.insert(*lease);
+            }
+            (ErrorKind::Fenced | ErrorKind::NotFound, _) => {}
+            _ => outcome = outcome.and(Err(error)),
+        }
     }
+    outcome
 }

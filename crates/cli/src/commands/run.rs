@@ -37,8 +37,7 @@ impl RunArgs {
         let client = cx.client()?;
         // From here on a signal must not end this process, which would leave the session held.
         let mut signals = Signals::catch_for_command()?;
-        let mount =
-            self.resume.resume(cx, &client, fresh_key(), || signals.caught().is_some()).await?;
+        let mount = self.resume.resume(cx, &client, fresh_key()).await?;
         let run = async {
             let launcher = Launcher::new(locate(&mount)?, &self.flags, cx).await?;
             launcher.run(&self.command, Purpose::Run, &mut signals, reporter).await

@@ -166,8 +166,11 @@ impl Command {
             }
             Self::Resume { resume, ttl, key } => {
                 let resume = ResumeArgs { ttl, ..resume };
-                let resumed =
-                    key.with(async |key| resume.resume(cx, &client, key, || false).await).await?;
+                let call = key.with(async |key| resume.resume(cx, &client, key).await);
+                let resumed = match resume.wait {
+                    true => queue::until_signalled(call).await?,
+                    false => call.await?,
+                };
                 Report::new(&resumed, &resumed.path)
             }
             Self::Renew(mount) => {
@@ -237,14 +240,8 @@ impl MountArg {
 }
 
 impl ResumeArgs {
-    /// `gives_up` ends a `--wait` early, between two attempts.
-    pub async fn resume(
-        &self,
-        cx: &Context,
-        client: &Client,
-        key: String,
-        gives_up: impl Fn() -> bool,
-    ) -> Result<Resumed> {
+    /// A signal that is caught ends a `--wait` early, between two attempts.
+    pub async fn resume(&self, cx: &Context, client: &Client, key: String) -> Result<Resumed> {
         let plain = Client::resume_call(self.session, self.host.as_deref());
         let call = Resume {
             takeover: self.takeover,
@@ -255,7 +252,7 @@ impl ResumeArgs {
             ..plain
         };
         match self.wait {
-            true => queue::resume(cx, client, &call, gives_up).await,
+            true => queue::resume(cx, client, &call).await,
             false => client.call(&call).await,
         }
     }
@@ -300,7 +297,10 @@ impl ForkArgs {
             };
             let mut waiting = Waiting::new(cx);
             let spawned = match wait {
-                true => client.spawn_in_turn(&call, |answer| waiting.goes_on(answer)).await?,
+                true => {
+                    let in_turn = client.spawn_in_turn(&call, |answer| waiting.goes_on(answer));
+                    queue::until_signalled(in_turn).await?
+                }
                 false => client.call_saving(&call, from.session).await?,
             };
             let line = |it: &Resumed| format!("{} {} {}", it.session, it.host, it.path);

@@ -62,6 +62,8 @@ pub enum ErrorCode {
     TooManyCommands,
     /// The session exists, but lacks a label that the `delete` named.
     OtherLabels,
+    /// The lease has ended before anybody was given its mount, so it lost no write.
+    NeverMounted,
 }
 
 /// A call's place in the queue of a full cluster. Nothing has changed yet.

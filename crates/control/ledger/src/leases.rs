@@ -85,7 +85,11 @@ pub async fn fenced_at(from: &impl Reader, lease: LeaseId) -> Result<Error> {
     };
     let saved = position.map(|it| format!(", and its last saved position is {it}"));
     let message = format!("lease {lease} has ended{why}{}", saved.unwrap_or_default());
-    Ok(Error { message, position, cause, ..fenced(lease) })
+    let error = Error { message, position, cause, ..fenced(lease) };
+    Ok(match endings::was_never_mounted(from, lease).await? {
+        true => error.with_code(forklog_core::ErrorCode::NeverMounted),
+        false => error,
+    })
 }
 
 /// The last position saved under a lease that has ended.

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use forklog_core::{Namespace, Result};
+use forklog_core::{Namespace, Result, Timestamp};
 use forklog_log::Txn;
 use serde::{Deserialize, Serialize};
 
+use crate::answers::Answer;
 use crate::layout::{Key, Parts, QUOTA_COUNTER, QUOTAS};
 use crate::{Reader, Row, Writer};
 
 const ROWS_AT_ONCE: usize = 1024;
-const SERIES_KEPT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quota {
@@ -27,7 +27,7 @@ impl Default for Quota {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QuotaRow {
     pub quota: Quota,
-    /// Those of the last calls that changed it, so that a late copy of one cannot undo a later one.
+    /// Those of the last calls that changed it under format 4. Later ones are among the answers.
     pub series: Vec<u64>,
 }
 
@@ -67,13 +67,14 @@ pub async fn change(
     txn: &mut Txn,
     namespace: Namespace,
     series: u64,
+    now: Timestamp,
     change: impl FnOnce(&mut Quota),
 ) -> Result<()> {
     let mut row = txn.row::<QuotaRow>(namespace).await?.unwrap_or_default();
-    if !row.series.contains(&series) {
+    let answer = Answer::of(namespace, series, &["quota"]);
+    if !row.series.contains(&series) && answer.lookup::<()>(txn).await?.is_none() {
         change(&mut row.quota);
-        row.series.insert(0, series);
-        row.series.truncate(SERIES_KEPT);
+        answer.record(txn, &(), now);
         txn.next(QUOTA_COUNTER).await?;
         txn.set(namespace, &row);
     }

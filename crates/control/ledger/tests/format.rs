@@ -211,9 +211,12 @@ async fn the_rows_of_a_quota_are_frozen_and_a_late_copy_leaves_them() -> Result<
     use forklog_ledger::quotas::{self, Quota};
     let shard = Shard::in_memory(ShardId(0)).await;
     let txn = &mut shard.begin(0).await?;
-    for (series, weight) in [(7, 2), (8, 3), (7, 2)] {
+    for (key, row) in frozen_rows("750101 01010501020807") {
+        txn.put(key, row);
+    }
+    for (series, weight) in [(9, 2), (10, 3), (9, 2), (7, 2)] {
         let set = |it: &mut Quota| *it = Quota { leases: Some(5), weight };
-        quotas::change(txn, Namespace(1), series, set).await?;
+        quotas::change(txn, Namespace(1), series, Default::default(), set).await?;
     }
     let rows = txn.scan(Bytes::from_static(b"u")..Bytes::from_static(b"v"), usize::MAX).await?;
     assert_eq!(rows, frozen_rows("750101 01010503020807"));

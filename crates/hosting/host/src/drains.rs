@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 const REMEMBERED_MAX: usize = 1024;
 
 /// The series of the requests that have been carried out, oldest first. The two kinds are apart, so
-/// that the many requests of one `drain --wait` push out none that would end its draining.
+/// that the many requests of a caller that polls push out none that would end its draining.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Drains([VecDeque<u64>; 2]);
 

@@ -193,6 +193,7 @@ impl Host {
         } = shared.hand_overs.lock().clone();
         HostReport {
             name: shared.run.name.clone(),
+            run: shared.run.run,
             ready: self.is_ready(),
             draining: *shared.draining.borrow(),
             hand_overs,
@@ -308,14 +309,14 @@ impl Host {
         }
     }
 
-    fn drain(&self, SetDraining { host, draining, series }: SetDraining) -> Result<Draining> {
+    fn drain(&self, SetDraining { host, run, draining, series }: SetDraining) -> Result<Draining> {
         if host != self.0.run.name {
             return Err(SetDraining::astray(&host, &self.0.run.name));
         }
         // A successor would not hear of a change that is made during the hand-over.
         let _call = self.0.admit()?;
         let mut drains = self.0.drains.lock();
-        if drains.admit(series, draining) {
+        if run == Some(self.0.run.run) && drains.admit(series, draining) {
             self.set_draining(draining);
         }
         // The table also has the leases that are still being mounted.

@@ -18,6 +18,13 @@ pub struct DrainHost {
 }
 call!(DrainHost => Draining, "cluster/drain", Json, Admin);
 
+/// For a caller that waits for a drain. To send the order again would undo an end of the draining.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShowDraining {
+    pub host: String,
+}
+call!(ShowDraining => Draining, "cluster/draining", Binary, Admin);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Draining {
     pub host: String,

@@ -148,6 +148,8 @@ call!(HostStatus => HostReport, "mount/status", Binary, Host);
 pub struct SetDraining {
     /// Another host may have taken this one's address.
     pub host: String,
+    /// The run that is to change, since a restart ends a draining. Any other only reports.
+    pub run: Option<u64>,
     pub draining: bool,
     /// Shared by the copies of one request, of which only the first changes anything.
     pub series: u64,
@@ -164,6 +166,7 @@ impl SetDraining {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HostReport {
     pub name: String,
+    pub run: u64,
     /// Whether a server has answered a heartbeat yet.
     pub ready: bool,
     pub draining: bool,

@@ -133,7 +133,8 @@ async fn set(leader: Arc<ShardLeader>, call: SetQuota, attempt: Attempt) -> Resu
             quota.leases = call.leases.or(quota.leases).filter(|_| !call.unlimited);
             quota.weight = call.weight.unwrap_or(quota.weight);
         };
-        quotas::change(&mut txn, team, attempt.series, change).await.map(|()| team)
+        let now = leader.node.env.now();
+        quotas::change(&mut txn, team, attempt.series, now, change).await.map(|()| team)
     }
     .await;
     let (team, node) = (finish(txn, outcome).await?, &leader.node);

@@ -19,7 +19,7 @@ async fn heartbeats_go_to_one_server_and_get_round_one_that_is_silent_or_cut_off
         assert!(times.windows(2).all(|pair| pair[1] - pair[0] < LEASE_TERM));
     }
     assert_eq!(rig.call(Probe {}).await.unwrap().leases, [grant.lease]);
-    assert!(rig.call(drain(true)).await.unwrap().draining);
+    assert!(rig.drain(true, 1).await.unwrap().draining);
     sleep(MOMENT).await;
     assert!(rig.last_beat().draining);
 }
@@ -196,13 +196,9 @@ async fn shutdown_names_what_it_could_not_save() {
 async fn a_draining_host_gives_back_a_lease_that_was_already_on_its_way() {
     let rig = Rig::start().await;
     let grant = rig.session.acquire();
-    assert!(rig.call(drain(true)).await.unwrap().draining);
+    assert!(rig.drain(true, 1).await.unwrap().draining);
     assert_eq!(kind(rig.mount(&grant).await), ErrorKind::Unavailable);
     assert!(!rig.session.is_held());
-}
-
-fn set_draining(draining: bool, series: u64) -> SetDraining {
-    SetDraining { host: "host-0".into(), draining, series }
 }
 
 #[tokio::test(start_paused = true)]
@@ -212,7 +208,7 @@ async fn a_drain_lists_a_lease_that_is_still_being_mounted() {
     let (mounted, drained) = tokio::join!(rig.mount(&grant), async {
         sleep(MOMENT / 2).await;
         assert!(rig.host.status().mounts.is_empty());
-        rig.call(set_draining(true, 1)).await
+        rig.drain(true, 1).await
     });
     mounted.unwrap();
     assert_eq!(drained.unwrap().leases, [grant.lease]);
@@ -221,16 +217,16 @@ async fn a_drain_lists_a_lease_that_is_still_being_mounted() {
 #[tokio::test(start_paused = true)]
 async fn a_late_undo_ends_no_later_drain_even_after_an_upgrade() {
     let old = Rig::start().await;
-    assert!(!old.call(set_draining(false, 0)).await.unwrap().draining);
+    assert!(!old.drain(false, 0).await.unwrap().draining);
     for poll in 1..5000 {
-        assert!(old.call(set_draining(true, poll)).await.unwrap().draining);
+        assert!(old.drain(true, poll).await.unwrap().draining);
     }
     let (host_state, _standstill) = old.host.hand_over(LEASE_TERM).await.unwrap();
-    assert_eq!(kind(old.call(set_draining(false, 5000)).await), ErrorKind::Unavailable);
-    assert_eq!(kind(old.call(drain(false)).await), ErrorKind::Unavailable);
+    assert_eq!(kind(old.drain(false, 5000).await), ErrorKind::Unavailable);
+    assert_eq!(kind(old.drain(false, 0).await), ErrorKind::Unavailable);
 
     let host_state = HostState::decode(&host_state.encode()).unwrap();
     let new = Rig::inherit(old.session.clone(), Kernel::default(), Some(host_state)).await;
-    assert!(new.call(set_draining(false, 0)).await.unwrap().draining);
-    assert!(!new.call(set_draining(false, 5000)).await.unwrap().draining);
+    assert!(new.drain(false, 0).await.unwrap().draining);
+    assert!(!new.drain(false, 5000).await.unwrap().draining);
 }

@@ -16,6 +16,7 @@ use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
 use forklog_core::memory::MemoryStore;
 use forklog_core::{Env, Error, ErrorKind, LeaseId, Position, Result};
 use forklog_host::{Config, Host, HostState, Limits, Parts, Sandboxes};
+use forklog_protocol::api::Draining;
 use forklog_protocol::node::{
     AfterFlush, Flush, Grant, Heartbeat, HeartbeatReply, HostRun, Mount, Probe, Revoke, ServerList,
     SetDraining,
@@ -231,10 +232,11 @@ impl Rig {
         assert!(self.kernel.mounts.lock().is_empty() && self.host.status().mounts.is_empty());
         assert_eq!(kind(self.mount(grant).await), ErrorKind::Fenced);
     }
-}
 
-fn drain(draining: bool) -> SetDraining {
-    SetDraining { host: "host-0".into(), draining, series: draining.into() }
+    async fn drain(&self, draining: bool, series: u64) -> Result<Draining> {
+        let run = Some(self.host.status().run);
+        self.call(SetDraining { host: "host-0".into(), run, draining, series }).await
+    }
 }
 
 async fn touch(workspace: &Workspace, name: &[u8]) -> FsResult<()> {

@@ -2,32 +2,73 @@
 
 use std::sync::Arc;
 
-use forklog_core::{Error, Result};
+use forklog_core::{Error, Namespace, Result};
+use forklog_ledger::answers::Answer;
 use forklog_ledger::hosts::Name;
-use forklog_ledger::sessions;
-use forklog_protocol::Attempted;
-use forklog_protocol::api::{DrainHost, Draining, ShowUnsaved, Unsaved};
+use forklog_ledger::{finish, sessions};
+use forklog_protocol::api::{BASES_SHARD, DrainHost, Draining, ShowDraining, ShowUnsaved, Unsaved};
 use forklog_protocol::node::{HostStatus, SetDraining};
+use forklog_protocol::{Address, Attempted, call};
+use serde::{Deserialize, Serialize};
 
 use super::heartbeats::may_exist;
+use crate::handlers::NO_FAMILY_LOCK;
 use crate::{Node, Routes, ShardLeader};
 
+/// Gives the run of the host that the first copy of a drain met, which is `run` for that copy. The
+/// ledger keeps it, since a host forgets its requests when it restarts.
+#[derive(Serialize, Deserialize)]
+struct BindDrain {
+    host: String,
+    series: u64,
+    run: u64,
+}
+call!(BindDrain => u64, "server/bind-drain", Binary, Admin);
+
 pub fn register(routes: &mut Routes) {
-    routes.on_any(drain).on_leader(show_unsaved);
+    routes.on_any(drain).on_any(show_draining).on_leader(show_unsaved);
+    routes.on_leader_of(|_, _| Ok(BASES_SHARD), bind_drain);
+}
+
+async fn address_of(node: &Node, host: &str) -> Result<Address> {
+    match node.hosts.address_of(host) {
+        // A server that has not joined the cluster yet hears of no host.
+        Err(_) if may_exist(node, vec![Name::Host(host.to_owned())]).await => {
+            Err(Error::unavailable(format!("host {host} is out of reach")))
+        }
+        known => known,
+    }
 }
 
 async fn drain(node: Arc<Node>, request: Attempted<DrainHost>) -> Result<Draining> {
     let Attempted { call: DrainHost { host, draining }, attempt } = request;
-    let address = match node.hosts.address_of(&host) {
-        Ok(address) => address,
-        // A server that has not joined the cluster yet hears of no host.
-        Err(_) if may_exist(&node, vec![Name::Host(host.clone())]).await => {
-            return Err(Error::unavailable(format!("host {host} is out of reach")));
-        }
-        Err(error) => return Err(error),
-    };
+    let address = address_of(&node, &host).await?;
     let series = attempt.map_or_else(|| node.env.random(), |attempt| attempt.series);
-    node.call_host(&address, &SetDraining { host, draining, series }).await
+    // The host itself is asked, since this server may not have heard of its latest restart.
+    let now = node.call_host(&address, &HostStatus {}).await?;
+    if now.name != host {
+        return Err(SetDraining::astray(&host, &now.name));
+    }
+    let bind = BindDrain { host: now.name, series, run: now.run };
+    let run = Some(node.call(BASES_SHARD, &bind).await?);
+    node.call_host(&address, &SetDraining { host, run, draining, series }).await
+}
+
+async fn show_draining(node: Arc<Node>, ShowDraining { host }: ShowDraining) -> Result<Draining> {
+    let address = address_of(&node, &host).await?;
+    node.call_host(&address, &SetDraining { host, run: None, draining: true, series: 0 }).await
+}
+
+async fn bind_drain(leader: Arc<ShardLeader>, call: BindDrain) -> Result<u64> {
+    let answer = Answer::of(Namespace::ROOT, call.series, &["drain", &call.host]);
+    let mut txn = leader.shard.begin(NO_FAMILY_LOCK).await?;
+    let outcome = answer.lookup(&txn).await.map(|first| {
+        first.unwrap_or_else(|| {
+            answer.record(&mut txn, &call.run, leader.node.env.now());
+            call.run
+        })
+    });
+    finish(txn, outcome).await
 }
 
 async fn show_unsaved(
