@@ -5,7 +5,7 @@ from pathlib import Path
 
 from confinement.test_container_helpers import ANSWERER, ASKER, NEAR, apart  # noqa: F401
 from confinement.test_network_guard import start_beside
-from harness import TRIGGER, Cluster, known_issue, promise
+from harness import TRIGGER, Cluster, Result, promise
 from harness.processes import child_of, listening_shim
 
 SINK = f"""import socket, time
@@ -30,6 +30,25 @@ int main(void) {{
         recv(own, data, sizeof data, MSG_WAITALL);
     }}
 }}"""
+# It tells the sibling the asker's port, and answers the asker after the sibling has sent.
+INTRODUCER = f"""import socket
+asked, told = (socket.socket(type=socket.SOCK_DGRAM) for _ in range(2))
+asked.bind(("{NEAR}", 5353))
+told.bind(("{NEAR}", 5354))
+print(flush=True)
+asker = asked.recvfrom(9)[1]
+told.sendto(asker[1].to_bytes(2, "big"), told.recvfrom(9)[1])
+told.recv(9)
+asked.sendto(b"answer", asker)"""
+SIBLING = f"""#include <arpa/inet.h>
+int main(void) {{
+    struct sockaddr_in to = {{AF_INET, htons(5354), {{inet_addr("{NEAR}")}}}}, asker = to;
+    int own = socket(AF_INET, SOCK_DGRAM, 0);
+    sendto(own, "?", 1, 0, (void *)&to, sizeof to);
+    recv(own, &asker.sin_port, 2, 0);
+    if ({TRIGGER:d}) sendto(own, "sibling", 7, 0, (void *)&asker, sizeof asker);
+    sendto(own, "!", 1, 0, (void *)&to, sizeof to);
+}}"""
 
 
 def compiled(program: str) -> str:
@@ -38,11 +57,6 @@ def compiled(program: str) -> str:
     return f"cc -static -o program {source}"
 
 
-@known_issue(
-    harm="security",
-    text="A container's `slirp4netns` is outside its limits, and takes about 200 KB of the host's"
-    " memory for each connection.",
-)
 def test_connections_take_no_memory_past_the_sessions_limit(apart: Cluster) -> None:  # noqa: F811
     start_beside(apart, FLOOD)
     mount = apart.container(compiled(HOARDER), f"--network=out,{NEAR}", "--memory=32m")
@@ -52,11 +66,6 @@ def test_connections_take_no_memory_past_the_sessions_limit(apart: Cluster) -> N
     promise(kibibytes < 32 << 10, kibibytes)
 
 
-@known_issue(
-    harm="security",
-    text="Each UDP socket that a container has used keeps one of its host's ports for minutes, so"
-    " one lease can leave its neighbours' datagrams unanswered.",
-)
 def test_one_leases_datagrams_leave_ports_for_another(apart: Cluster) -> None:  # noqa: F811
     start_beside(apart, SINK)
     first, second = (apart.container(compiled(ASKER), f"--network=out,{NEAR}") for _ in range(2))
@@ -68,12 +77,17 @@ def test_one_leases_datagrams_leave_ports_for_another(apart: Cluster) -> None:  
     promise(apart.exec(second, "timeout 5 /program").out == "?")
 
 
-@known_issue(
-    harm="security",
-    text="A container with `--network out` that has sent a datagram can get datagrams from any"
-    " address of its own host, and so from a sibling that may reach that address.",
-)
 def test_no_datagram_comes_from_an_unlisted_address_of_the_host(apart: Cluster) -> None:  # noqa: F811
     mount = apart.container(compiled(ASKER), f"--network=out,{NEAR}")
     start_beside(apart, ANSWERER)
     promise(apart.exec(mount, "/program").ok().out == "answer")
+
+
+def test_no_datagram_comes_from_a_sibling_with_the_same_list(apart: Cluster) -> None:  # noqa: F811
+    start_beside(apart, INTRODUCER)
+    first, second = (
+        apart.container(compiled(it), f"--network=out,{NEAR}") for it in (ASKER, SIBLING)
+    )
+    asker = apart.start("exec", first.lease, "/program")
+    apart.exec(second, "/program").ok()
+    promise(Result.of(asker).ok().out == "answer")

@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 from confinement.test_network_guard import start_beside
-from harness import TRIGGER, Scene, known_issue, promise, within
+from harness import TRIGGER, Scene, promise, within
 
 ANSWER = "198.51.100.2"
 RESOLVERS = f"""import select, socket
@@ -22,11 +22,6 @@ while True:
         own.sendto(header + query[12:] + record * is_a, peer)"""
 
 
-@known_issue(
-    harm="other",
-    text="If a machine's resolver moves to another loopback address, its running sandboxes and"
-    " containers resolve no more names.",
-)
 def test_a_sandbox_follows_the_resolver_to_another_loopback_address(scene: Scene) -> None:
     (settings := Path("resolv.conf")).write_text("nameserver 127.0.0.53\n")
     script = """ip link set lo up; mount --bind resolv.conf /etc/resolv.conf

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TRIGGER, Cluster, Mount, Scene, known_issue, promise, within
+from harness import TRIGGER, Cluster, Mount, Scene, promise, within
 from harness.processes import child_of, kill_and_await, listening_shim
 from sessions.test_forward import connect, echoing, is_reset
 
@@ -107,11 +107,6 @@ def test_a_service_on_the_containers_host_name_is_reached(cluster: Cluster) -> N
         promise(not is_reset(connection))
 
 
-@known_issue(
-    harm="crash or hang",
-    text="A forwarded connection whose service does not read takes megabytes of its server's"
-    " socket buffers, so 2,048 of them can pass the server's memory budget.",
-)
 def test_a_stalled_connection_takes_little_of_its_servers_sockets(cluster: Cluster) -> None:
     mount = listening(cluster, "nc -ll -p 80 -e sh -c 'head -c 1; exec sleep 999'")
     with echoing(by_command(cluster, mount, 80)) as connection:

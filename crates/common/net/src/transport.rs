@@ -140,6 +140,7 @@ impl Http {
             .header(HOST, url.authority().map_or("", |it| it.as_str()));
         let request = self.introduce(request, name);
         let (stream, tls) = reach(to, &self.credentials).await?;
+        streams::bound_buffers(&stream).map_err(|error| out_of_reach(to, error))?;
         let answer = match tls {
             None => streams::handshake(stream, request).await,
             Some((tls, server)) => {

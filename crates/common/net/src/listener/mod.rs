@@ -4,7 +4,7 @@ mod membership;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
@@ -27,6 +27,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 pub(crate) use self::membership::MEMBERSHIP_MARK;
+use crate::streams::Carrier;
 use crate::watchdog::{Verdict, Watchdog};
 use crate::{
     CONNECTION_WINDOW_BYTES, Credentials, FRAME_BYTES, STREAM_WINDOW_BYTES, UNREAD_BYTES_MAX,
@@ -216,12 +217,13 @@ async fn greet(
     routes: axum::Router,
     full: Arc<Notify>,
 ) {
-    let Some(credentials) = tls else { return converse(stream, routes, &full).await };
+    let carrier = Some(Carrier(stream.as_raw_fd()));
+    let Some(credentials) = tls else { return converse(stream, carrier, routes, &full).await };
     let Some(config) = credentials.current().server_tls.clone() else {
         return tracing::warn!("refused a connection: this node's certificate is gone");
     };
     match timeout(HANDSHAKE_TIMEOUT, TlsAcceptor::from(config).accept(stream)).await {
-        Ok(Ok(stream)) => converse(stream, routes, &full).await,
+        Ok(Ok(stream)) => converse(stream, carrier, routes, &full).await,
         Ok(Err(error)) => tracing::debug!(%error, "TLS handshake failed"),
         Err(_) => tracing::debug!("TLS handshake timed out"),
     }
@@ -229,6 +231,7 @@ async fn greet(
 
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    carrier: Option<Carrier>,
     routes: axum::Router,
     full: &Notify,
 ) {
@@ -244,7 +247,10 @@ async fn converse(
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES + UNREAD_BYTES_MAX)
         .max_frame_size(FRAME_BYTES);
     let (routes, watchdog) = (TowerToHyperService::new(routes), Watchdog::default());
-    let service = service_fn(|request: hyper::Request<Incoming>| {
+    let service = service_fn(|mut request: hyper::Request<Incoming>| {
+        if let Some(carrier) = carrier {
+            request.extensions_mut().insert(carrier);
+        }
         let call = watchdog.begin_call();
         let reply = routes.call(request.map(|body| call.watch_request(Body::new(body))));
         async move { reply.await.map(|reply| reply.map(|body| call.watch_reply(body))) }

@@ -28,7 +28,7 @@ fn routes() -> axum::Router {
 fn connect() -> (DuplexStream, JoinHandle<u64>) {
     let ((ours, theirs), opened) = (duplex(64 << 10), Instant::now());
     let served = tokio::spawn(async move {
-        converse(theirs, routes(), &Notify::new()).await;
+        converse(theirs, None, routes(), &Notify::new()).await;
         opened.elapsed().as_secs()
     });
     (ours, served)

@@ -8,4 +8,4 @@ mod websocket;
 
 pub use tcp::{callers_tcp_stream, tcp_stream};
 pub use websocket::StreamRequest;
-pub(crate) use websocket::{Handshake, handshake};
+pub(crate) use websocket::{Carrier, Handshake, bound_buffers, handshake};

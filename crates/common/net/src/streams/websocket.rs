@@ -6,6 +6,8 @@
 //! deliver. So heartbeats stop there, and are pongs, which get no answer.
 
 use std::fmt::Display;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, RawFd};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +40,8 @@ use crate::Refusal;
 
 /// Every open stream has this much, and a busy one grows it to a whole piece.
 const READ_BUFFER_BYTES: usize = 16 << 10;
+/// The kernel doubles it. Left alone, it would give a stream whose reader has stopped several mebibytes.
+const SOCKET_BUFFER_BYTES: usize = 96 << 10;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 /// They are counted one by one, so that a reader which has itself stood still misses only one.
 const MISSED_HEARTBEATS_MAX: u32 = 6;
@@ -45,19 +49,31 @@ const VERSION: &str = "13";
 
 type Socket = WebSocketStream<TokioIo<Upgraded>>;
 
+/// The socket on which a request came.
+#[derive(Clone, Copy)]
+pub struct Carrier(pub RawFd);
+
+pub fn bound_buffers(socket: impl AsFd) -> io::Result<()> {
+    let socket = socket2::SockRef::from(&socket);
+    socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+    socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)
+}
+
 /// A request that asks for a stream.
 pub struct StreamRequest {
     upgrade: OnUpgrade,
     accept_key: String,
+    carrier: Option<Carrier>,
 }
 
 impl StreamRequest {
     pub fn of(request: &mut Request<Body>) -> Result<Self> {
         let (upgrade, headers) = (request.extensions_mut().remove(), request.headers());
+        let carrier = request.extensions().get().copied();
         let is_known = headers.get(SEC_WEBSOCKET_VERSION).is_some_and(|it| it == VERSION);
         match upgrade.zip(headers.get(SEC_WEBSOCKET_KEY)).filter(|_| is_known) {
             Some((upgrade, key)) => {
-                Ok(Self { upgrade, accept_key: derive_accept_key(key.as_bytes()) })
+                Ok(Self { upgrade, accept_key: derive_accept_key(key.as_bytes()), carrier })
             }
             None => Err(Error::invalid("this path takes a WebSocket, over HTTP/1.1")),
         }
@@ -70,6 +86,10 @@ impl StreamRequest {
     {
         tokio::spawn(async move {
             if let Ok(connection) = self.upgrade.await {
+                if let Some(Carrier(socket)) = self.carrier {
+                    // SAFETY: the upgraded connection owns that socket.
+                    let _ = bound_buffers(unsafe { BorrowedFd::borrow_raw(socket) });
+                }
                 serve(stream_of(connection, Role::Server).await).await;
             }
         });

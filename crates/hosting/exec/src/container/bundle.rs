@@ -83,7 +83,7 @@ pub async fn prepare(
         if must_keep_tmp {
             binds.push(keep_tmp(root)?);
         }
-        let network = ContainerNetwork::open(&limits.network, NETWORK.as_ref())?;
+        let network = ContainerNetwork::open(&limits.network, limits.memory, NETWORK.as_ref())?;
         let plan = Plan {
             cgroup,
             root,

@@ -4,15 +4,16 @@
 use std::ffi::{CStr, OsStr};
 use std::fs::{self, File};
 use std::io::{self, PipeWriter};
+use std::net::IpAddr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-use forklog_protocol::api::Network;
+use forklog_protocol::api::{Memory, Network};
 use ipnet::Ipv4Net;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::mount::{UnmountFlags, mount_bind, unmount};
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, getrlimit, pidfd_open, prlimit};
 use rustix::thread::{UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
 use super::reach::{Reach, is_metadata};
@@ -35,7 +36,7 @@ pub struct ContainerNetwork {
 impl ContainerNetwork {
     /// Makes a namespace that reaches `network`, and mounts it at `path` in place of any earlier one.
     /// `None` if it would reach nothing. Blocks.
-    pub fn open(network: &Network, path: &Path) -> io::Result<Option<Self>> {
+    pub fn open(network: &Network, memory: Memory, path: &Path) -> io::Result<Option<Self>> {
         if *network == Network::None {
             return Ok(None);
         }
@@ -49,6 +50,7 @@ impl ContainerNetwork {
             become_guarded()?;
             start_helper(&target, lifeline).map_err(io::Error::other)
         })?;
+        limit_sockets(helper, memory)?;
         filter::attach(helper, &reach)?;
         let arrivals =
             (!reach.is_open()).then(|| filter_arrivals(path, &reach.allowed)).transpose()?;
@@ -84,10 +86,20 @@ impl ContainerNetwork {
             return Ok(resolver_settings(&machines).unwrap_or(machines));
         }
         Ok(match reach.allowed.iter().any(|it| it.contains(&RESOLVER)) {
-            true => through_helper(&machines, |line| name_server_in(line).is_some()),
+            true => through_helper(&machines, |line| name_server_in::<IpAddr>(line).is_some()),
             false => String::new(),
         })
     }
+}
+
+/// The helper is outside the container's cgroup, so its buffers are held to the same `memory` by count.
+fn limit_sockets(helper: Pid, memory: Memory) -> io::Result<()> {
+    /// These are libslirp's `TCP_SNDSPACE` and `TCP_RCVSPACE`.
+    const BYTES_PER_SOCKET: u64 = 256 << 10;
+    let inherited = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let most = Some(inherited.min(memory.bytes / BYTES_PER_SOCKET));
+    prlimit(Some(helper), Resource::Nofile, Rlimit { current: most, maximum: most })?;
+    Ok(())
 }
 
 fn make_namespace(path: &Path) -> io::Result<Routes> {

@@ -6,12 +6,12 @@ use std::net::IpAddr;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::sync::mpsc;
 
-use forklog_init::egress::{self, Exception};
+use forklog_init::egress::{self, DNS_PORT, Exception, Guard, name_server_in};
 use forklog_protocol::api::Network;
 use ipnet::Ipv4Net;
 
+use super::RESOLVER_SETTINGS;
 use super::reach::{METADATA, NEVER};
-use super::{RESOLVER_SETTINGS, name_server_in};
 
 /// Opens the port of the machine's resolver, closes what no list may open, and then opens the machine's
 /// addresses that `network` names.
@@ -33,7 +33,7 @@ fn exceptions_with(resolver_settings: &str, network: &Network) -> String {
     let closed = NEVER.into_iter().chain(METADATA).map(exception(false, 0));
     let listed = if let Network::Only(list) = network { &list[..] } else { &[] };
     let named = listed.iter().copied().filter(|it| it.prefix_len() > 0).map(exception(true, 0));
-    resolvers.map(exception(true, 53)).chain(closed).chain(named).collect()
+    resolvers.map(exception(true, DNS_PORT)).chain(closed).chain(named).collect()
 }
 
 /// From now on, this thread and whatever it starts can connect only while a guard answers.
@@ -52,7 +52,7 @@ pub fn start(network: &Network) -> io::Result<impl FnOnce() -> io::Result<()> + 
     let (exceptions, (give, take)) = (exceptions(network), mpsc::channel::<OwnedFd>());
     std::thread::Builder::new().name("network-guard".into()).spawn(move || {
         if let Ok(calls) = take.recv() {
-            egress::guard(calls.as_raw_fd(), exceptions.as_bytes(), [-1; 2], None);
+            Guard::new(calls.as_raw_fd(), exceptions.as_bytes()).answer([-1; 2], None);
         }
     })?;
     Ok(move || give.send(hold_calls()?).map_err(io::Error::other))

@@ -21,6 +21,7 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 pub use container::{ContainerNetwork, in_new_thread};
+use forklog_init::egress::name_server_in;
 use ipnet::Ipv4Net;
 use nix::sys::signal::SigSet;
 use reach::{METADATA, is_metadata};
@@ -111,11 +112,6 @@ pub fn resolver_settings(machines: &str) -> Option<String> {
 fn through_helper(machines: &str, is_replaced: impl Fn(&str) -> bool) -> String {
     let rest = Vec::from_iter(machines.lines().filter(|line| !is_replaced(line)));
     format!("nameserver {RESOLVER}\n{}\n", rest.join("\n"))
-}
-
-fn name_server_in(line: &str) -> Option<IpAddr> {
-    let mut words = line.split_whitespace();
-    words.next().filter(|it| *it == "nameserver").and(words.next())?.parse().ok()
 }
 
 #[cfg(test)]

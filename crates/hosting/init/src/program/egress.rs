@@ -7,22 +7,40 @@
 //! The guard relies neither on the helper's refusals nor on a command's routes, since a socket that is
 //! bound to the interface passes both.
 
+use core::net::Ipv4Addr;
+
 use super::confinement::{ALLOW, IF_EQUAL, LOAD, NUMBER_AT, argument, jump, step};
 use super::confinement::{FLAG_SPEC_ALLOW, RETURN};
+use super::datagrams::Ports;
 use super::sys::{self, Fd, HeldCall, Polled, Result};
 
 const AF_INET: u8 = 2;
 /// libslirp frees a packet twice if `connect` fails at once with `ECONNREFUSED`, so refusals use this.
 const EHOSTUNREACH: sys::Errno = 113;
 const EXCEPTION_BYTES: usize = 21;
+pub const DNS_PORT: u16 = 53;
 
 /// Destinations whose route does not matter. The first exception that covers one decides, and a port of
 /// 0 stands for every port.
+#[derive(Clone)]
 pub struct Exception {
     pub is_allowed: bool,
     pub first: u32,
     pub last: u32,
     pub port: u16,
+}
+
+impl Exception {
+    pub(super) fn all(texts: &[u8]) -> impl Iterator<Item = Self> + Clone {
+        let digit = |it: &u8| char::from(*it).to_digit(16).unwrap_or(0);
+        let value = move |part: &[u8]| part.iter().fold(0, |sum, it| sum << 4 | digit(it));
+        texts.as_chunks::<EXCEPTION_BYTES>().0.iter().map(move |text| Self {
+            first: value(&text[..8]),
+            last: value(&text[8..16]),
+            port: value(&text[16..20]) as u16,
+            is_allowed: value(&text[20..]) == 1,
+        })
+    }
 }
 
 /// A guard takes these texts one after another, since that fits in a program's argument.
@@ -33,7 +51,7 @@ impl core::fmt::Display for Exception {
     }
 }
 
-/// Holds those calls of this thread, and of whatever it starts. Returns the descriptor for [`guard`].
+/// Holds those calls of this thread, and of whatever it starts. Returns the descriptor for a [`Guard`].
 pub fn hold_calls() -> Result<Fd> {
     const HOLD: u32 = 0x7fc0_0000;
     const FLAG_NEW_LISTENER: usize = 8;
@@ -41,7 +59,10 @@ pub fn hold_calls() -> Result<Fd> {
     let [connect, sendto] = if cfg!(target_arch = "x86_64") { [42, 44] } else { [203, 206] };
     let filter = [
         step(LOAD, NUMBER_AT),
-        jump(IF_EQUAL, connect, 3, 0),
+        jump(IF_EQUAL, connect, 0, 2),
+        // A sandbox's guard is under this filter too, and must be able to take a socket's port away.
+        argument(2, 0),
+        jump(IF_EQUAL, sys::NO_ADDRESS_BYTES, 4, 3),
         jump(IF_EQUAL, sendto, 0, 3),
         // A stream's data goes with an address of no length.
         argument(5, 0),
@@ -53,48 +74,78 @@ pub fn hold_calls() -> Result<Fd> {
     sys::add_call_filter(&filter, FLAG_NEW_LISTENER | FLAG_SPEC_ALLOW)
 }
 
-/// Answers the held `calls` until one of `ends` is ready, no call has come for so many `milliseconds`,
-/// or none can come any more. With a time given, it answers one call at most.
-pub fn guard(calls: Fd, exceptions: &[u8], ends: [Fd; 2], milliseconds: Option<u32>) {
-    loop {
-        let mut polled = [calls, ends[0], ends[1]].map(Polled::readable);
-        sys::poll(&mut polled, milliseconds);
-        if !polled[0].has_input() || polled[1].is_ready() || polled[2].is_ready() {
-            return;
-        }
-        // The caller may have been killed meanwhile.
-        if let Ok(call) = sys::take_held_call(calls) {
-            let errno = if is_allowed(&call, exceptions) == Ok(true) { 0 } else { EHOSTUNREACH };
-            sys::release_held_call(calls, &call, errno);
-        }
-        if milliseconds.is_some() {
-            return;
-        }
-    }
+pub struct Guard<'a> {
+    calls: Fd,
+    exceptions: &'a [u8],
+    ports: Ports,
 }
 
-/// The helper has one thread and is trusted, so the address does not change after it is read.
-fn is_allowed(call: &HeldCall, exceptions: &[u8]) -> Result<bool> {
-    let mut name = [0; 8];
-    let place = call.arguments[if call.is_sendto() { 4 } else { 1 }];
-    sys::read_memory(call.thread, place, &mut name)?;
-    let [family, _, high, low, address @ ..] = name;
-    if family != AF_INET {
-        return Ok(false);
+impl<'a> Guard<'a> {
+    pub fn new(calls: Fd, exceptions: &'a [u8]) -> Self {
+        Self { calls, exceptions, ports: Ports::new() }
     }
-    let port = u16::from_be_bytes([high, low]);
-    exception_for(address, port, exceptions).map_or_else(|| leads_away(address), Ok)
+
+    /// Answers the held calls until one of `ends` is ready, no call has come for so many `milliseconds`,
+    /// or none can come any more. With a time given, it answers one call at most.
+    pub fn answer(&mut self, ends: [Fd; 2], milliseconds: Option<u32>) {
+        loop {
+            let mut polled = [self.calls, ends[0], ends[1]].map(Polled::readable);
+            sys::poll(&mut polled, milliseconds);
+            if !polled[0].has_input() || polled[1].is_ready() || polled[2].is_ready() {
+                return;
+            }
+            // The caller may have been killed meanwhile.
+            if let Ok(call) = sys::take_held_call(self.calls) {
+                let errno = if self.lets_through(&call) == Ok(true) { 0 } else { EHOSTUNREACH };
+                sys::release_held_call(self.calls, &call, errno);
+            }
+            if milliseconds.is_some() {
+                return;
+            }
+        }
+    }
+
+    /// The helper has one thread and is trusted, so the address does not change after it is read.
+    fn lets_through(&mut self, call: &HeldCall) -> Result<bool> {
+        let mut name = [0; 8];
+        let place = call.arguments[if call.is_sendto() { 4 } else { 1 }];
+        sys::read_memory(call.thread, place, &mut name)?;
+        let [family, _, high, low, address @ ..] = name;
+        if family != AF_INET {
+            return Ok(false);
+        }
+        let (port, is_away) = (u16::from_be_bytes([high, low]), leads_away(address)?);
+        let is_allowed = exception_for(address, port, self.exceptions).unwrap_or(is_away)
+            || (port == DNS_PORT && is_resolver_now(address));
+        if is_allowed && call.is_sendto() {
+            let (helper, socket) = (sys::pidfd_of(call.thread)?, call.arguments[0] as Fd);
+            let prepared = self.ports.prepare(helper, socket, !is_away, self.exceptions);
+            sys::close(helper);
+            prepared?;
+        }
+        Ok(is_allowed)
+    }
 }
 
 /// Whether the first of the `exceptions` that covers a destination allows it.
 pub fn exception_for(address: [u8; 4], port: u16, exceptions: &[u8]) -> Option<bool> {
-    let digit = |it: &u8| char::from(*it).to_digit(16).unwrap_or(0);
-    let value = |part: &[u8]| part.iter().fold(0, |sum, it| sum << 4 | digit(it));
-    let covers = |text: &&[u8; EXCEPTION_BYTES]| {
-        (value(&text[..8])..=value(&text[8..16])).contains(&u32::from_be_bytes(address))
-            && [0, port.into()].contains(&value(&text[16..20]))
+    let covers = |it: &Exception| {
+        (it.first..=it.last).contains(&u32::from_be_bytes(address)) && [0, port].contains(&it.port)
     };
-    exceptions.as_chunks().0.iter().find(covers).map(|text| value(&text[20..]) == 1)
+    Exception::all(exceptions).find(covers).map(|it| it.is_allowed)
+}
+
+/// The address in one line of a `resolv.conf`.
+pub fn name_server_in<A: core::str::FromStr>(line: &str) -> Option<A> {
+    let mut words = line.split_ascii_whitespace();
+    words.next().filter(|it| *it == "nameserver").and(words.next())?.parse().ok()
+}
+
+/// The helper follows the machine's settings as they change.
+fn is_resolver_now(address: [u8; 4]) -> bool {
+    let mut settings = [0; 16 << 10];
+    let mut lines = sys::read_text(c"/etc/resolv.conf", &mut settings).lines();
+    lines.any(|line| name_server_in(line) == Some(Ipv4Addr::from(address)))
 }
 
 /// Asks what `ip route get` does. A broadcast or a multicast would reach the machine too.

@@ -3,6 +3,7 @@
 mod command;
 mod confinement;
 mod container;
+mod datagrams;
 pub mod egress;
 mod job;
 mod joiner;

@@ -3,13 +3,13 @@
 //! It holds the interface meanwhile, so programs see a link that is up. The first packet is a query
 //! for the gateway's address. That is lost, and the kernel repeats it until the helper answers.
 //!
-//! It then stays as the helper's parent and [`guard`]. What a program has sent before its exit may still be in the
+//! It then stays as the helper's parent and [`Guard`]. What a program has sent before its exit may still be in the
 //! sandbox's kernel buffers or in the helper, so that must outlast the sandbox.
 
 use core::ffi::CStr;
 use core::sync::atomic::AtomicI32;
 
-use super::egress::guard;
+use super::egress::Guard;
 use super::process_tree::{each_name, number};
 use super::sys::{self, Fd, Pid, Polled, Result};
 
@@ -47,7 +47,8 @@ pub unsafe fn stand_by(
         return Err(unsafe { sys::execve(helper, words, &[0]) });
     }
     let pidfd = sys::pidfd_of(id)?;
-    guard(calls, exceptions, [pidfd, lifeline], None);
+    let mut guard = Guard::new(calls, exceptions);
+    guard.answer([pidfd, lifeline], None);
     let deadline = sys::milliseconds() + LINGER_MAX_MS;
     loop {
         let (mut is_sending, is_late) = (false, sys::milliseconds() > deadline);
@@ -63,7 +64,7 @@ pub unsafe fn stand_by(
         if !is_sending || is_late {
             return Ok(());
         }
-        guard(calls, exceptions, [-1; 2], Some(LINGER_PAUSE_MS));
+        guard.answer([-1; 2], Some(LINGER_PAUSE_MS));
     }
 }
 

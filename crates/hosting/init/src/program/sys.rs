@@ -40,6 +40,7 @@ pub const PR_SET_DUMPABLE: usize = 4;
 pub const PR_SET_NAME: usize = 15;
 pub const PR_SET_CHILD_SUBREAPER: usize = 36;
 
+const SOL_SOCKET: usize = 1;
 const MSG_DONTWAIT: usize = 0x40;
 const MSG_NOSIGNAL: usize = 0x4000;
 const MSG_CMSG_CLOEXEC: usize = 0x4000_0000;
@@ -72,9 +73,11 @@ numbers! {
     SYS_ioctl = 16, 29;
     SYS_getpid = 39, 172;
     SYS_socket = 41, 198;
+    SYS_connect = 42, 203;
     SYS_sendto = 44, 206;
     SYS_sendmsg = 46, 211;
     SYS_recvmsg = 47, 212;
+    SYS_getsockname = 51, 204;
     SYS_setsockopt = 54, 208;
     SYS_getsockopt = 55, 209;
     SYS_clone = 56, 220;
@@ -393,6 +396,15 @@ pub fn read(fd: Fd, buffer: &mut [u8]) -> Result<usize> {
     syscall!(SYS_read, fd, buffer.as_mut_ptr(), buffer.len())
 }
 
+/// As much of a file as fits, with `?` for each byte that is not ASCII. It is empty if it cannot be read.
+pub fn read_text<'a>(path: &CStr, buffer: &'a mut [u8]) -> &'a str {
+    let Ok(file) = open(AT_FDCWD, path, O_RDONLY) else { return "" };
+    let len = read(file, buffer).unwrap_or(0);
+    close(file);
+    buffer.iter_mut().filter(|it| !it.is_ascii()).for_each(|it| *it = b'?');
+    str::from_utf8(&buffer[..len]).unwrap_or_default()
+}
+
 pub fn read_exact(fd: Fd, mut buffer: &mut [u8]) -> Result {
     while !buffer.is_empty() {
         match read(fd, buffer) {
@@ -453,9 +465,41 @@ pub fn is_sending(socket: Fd) -> bool {
     matches!(state, ESTABLISHED | CLOSE_WAIT)
 }
 
+pub fn is_udp(socket: Fd) -> bool {
+    const SO_PROTOCOL: usize = 38;
+    const UDP: i32 = 17;
+    let (mut kind, mut len) = (0i32, 4u32);
+    let _ = syscall!(SYS_getsockopt, socket, SOL_SOCKET, SO_PROTOCOL, &raw mut kind, &raw mut len);
+    kind == UDP
+}
+
+pub fn has_port(socket: Fd) -> Result<bool> {
+    let (mut name, mut len) = ([0u16; 8], 16u32);
+    syscall!(SYS_getsockname, socket, &raw mut name, &raw mut len).map(|_| name[1] != 0)
+}
+
+/// The length of an address that has only a family, and so can name no destination.
+pub const NO_ADDRESS_BYTES: u32 = 2;
+
+/// A UDP socket that was never bound gets another port when it next sends.
+pub fn give_up_port(socket: Fd) -> Result {
+    let unspecified = 0u16;
+    syscall!(SYS_connect, socket, &raw const unspecified, NO_ADDRESS_BYTES).map(drop)
+}
+
+pub fn set_time_to_live(socket: Fd, hops: u32) -> Result {
+    const IP_TTL: usize = 2;
+    syscall!(SYS_setsockopt, socket, 0, IP_TTL, &raw const hops, 4).map(drop)
+}
+
+pub fn filter_socket(socket: Fd, filter: &[Instruction]) -> Result {
+    const SO_ATTACH_FILTER: usize = 26;
+    let program = [filter.len(), filter.as_ptr() as usize];
+    syscall!(SYS_setsockopt, socket, SOL_SOCKET, SO_ATTACH_FILTER, &raw const program, 16).map(drop)
+}
+
 /// Has a connection end with a reset, in place of a clean end.
 pub fn reset_on_close(socket: Fd) {
-    const SOL_SOCKET: usize = 1;
     const SO_LINGER: usize = 13;
     let linger = [1i32, 0];
     let _ = syscall!(SYS_setsockopt, socket, SOL_SOCKET, SO_LINGER, &raw const linger, 8);
