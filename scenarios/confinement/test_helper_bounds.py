@@ -88,6 +88,6 @@ def test_no_datagram_comes_from_a_sibling_with_the_same_list(apart: Cluster) -> 
     first, second = (
         apart.container(compiled(it), f"--network=out,{NEAR}") for it in (ASKER, SIBLING)
     )
-    asker = apart.start("exec", first.lease, "/program")
+    asker = apart.start("exec", first.lease, "--", "/program")
     apart.exec(second, "/program").ok()
     promise(Result.of(asker).ok().out == "answer")

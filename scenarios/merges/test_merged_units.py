@@ -116,6 +116,7 @@ def test_two_branches_are_no_database(cluster: Cluster) -> None:
         ("tmp/store", "sed -i 2d index; rm b", "echo b >> index; touch d", []),
         ("tmp/store", "sed -i 2d index; rm b", "echo b >> index", ["--lines"]),
         ("tmp/store", "echo 1 > index; rm b", "echo 2 > index-wal", ["--keep-target=*"]),
+        ("tmp/store", "echo 1 > index", "rm -r $PWD; ln -s elsewhere $PWD", []),
     ],
 )
 def test_a_scratch_directory_stays_behind_whole_and_comes_whole(
@@ -161,6 +162,8 @@ IGNORE = "echo '*.o' > tmp/d/.gitignore"
         (":", "mv ../../data .; touch s", "rm ../../data", "--keep-target=*", "d/a d/s"),
         (CLONE, "rm -r $PWD", "touch t", "--lines", "data d/a d/r/b d/t"),
         (CLONE, "rm -r $PWD", "echo t | tee a > r/b", "--keep-target=*", "data d/a d/r/b"),
+        (":", "echo s > a; mv ../../data .", "echo t > a", "--lines", "data d/a"),
+        (":", "echo s | tee a > s", "echo t | tee a > t", "--take-source=a", "data d/a d/t"),
     ],
 )
 def test_a_scratch_directory_costs_no_other_work_however_often_it_merges(
@@ -184,3 +187,25 @@ def test_what_stayed_beside_a_file_that_was_asked_for_stays_again(cluster: Clust
     for _ in range(2):
         cluster.call("merge", source, "--into", target, CODE, "--take-source=/tmp/d/a")
     promise("tmp/d/b" in files_of(cluster, target))
+
+
+@pytest.mark.parametrize(
+    ("start", "ours"),
+    [(CLONE, "rm -r tmp/d"), ("echo d > tmp/.gitignore", "rm -r tmp/d; touch tmp/d")],
+)
+def test_a_directory_that_is_asked_for_comes_with_all_that_the_target_removed(
+    cluster: Cluster, start: str, ours: str
+) -> None:
+    parent = cluster.create(cluster.image(f"rm -r bin; ({STORE.format('tmp/d')}); ({start})"))
+    source, target = forks(cluster, parent, "echo s > tmp/d/index", ours)
+    promise(merge(cluster, source, target, CODE, "--take-source=/tmp/d")["applied"])
+    promise(files_of(cluster, target) == files_of(cluster, source))
+
+
+def test_a_move_among_ignored_files_deletes_only_what_git_can_bring_back(cluster: Cluster) -> None:
+    start = "git init -q; echo out > .gitignore; mkdir out d; touch d/old; git add .; touch d/data"
+    parent = cluster.create(cluster.base(start))
+    source, target = forks(cluster, parent, "mv d out", "touch out/built")
+    promise(merge(cluster, source, target, CODE)["applied"])
+    seen = [it for it in sorted(files_of(cluster, target)) if ".git" not in it]
+    promise(seen == ["d/data", "out/built"], seen)

@@ -26,7 +26,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-/// Each takes two descriptors. If it is backed up it takes half a mebibyte, and its sockets' buffers.
+/// Each takes two descriptors. If it is backed up it takes half a mebibyte, and its sockets' fixed buffers.
 const CONNECTIONS_MAX: usize = 2048;
 /// These come on top, for namespaces that have fewer than one lease may, so that none shuts out another.
 const KEPT_CONNECTIONS: usize = 512;

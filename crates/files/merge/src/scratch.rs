@@ -76,8 +76,24 @@ async fn contested(table: &Table<'_, impl Ancestry>, git: &Git) -> Result<BTreeS
     let orphans = orphans(rows).into_iter().filter(|path| rows[*path].rule.is_none());
     let by_line = rows.iter().filter(|(_, row)| row.rule == Some(Rule::Lines));
     let by_line = by_line.map(|(path, _)| path).filter(|path| is_in_a_directory(table, path));
-    let paths = Vec::from_iter(conflicts.chain(orphans).chain(&databases).chain(by_line));
+    let mut paths = Vec::from_iter(conflicts.chain(orphans).chain(&databases).chain(by_line));
+    paths.extend(left_earlier(table).await?);
     among(paths, table, git).await
+}
+
+/// The source's changes that an earlier merge kept out of a directory that the target still has. A glob
+/// may have settled the conflict that caused that, but they belong there no more than they did.
+async fn left_earlier<'a>(table: &'a Table<'_, impl Ancestry>) -> Result<Vec<&'a Path>> {
+    let is_pending = |path: &&Path| {
+        table.rows[*path].changes_target()
+            && table.rows[*path].rule.is_none()
+            && table.may_have_been_excluded(path)
+            && !is_top(table, path)
+            && is_dir(&table.rows[unit_of(table, path)].target)
+    };
+    let pending = Vec::from_iter(table.rows.keys().filter(is_pending));
+    let were_left = in_batches(&pending, |path| table.was_left_as_scratch(path)).await?;
+    Ok(pending.into_iter().zip(were_left).filter(|it| it.1).map(|it| it.0).collect())
 }
 
 /// Finds the directories in these units that `--take-source` names. They come in place of the
@@ -129,12 +145,11 @@ async fn settle_unit(
 ) -> Result<()> {
     let inside = rows_of(table, unit);
     let mut own = among(inside.clone(), table, git).await?;
-    // A repository that the source removed has nothing to merge with, and goes with the rest.
-    for path in
-        Vec::from_iter(inside.iter().filter(|it| !own.contains(**it) && !is_within(replaced, it)))
-    {
+    // A repository that the losing side lacks has nothing to merge with, and goes with the rest.
+    for path in Vec::from_iter(inside.iter().filter(|it| !own.contains(**it))) {
+        let loser = if is_within(replaced, path) { Side::Target } else { Side::Source };
         let top = git.repository_at(path, table.rows[*path].is_dir_on_a_side()).await?;
-        if top.is_some_and(|top| top.len() > unit.len() && !is_dir(&table.rows[&top].source)) {
+        if top.is_some_and(|it| it.len() > unit.len() && !is_dir(table.rows[&it].version(loser))) {
             own.insert((*path).clone());
         }
     }

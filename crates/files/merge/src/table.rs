@@ -12,6 +12,7 @@ use crate::changes::{all_below, changed_paths, directly_below, outermost_changes
 use crate::file::{File, Version, is_dir};
 use crate::files::Files;
 use crate::git::WorkTrees;
+use crate::globs::Globs;
 use crate::lineage::Lineage;
 use crate::path::{Path, check_count, parents, split};
 use crate::row::{Outcome, Row, Rows, Side};
@@ -87,6 +88,18 @@ impl<'a, A: Ancestry> Table<'a, A> {
         self.lineage.of(path, is_dir, &self.work_trees, self.policy.scratch()).await
     }
 
+    /// Whether an earlier merge left the row's path behind as scratch, and so gave it older ancestors.
+    pub async fn was_left_as_scratch(&self, path: &[u8]) -> Result<bool> {
+        let (row, nothing) = (&self.rows[path], Globs::new([]).matcher());
+        let others =
+            self.lineage.of(path, row.is_dir_on_a_side(), &self.work_trees, &nothing).await?;
+        Ok(!row.ancestors.iter().all(|own| others.iter().any(|it| Files::ptr_eq(it, own))))
+    }
+
+    pub fn may_have_been_excluded(&self, path: &[u8]) -> bool {
+        self.lineage.may_be_excluded(path)
+    }
+
     /// Whether the caller's globs exclude it.
     pub async fn is_excluded(&self, path: &[u8], is_dir: bool) -> Result<bool> {
         let asked = self.policy.exclusion();
@@ -119,16 +132,20 @@ impl<'a, A: Ancestry> Table<'a, A> {
             while !paths.is_empty() {
                 check_count(found.len() + paths.len())?;
                 let looks = in_batches(&paths, |path| async move {
-                    let entry = match target.resolve(path).await? {
-                        None => old.resolve(path).await?,
-                        entry => entry,
-                    };
-                    let is_dir = entry.is_some_and(|it| it.kind == Kind::Directory);
-                    Ok(match is_wanted(path.clone(), is_dir).await? {
-                        true if is_dir => Some((true, directly_below(old, target, path).await?)),
-                        true => Some((false, Vec::new())),
-                        false => None,
-                    })
+                    // A file that took a directory's place is also the removal of all that was in it.
+                    let entries = [target.resolve(path).await?, old.resolve(path).await?];
+                    let kinds = entries.iter().flatten().map(|it| it.kind == Kind::Directory);
+                    let (mut kinds, mut look) = (Vec::from_iter(kinds), None);
+                    kinds.dedup();
+                    for is_dir in kinds {
+                        if is_wanted(path.clone(), is_dir).await? {
+                            let (_, entries) = look.get_or_insert((is_dir, Vec::new()));
+                            if is_dir {
+                                *entries = directly_below(old, target, path).await?;
+                            }
+                        }
+                    }
+                    Ok(look)
                 });
                 let (looks, mut below) = (looks.await?, BTreeSet::new());
                 for (path, look) in paths.into_iter().zip(looks) {

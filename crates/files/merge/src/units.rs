@@ -5,13 +5,18 @@
 //! that ignored files leave. A database is the smallest, so it follows what holds it, and
 //! only the caller's glob parts it from that. Whatever splits a unit after that is refused.
 
+use std::collections::{BTreeSet, HashSet};
+
 use forklog_core::{Reservation, Result};
+use forklog_protocol::api::Rule;
+use forklog_tree::Ino;
 
 use crate::databases::Databases;
-use crate::git::Git;
+use crate::file::is_dir;
+use crate::git::{Git, Status};
 use crate::ignored::Origins;
-use crate::path::Path;
-use crate::row::Row;
+use crate::path::{Path, is_within};
+use crate::row::{Outcome, Row, Rows, Side};
 use crate::table::Table;
 use crate::{Ancestry, ignored, lines, resolve, scratch};
 
@@ -34,9 +39,35 @@ pub async fn decide(
     resolve::prefer_sides(&mut table.rows);
     if policy.is_for_code() {
         ignored::settle_orphans(table, git).await?;
+        undo_moves_that_stay_behind(&mut table.rows, git).await?;
     }
     Databases::among(&table.rows, git).await?.settle(&mut table.rows, policy);
     Ok(origins)
+}
+
+/// What the source moved to a place that stays behind keeps its old name, or it would be gone although
+/// both sides have it. In a repository that the source still has, such a move is a deletion, as for git.
+async fn undo_moves_that_stay_behind(rows: &mut Rows, git: &Git) -> Result<()> {
+    let dropped = rows.values().filter(|row| row.is_left_behind && row.rule == Some(Rule::Exclude));
+    let mut moved = HashSet::<Ino>::from_iter(dropped.flat_map(|row| &row.source).map(|it| it.ino));
+    rows.values().filter_map(Row::result).for_each(|kept| _ = moved.remove(&kept.ino));
+    let mut undone = BTreeSet::new();
+    for (path, row) in rows.iter() {
+        let is_removed = row.source.is_none() && row.outcome == Outcome::Take(Side::Source);
+        let is_free = row.rule.is_none() && row.unit_side.is_none() && !row.is_asked_for();
+        let Some(file) = row.target.as_ref().filter(|_| is_removed && is_free) else { continue };
+        if !moved.contains(&file.ino) && !is_within(&undone, path) {
+            continue;
+        }
+        let top = git.repository_at(path, file.is_dir()).await?;
+        let is_in_git = top.is_some_and(|top| is_dir(&rows[&top].source))
+            && (file.is_dir() || git.status(path, false).await? <= Status::Tracked);
+        if !is_in_git {
+            undone.insert(path.clone());
+        }
+    }
+    undone.iter().for_each(|path| rows.get_mut(path).expect("it is a row").award(Side::Target));
+    Ok(())
 }
 
 /// The paths at which a unit is split. It reads only the rows as they will be written, so it

@@ -17,17 +17,11 @@ const HELPERS_TTL: u32 = 251;
 pub struct Ports {
     /// The helper's descriptors, with the latest sender first.
     senders: [Fd; PORTS_MAX],
-    share: usize,
 }
 
 impl Ports {
     pub fn new() -> Self {
-        const USUAL_COUNT: usize = 28_232;
-        let mut text = [0; 16];
-        let text = sys::read_text(c"/proc/sys/net/ipv4/ip_local_port_range", &mut text);
-        let mut ends = text.split_ascii_whitespace().flat_map(str::parse::<usize>);
-        let count = ends.next().zip(ends.next()).map_or(USUAL_COUNT, |(low, high)| high + 1 - low);
-        Self { senders: [-1; PORTS_MAX], share: (count / SHARES).clamp(1, PORTS_MAX) }
+        Self { senders: [-1; PORTS_MAX] }
     }
 
     /// Call it while the `helper`, a pidfd, is held as it sends from `theirs`.
@@ -39,8 +33,8 @@ impl Ports {
             // The helper sets the time to live anew for each datagram.
             if is_local { sys::set_time_to_live(socket, HELPERS_TTL) } else { Ok(()) }
         })?;
-        let senders = &mut self.senders[..self.share];
-        let at = senders.iter().position(|it| *it == theirs).unwrap_or(self.share - 1);
+        let senders = &mut self.senders[..share()];
+        let at = senders.iter().position(|it| *it == theirs).unwrap_or(senders.len() - 1);
         let displaced = senders[at];
         senders.copy_within(..at, 1);
         senders[0] = theirs;
@@ -50,6 +44,16 @@ impl Ports {
         }
         Ok(())
     }
+}
+
+/// The range can change while a helper runs.
+fn share() -> usize {
+    const USUAL_COUNT: usize = 28_232;
+    let mut text = [0; 16];
+    let text = sys::read_text(c"/proc/sys/net/ipv4/ip_local_port_range", &mut text);
+    let mut ends = text.split_ascii_whitespace().flat_map(str::parse::<usize>);
+    let count = ends.next().zip(ends.next()).map_or(USUAL_COUNT, |(low, high)| high + 1 - low);
+    (count / SHARES).clamp(1, PORTS_MAX)
 }
 
 /// Does nothing to a socket of another kind.
