@@ -1,11 +1,19 @@
-# With narrow store keys, a dead host's leases never lapse (open)
+# With narrow store keys, a dead host's leases never lapsed
 
 **Found by** the independent test of the fixes to leases and saves. [Signs of life](outage-of-all-servers-ends-healthy-leases.md) brought it in.
 
-**How it shows.** Keys that allow only the prefixes of 0.6 are refused under `cluster/alive/`. Every node starts, and `doctor` passes. A killed host's sessions then stay held. By reading, a host with such keys loses its leases when it is cut off.
+**How it showed.** Keys that allowed only the prefixes of 0.6 were refused under `cluster/alive/`. Every node started, and `doctor` passed. A killed host's sessions then stayed held. By reading, a host with such keys lost its leases when it was cut off.
 
-**Cause.** Nothing tries that prefix at a start. A server rightly takes no host for dead while the store refuses its writes.
+**Cause.** Nothing used that prefix until a host fell silent.
 
-**What was done.** Only a step of the upgrade names the prefix. A trial at the start of each node and in `doctor` was not tried.
+**Fix.** A server lists, writes and deletes there before it starts, and `doctor` does the same. A host writes there in its first proof of the store, and passes no proof until that has succeeded. So it stays unready, logs the prefix, and joins by itself once its keys are widened.
 
-**Test.** The expected failure in `scenarios/stores/test_narrow_keys.py`.
+**What was rejected.** A trial at the host's start would have to be skipped in an outage of the store, or keep the host from clearing its dead mounts.
+
+**What failed.** At first only a host's own proofs had the trial, and the test still mounted a session there. A server had proved itself to the host, which stands for both directions. The host now makes the trial before it accepts a proof too.
+
+**What is left.** Keys that are narrowed under a running node are found out only when they are needed.
+
+**Tests.** `scenarios/stores/test_narrow_keys.py`.
+
+**Cost.** Three requests at a server's start, and two at a host's, beside those that it makes anyway.

@@ -8,6 +8,7 @@ use forklog_core::retry::retry;
 use forklog_core::{Env, Error, Result};
 use forklog_net::SameStore;
 use forklog_protocol::api::{ClusterState, ClusterStatus, HostInfo, ListHosts};
+use forklog_protocol::node::SignOfLife;
 use forklog_protocol::same_store::ListStrangers;
 use forklog_store::StoreArgs;
 use futures::future::{OptionFuture, join_all};
@@ -132,6 +133,7 @@ async fn check_store(args: StoreArgs, patience: Duration, timeout: Duration) -> 
     let env = Env::real();
     // These are some hundreds of requests, which a sound store may throttle.
     retry(timeout, || forklog_server::require_sound_store(&*store, &env)).await?;
+    SignOfLife::require_access(&*store, env.random(), timeout).await?;
     Ok(format!("conditional writes are atomic, and a read takes {round_trip:.0?}"))
 }
 

@@ -10,6 +10,9 @@
 //! and a server also names the servers that its caller has passed with, and a host proves itself once,
 //! however many servers there are. Servers prove themselves to each other directly, since they may have
 //! a second bucket, of which a host knows nothing.
+//!
+//! A host's first proof also shows that it may write signs of life. So no host gets a lease that it
+//! could not keep in a split, even if the store was down as it started.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::future::ready;
@@ -25,14 +28,14 @@ use bytes::Bytes;
 use forklog_core::flow::Budget;
 use forklog_core::retry::{hedge, hedge_within, retry};
 use forklog_core::{Condition, Error, ErrorCode, Result, Store, membership_thread, overdue_after};
-use forklog_protocol::node::{Heartbeat, Probe};
+use forklog_protocol::node::{Heartbeat, Probe, SignOfLife};
 use forklog_protocol::same_store::{ConfirmStranger, Greet, ListStrangers, Partner, ProveStore};
 use forklog_protocol::{Address, Call, Net, Router};
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, try_join_all};
+use futures::future::{BoxFuture, Shared, try_join, try_join_all};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use tokio::sync::{RwLock, Semaphore};
+use tokio::sync::{OnceCell, RwLock, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Refusal;
@@ -87,6 +90,7 @@ struct Inner {
     disowned_at: Mutex<Option<Instant>>,
     /// When a server last answered this host's heartbeat.
     heard_at: Mutex<Option<Instant>>,
+    may_write_signs: OnceCell<()>,
     /// Shared by the tasks that delete the objects of finished attempts.
     deleting: Arc<RwLock<()>>,
 }
@@ -121,6 +125,7 @@ impl SameStore {
             strangers: Mutex::default(),
             disowned_at: Mutex::default(),
             heard_at: Mutex::default(),
+            may_write_signs: OnceCell::new(),
             deleting: Arc::default(),
         }))
     }
@@ -228,7 +233,7 @@ impl SameStore {
             let put = move || store.put(key, Bytes::new(), Condition::Always);
             hedge(STORE_TIMEOUT, overdue_after(0), put)
         });
-        let answer = match try_join_all(writes).await {
+        let answer = match try_join(try_join_all(writes), self.try_sign()).await {
             Ok(_) => keeping_briefly(&mut turn, net.call(&to, &call)).await,
             Err(cause) if cause.is_retryable() => Err(cause),
             Err(cause) => Err(Self::failure(format!("{title} cannot use its store: {cause}"))),
@@ -238,12 +243,7 @@ impl SameStore {
         }
         drop(turn);
         for store in self.stores(&call) {
-            let (store, keys) = (store.clone(), [key.clone()]);
-            let busy = self.0.deleting.clone().try_read_owned();
-            tokio::spawn(async move {
-                let _busy = busy;
-                retry(STORE_TIMEOUT, || store.delete(&keys)).await
-            });
+            self.discard(store, key.clone());
         }
         if answer?.is_none() {
             self.note_stranger(to.to_string());
@@ -254,6 +254,30 @@ impl SameStore {
             return Err(Self::failure(format!("{to} uses another store than {title}")));
         }
         Ok(())
+    }
+
+    async fn try_sign(&self) -> Result<()> {
+        let Inner { process, is_host, store, may_write_signs, .. } = &*self.0;
+        let trial = || async {
+            let key = SignOfLife::trial_key(*process);
+            let put = || store.put(&key, Bytes::new(), Condition::Always);
+            hedge(STORE_TIMEOUT, overdue_after(0), put).await?;
+            self.discard(store, key);
+            Ok(())
+        };
+        if *is_host {
+            may_write_signs.get_or_try_init(trial).await.map_err(SignOfLife::explain_refusal)?;
+        }
+        Ok(())
+    }
+
+    fn discard(&self, store: &Arc<dyn Store>, key: String) {
+        let (store, keys) = (store.clone(), [key]);
+        let busy = self.0.deleting.clone().try_read_owned();
+        tokio::spawn(async move {
+            let _busy = busy;
+            retry(STORE_TIMEOUT, || store.delete(&keys)).await
+        });
     }
 
     async fn examine(self, call: ProveStore) -> Result<Option<Partner>> {
@@ -271,9 +295,10 @@ impl SameStore {
             let get = move || store.get_confirmed(key);
             hedge_within(Some(&self.0.hedges), STORE_TIMEOUT, overdue_after(0), get)
         });
-        let found = try_join_all(reads).await.map_err(|cause| {
-            Error::unavailable(format!("{} cannot read its store: {cause}", self.0.title))
-        })?;
+        let (found, ()) =
+            try_join(try_join_all(reads), self.try_sign()).await.map_err(|cause| {
+                Error::unavailable(format!("{} cannot use its store: {cause}", self.0.title))
+            })?;
         if found.iter().all(Option::is_some) {
             self.note_partner(Partner { process: call.caller, is_server: call.is_server });
             self.0.strangers.lock().remove(&call.title);

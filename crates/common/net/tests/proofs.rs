@@ -125,7 +125,8 @@ async fn a_host_proves_itself_once_for_all_servers_in_both_directions() {
         host.greet(server).await.unwrap();
         server.call(&host).await.unwrap();
     }
-    assert_eq!(store.writes.load(SeqCst) - before, 1);
+    // One is the proof, and the other the trial of a sign of life.
+    assert_eq!(store.writes.load(SeqCst) - before, 2);
 }
 
 #[tokio::test]

@@ -32,6 +32,8 @@ use forklog_core::retry::{FOREVER, retry};
 use forklog_core::{Condition, Env, Error, ErrorKind, PutOutcome, Result, ShardId, Store, Version};
 use forklog_log::read_object;
 use forklog_protocol::Net;
+use forklog_protocol::node::SignOfLife;
+use futures::future::try_join;
 pub use leadership::lead_assigned_shards;
 pub use log_health::WatchedStore;
 pub use membership::{keep_membership, leave};
@@ -121,7 +123,11 @@ impl Cluster {
         // Reading first means that a damaged store, or one in a newer format, is not written to.
         retry(START_TIMEOUT, || cluster.inspect_store()).await?;
         cluster.require_address(config, net).await?;
-        store_check::require_sound_store(&*cluster.store, env).await?;
+        try_join(
+            store_check::require_sound_store(&*cluster.store, env),
+            SignOfLife::require_access(&*cluster.store, cluster.me.run, START_TIMEOUT),
+        )
+        .await?;
         if let Some(bucket) = &config.log_bucket {
             store_check::require_sound_store(&*bucket.store, env).await?;
             cluster.require_paired_buckets().await?;

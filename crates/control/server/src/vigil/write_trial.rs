@@ -22,7 +22,7 @@ const WRITES_IN_A_ROW: usize = TIME_TO_WRITE.as_secs() as usize;
 const KEYS: u64 = 64;
 
 pub async fn run(node: &Node) {
-    let key = format!("{}trials/{:x}", SignOfLife::PREFIX, node.cluster.me.run % KEYS);
+    let key = SignOfLife::trial_key(node.cluster.me.run % KEYS);
     let put = || node.store.put(&key, Bytes::new(), Condition::Always);
     // These are the starts of the last writes, and the time from which any counts.
     let (mut row, mut counts_from) = (VecDeque::new(), Some(Instant::now()));
