@@ -10,4 +10,4 @@
 
 **Test.** `scenarios/nodes/test_reloads_onto_other_clusters.py`.
 
-**Cost.** If every server has moved to a new address, a reload with changed keys [is refused](reload-refused-after-servers-moved.md).
+**Cost.** If every server has moved to a new address, a reload cannot also give the store a new one. One with new keys [was refused too](reload-refused-after-servers-moved.md), at first.

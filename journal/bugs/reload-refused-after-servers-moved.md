@@ -1,11 +1,13 @@
-# A host cannot be reloaded once all its servers have moved and its keys have changed (open)
+# A host could not be reloaded once all its servers had moved and its keys had changed
 
 **Found by** the independent test of the fixes to leases and saves. [The rule of a host's own servers](reload-moves-live-mounts-to-a-drill.md) brought it in.
 
-**How it shows.** The only server is replaced at a new address, and the host's file of store keys has changed since its start. A reload with the new `servers` is refused, so its saves go on waiting.
+**How it showed.** The only server was replaced at a new address, and the host's file of store keys had changed since its start. A reload with the new `servers` was refused, so its saves went on waiting.
 
-**Cause.** Changed settings need a proof, and only the old addresses may give one. The first fix assumed that two reloads would do, but keys change under a running host with no reload.
+**Cause.** Changed settings need a proof, and only the old addresses could give one. The first fix assumed that two reloads would do, but keys change under a running host with no reload.
 
-**What was done.** Nothing yet. New seeds could vouch if the store's address is unchanged. Until then, start a server at an old address.
+**Fix.** The running program also tells the trial its store's address. If that is unchanged and no member answers, a new seed may vouch. A copy lies at another address, which is how servers tell it too. A member that answers and fails the proof still overrules every seed.
 
-**Test.** The expected failure in `scenarios/nodes/test_reloads_onto_other_clusters.py`.
+**Test.** `test_a_host_with_new_keys_can_be_told_of_servers_that_moved` in `scenarios/nodes/test_reloads_onto_other_clusters.py`. The test before it guards the rule.
+
+**Cost.** Such a trial first waits up to 5 s for the old members.

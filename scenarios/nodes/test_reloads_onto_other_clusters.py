@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from buckets import Bucket, Node
-from harness import BINARY, TRIGGER, Scene, eventually, known_issue, promise
+from harness import BINARY, TRIGGER, Scene, eventually, promise
 
 
 @pytest.mark.parametrize("other", ["copy", "unrelated"])
@@ -46,11 +46,6 @@ def test_only_a_hosts_own_servers_vouch_for_its_reload(scene: Scene, other: str)
     assert host.stop() == 0
 
 
-@known_issue(
-    harm="crash or hang",
-    text="Once every server has a new address, a host whose keys have changed refuses the reload"
-    " that names them, and its saves wait.",
-)
 def test_a_host_with_new_keys_can_be_told_of_servers_that_moved(scene: Scene) -> None:
     bucket, config, log = Bucket(scene), Path("host.toml").absolute(), Path("extra.log")
     cluster, keys = bucket.up("live"), Path(shutil.copy(bucket.store.keys_file, "keys")).absolute()

@@ -57,7 +57,7 @@ fn name_of(store: &StoreArgs) -> Result<String> {
 }
 
 /// Clusters have this on record, so its form must not change.
-fn address_of(store: &StoreArgs) -> Result<String> {
+pub fn address_of(store: &StoreArgs) -> Result<String> {
     let location = store.location()?;
     let endpoint = location.endpoint.as_deref().unwrap_or("s3:/");
     Ok(format!("{endpoint}/{}/{}", location.bucket, location.prefix))

@@ -23,6 +23,7 @@ use forklog_store::StoreArgs;
 use forklog_tree::Chunks;
 use futures::FutureExt;
 
+use super::buckets::address_of;
 use super::live_upgrade::LiveUpgrade;
 use super::mebibytes;
 use super::metrics::{Gauges, Metrics};
@@ -104,7 +105,7 @@ impl HostArgs {
     /// Refuses the settings that [`Self::run`] would, as far as that is known without starting.
     pub async fn check(&self, patience: Duration) -> Result<()> {
         let store = self.store.open()?;
-        let seeds = addresses(&self.servers.join(","))?;
+        let mut seeds = addresses(&self.servers.join(","))?;
         let credentials = self.listen.check()?;
         Registry::check(&self.secrets())?;
         self.containers.open()?.map(|runtime| runtime.check()).transpose()?;
@@ -122,10 +123,15 @@ impl HostArgs {
                 same_store.try_store(patience / 6).await?;
             }
             let net = forklog_net::connect_node(&same_store, &credentials, &Throttle::default());
-            // New seeds may serve a copy of the store, which has the same leases. So they vouch only
-            // for a host that has never joined a cluster.
-            let servers = LiveUpgrade::known_servers().filter(|it| !it.is_empty()).unwrap_or(seeds);
-            let verdict = check_store(&same_store, &net, &servers, patience).await?;
+            let members = LiveUpgrade::known_servers().unwrap_or_default();
+            let mut verdict = check_store(&same_store, &net, &members, patience).await?;
+            // New seeds may serve a copy of the store, which has the same leases and another address.
+            let trusts_seeds =
+                members.is_empty() || LiveUpgrade::keeps_store_address(&address_of(&self.store)?);
+            if verdict == Verdict::Unanswered && trusts_seeds {
+                seeds.retain(|seed| !members.contains(seed));
+                verdict = check_store(&same_store, &net, &seeds, patience).await?;
+            }
             // Any prefix takes a write, so only a server can vouch for settings that may be new.
             if verdict != Verdict::Proved && !keeps_settings {
                 let message = "the host's store or --credentials may have changed, and no server can prove it";
@@ -172,7 +178,7 @@ impl HostArgs {
         // A later trial must be held against the very files that this start has used.
         text::pin([]);
         let (upgrade, host_state, socket) = (
-            LiveUpgrade::listen(self.identity(), self.saving_settings())?,
+            LiveUpgrade::listen(self.identity(), self.saving_settings(), address_of(&self.store)?)?,
             LiveUpgrade::host_state()?,
             LiveUpgrade::socket()?,
         );

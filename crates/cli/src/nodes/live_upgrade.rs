@@ -44,6 +44,8 @@ const OFFERED_FORMAT: &str = "FORKLOG_HAND_OVER_FORMAT";
 const OFFERED_IDENTITY: &str = "FORKLOG_HAND_OVER_IDENTITY";
 /// Set with it, to a hash of the settings by which the running program reaches its store.
 const OFFERED_STORE: &str = "FORKLOG_HAND_OVER_STORE";
+/// Set with it, to the endpoint, bucket and prefix of that store.
+const OFFERED_STORE_ADDRESS: &str = "FORKLOG_HAND_OVER_STORE_ADDRESS";
 const RESTART_HINT: &str = "drain the host, and then restart it";
 
 /// Each file of settings, with its bytes unless it is missing.
@@ -54,14 +56,15 @@ pub struct LiveUpgrade {
     program: PathBuf,
     identity: String,
     store: String,
+    store_address: String,
     requests: Signal,
 }
 
 impl LiveUpgrade {
-    pub fn listen(identity: String, store: String) -> Result<Self> {
+    pub fn listen(identity: String, store: String, store_address: String) -> Result<Self> {
         let program = program_as_started().map_err(failed("find this program"))?;
         let requests = signal(SignalKind::user_defined2()).map_err(failed("catch SIGUSR2"))?;
-        Ok(Self { program, identity, store, requests })
+        Ok(Self { program, identity, store, store_address, requests })
     }
 
     /// What this process held before its `exec`, if it has had one.
@@ -90,6 +93,11 @@ impl LiveUpgrade {
     /// In a trial, whether the running program is known to have the same settings for saving.
     pub fn keeps_settings(settings: &str) -> bool {
         std::env::var(OFFERED_STORE).is_ok_and(|running| running == settings)
+    }
+
+    /// In a trial, whether the running program is known to have its store at the same address.
+    pub fn keeps_store_address(address: &str) -> bool {
+        std::env::var(OFFERED_STORE_ADDRESS).is_ok_and(|running| running == address)
     }
 
     /// The members of the last program's cluster. `None` if there was no such program.
@@ -156,7 +164,8 @@ impl LiveUpgrade {
             file_of(settings, MemfdFlags::CLOEXEC).map_err(failed("keep the settings"))?;
         let mut trial = tokio::process::Command::from(self.command(servers));
         trial.arg("--check").env(OFFERED_FORMAT, format()).env(OFFERED_IDENTITY, &self.identity);
-        trial.env(OFFERED_STORE, &self.store).stdin(settings).kill_on_drop(true);
+        trial.env(OFFERED_STORE, &self.store).env(OFFERED_STORE_ADDRESS, &self.store_address);
+        trial.stdin(settings).kill_on_drop(true);
         let output =
             timeout(patience, trial.output()).await.unwrap_or_else(|late| Err(late.into()));
         let Output { status, stdout, stderr } = output.map_err(failed("run the new program"))?;
