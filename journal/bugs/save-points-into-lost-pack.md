@@ -12,4 +12,4 @@
 
 **Test.** `scenarios/stores/test_mended_files.py`.
 
-**Cost.** A save of rewritten files, and one of copied files, takes a round of reads for each 12 MiB, where it had none. [They count as repairs of the cache.](copies-count-as-cache-repairs.md) Stored bytes are as before.
+**Cost.** A save of rewritten files, and one of copied files, takes a round of reads, where it had none. [At first they counted as repairs of the cache.](copies-count-as-cache-repairs.md) Stored bytes are as before.

@@ -2,11 +2,12 @@
 
 import os
 import re
+import subprocess
 
 import pytest
 
 from buckets import Bucket
-from harness import TRIGGER, Cluster, Scene, known_issue, promise
+from harness import TRIGGER, Cluster, Scene, promise
 
 
 @pytest.mark.parametrize(("name", "added"), [("file", ""), ("file", "more"), ("copy", "")])
@@ -23,11 +24,6 @@ def test_a_good_copy_of_a_damaged_file_is_stored(scene: Scene, name: str, added:
     promise(cluster.run("cat", mount.session, name).out == text + added)
 
 
-@known_issue(
-    harm="other",
-    text="Saving a copied or rewritten file adds to a host's `cache_repairs_total`, although no"
-    " cached copy is damaged.",
-)
 def test_a_copy_counts_as_no_repair(cluster: Cluster) -> None:
     mount, data = cluster.resume(), os.urandom(1 << 20)
     for name in "ab":
@@ -38,3 +34,19 @@ def test_a_copy_counts_as_no_repair(cluster: Cluster) -> None:
     metrics = cluster.http.get(url, headers=headers).text
     (count,) = re.findall(r"^\w*cache_repairs_total\S* (\S+)", metrics, re.MULTILINE)
     promise(float(count) == 0, count)
+
+
+def test_a_copy_leaves_the_cached_neighbours_of_a_lost_chunk(scene: Scene) -> None:
+    bucket, copied, neighbour = Bucket(scene), os.urandom(200_000), os.urandom(200_000)
+    cluster = bucket.up("c")
+    mount = cluster.resume()
+    (mount.path / "file").write_bytes(copied)
+    (mount.path / "neighbour").write_bytes(neighbour)
+    cluster.call("sync", mount.lease)
+    bucket.delete(max(bucket.keys("c/packs/"), key=lambda it: len(bucket.get(it))))
+    (mount.path / "copy").write_bytes(copied if TRIGGER else os.urandom(200_000))
+    cluster.call("sync", mount.lease)
+    read = subprocess.run(
+        ["dd", f"if={mount.path}/neighbour", "iflag=direct", "bs=1M"], capture_output=True
+    )
+    promise(read.stdout == neighbour, read.stderr)

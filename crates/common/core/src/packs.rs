@@ -50,6 +50,11 @@ pub trait Packs: Send + Sync + 'static {
         self.read(chunk, Freshness::Cached).await
     }
 
+    /// Asks the store itself. No cached copy is in doubt, so all are left as they are.
+    async fn read_back(&self, chunk: &ChunkRef) -> Result<Bytes> {
+        self.read(chunk, Freshness::FromStore).await
+    }
+
     /// Says that `tenant` waits for a read of `chunk` that somebody else may have begun.
     fn join_read(&self, _tenant: UploadId, _chunk: &ChunkRef) {}
 

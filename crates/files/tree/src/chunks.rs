@@ -12,7 +12,7 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 
 use crate::map::Node;
-use crate::verify::{read_from_store, read_verified};
+use crate::verify::{intact_among, read_from_store};
 use crate::writer::Unstored;
 use crate::{EXTENT_BYTES_MAX, chunk};
 
@@ -92,12 +92,16 @@ impl Chunks {
 
     /// Those of the `chunks` that the store gives intact now, or that a live writer has yet to store.
     /// New data may be saved as a reference only to these, since a cache outlasts a lost pack.
-    pub async fn sound_among(&self, chunks: BTreeSet<ChunkRef>) -> BTreeSet<ChunkRef> {
+    /// `on_found` hears of their stored bytes as it goes.
+    pub async fn sound_among(
+        &self,
+        chunks: BTreeSet<ChunkRef>,
+        on_found: impl Fn(u64),
+    ) -> BTreeSet<ChunkRef> {
         let is_unstored = |it: &ChunkRef| self.writer_of(it).is_some_and(|writer| writer.holds(it));
         let (unstored, stored): (Vec<_>, Vec<_>) = chunks.into_iter().partition(is_unstored);
-        let reads = read_verified(&*self.0.packs, &stored).await;
-        let intact = stored.into_iter().zip(reads).filter(|(_, read)| read.is_ok());
-        intact.map(|(chunk, _)| chunk).chain(unstored).collect()
+        on_found(unstored.iter().map(|it| u64::from(it.stored_len)).sum());
+        intact_among(&*self.0.packs, &stored, on_found).await.into_iter().chain(unstored).collect()
     }
 
     /// Frees what is cached of packs that were deleted or rewritten. Otherwise a process that

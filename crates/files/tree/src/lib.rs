@@ -31,4 +31,4 @@ pub use image::{
 pub use map::{Difference, KEY_BYTES_MAX, KeyRange, Layered, Map, VALUE_BYTES_MAX};
 pub use quoted::Quoted;
 pub use verify::{VERIFY_BYTES, read_verified, verify};
-pub use writer::{PackWriter, batches};
+pub use writer::{PackWriter, Prepared, batches};

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -19,6 +20,7 @@ pub struct MemoryPacks {
     /// While set, every call is `Unavailable`.
     pub down: AtomicBool,
     pub reads: AtomicUsize,
+    pub read_time: Mutex<Option<Duration>>,
 }
 
 impl MemoryPacks {
@@ -44,6 +46,10 @@ impl Packs for MemoryPacks {
     async fn read(&self, chunk: &ChunkRef, _: Freshness) -> Result<Bytes> {
         self.check_up()?;
         self.reads.fetch_add(1, Ordering::SeqCst);
+        let read_time = *self.read_time.lock();
+        if let Some(time) = read_time {
+            tokio::time::sleep(time).await;
+        }
         let range = chunk.offset as usize..chunk.offset as usize + chunk.stored_len as usize;
         let packs = self.packs.lock();
         let pack = packs.get(&chunk.pack).filter(|pack| range.end <= pack.len());

@@ -38,22 +38,39 @@ pub(crate) async fn read_from_store(packs: &dyn Packs, chunk: &ChunkRef) -> Resu
 /// The stored bytes of each chunk, if they match its hash. Chunks that follow one another in the
 /// list and in a pack share a read, so `packs` must read whatever range it is given.
 pub async fn read_verified(packs: &dyn Packs, chunks: &[ChunkRef]) -> Vec<Result<Bytes>> {
-    let follows = |a: &ChunkRef, b: &ChunkRef| {
-        a.pack == b.pack && a.offset.checked_add(a.stored_len) == Some(b.offset)
-    };
-    let reads: Vec<_> = chunks.chunk_by(follows).map(|run| read_run(packs, run)).collect();
+    let reads: Vec<_> = runs_in(chunks).map(|run| read_run(packs, run)).collect();
     stream::iter(reads).buffered(READS_AT_ONCE).concat().await
 }
 
-async fn read_run(packs: &dyn Packs, run: &[ChunkRef]) -> Vec<Result<Bytes>> {
+/// Those of the `chunks` that one read gives intact. `on_read` hears of their bytes as they arrive.
+pub(crate) async fn intact_among(
+    packs: &dyn Packs,
+    chunks: &[ChunkRef],
+    on_read: impl Fn(u64),
+) -> Vec<ChunkRef> {
+    let on_read = &on_read;
+    let reads = Vec::from_iter(runs_in(chunks).map(|run| async move {
+        let found = run.iter().zip(read_once(packs, run).await.unwrap_or_default());
+        let intact = Vec::from_iter(found.filter_map(|(chunk, stored)| stored.map(|_| *chunk)));
+        on_read(intact.iter().map(|it| u64::from(it.stored_len)).sum());
+        intact
+    }));
+    stream::iter(reads).buffer_unordered(READS_AT_ONCE).concat().await
+}
+
+fn runs_in(chunks: &[ChunkRef]) -> impl Iterator<Item = &[ChunkRef]> {
+    chunks.chunk_by(|a, b| a.pack == b.pack && a.offset.checked_add(a.stored_len) == Some(b.offset))
+}
+
+/// The stored bytes of each chunk of a run, unless they are missing or damaged.
+async fn read_once(packs: &dyn Packs, run: &[ChunkRef]) -> Result<Vec<Option<Bytes>>> {
     let stored_len = run.iter().fold(0, |sum, chunk| chunk.stored_len.saturating_add(sum));
-    let span = match packs.read(&ChunkRef { stored_len, ..run[0] }, Freshness::FromStore).await {
-        Ok(span) => span,
+    let span = match packs.read_back(&ChunkRef { stored_len, ..run[0] }).await {
         Err(error) if error.kind == ErrorKind::Corrupt => Bytes::new(),
-        Err(error) => return vec![Err(error); run.len()],
+        span => span?,
     };
     let chunks = run.to_vec();
-    let intact: Vec<Option<Bytes>> = compute(move || {
+    Ok(compute(move || {
         let intact = |chunk: &ChunkRef| {
             let start = (chunk.offset - chunks[0].offset) as usize;
             let stored = span.get(start..start + chunk.stored_len as usize)?;
@@ -61,7 +78,14 @@ async fn read_run(packs: &dyn Packs, run: &[ChunkRef]) -> Vec<Result<Bytes>> {
         };
         chunks.iter().map(intact).collect()
     })
-    .await;
+    .await)
+}
+
+async fn read_run(packs: &dyn Packs, run: &[ChunkRef]) -> Vec<Result<Bytes>> {
+    let intact = match read_once(packs, run).await {
+        Ok(intact) => intact,
+        Err(error) => return vec![Err(error); run.len()],
+    };
     let mut outcomes = Vec::new();
     for (chunk, intact) in run.iter().zip(intact) {
         outcomes.push(async move {

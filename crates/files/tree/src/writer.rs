@@ -1,6 +1,6 @@
 //! Gathers chunks into packs and uploads them in the background.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -42,6 +42,15 @@ pub struct PackWriter {
     unstored: Arc<Unstored>,
     recent: Arc<Mutex<BTreeMap<ChunkHash, ChunkRef>>>,
     is_bulk: bool,
+}
+
+/// Runs of file data that have been cut into pieces.
+#[derive(Clone)]
+pub struct Prepared {
+    /// A piece has its hash if it is large enough to be used again.
+    runs: Vec<Vec<(Bytes, Option<ChunkHash>)>>,
+    /// The recent chunks with those hashes. One that is not sound is `None`.
+    reusable: BTreeMap<ChunkHash, Option<ChunkRef>>,
 }
 
 pub(crate) struct Unstored(Mutex<State>);
@@ -142,6 +151,12 @@ impl PackWriter {
     /// chunks that it has lately put are used again if they are sound, since tools copy and rewrite
     /// whole files.
     pub async fn put_data(&self, runs: Vec<Bytes>) -> Result<Vec<Vec<Extent>>> {
+        self.put_prepared(self.prepare(runs).await).await
+    }
+
+    /// The first half of [`Self::put_data`], which may wait for the store's reads. It puts nothing, so
+    /// several can overlap and still have their data stored in order.
+    pub async fn prepare(&self, runs: Vec<Bytes>) -> Prepared {
         let with_hash = |piece: Bytes| {
             let hash = (piece.len() >= REUSED_BYTES_MIN).then(|| chunk::hash(&piece));
             (piece, hash)
@@ -150,13 +165,21 @@ impl PackWriter {
             Vec::from_iter(chunk::cut(run).map(|it| with_hash(run.slice_ref(it))))
         };
         let runs = compute(move || runs.iter().map(cut).collect::<Vec<_>>()).await;
+        let mut prepared = Prepared { runs, reusable: BTreeMap::new() };
+        self.find_reusable(&mut prepared).await;
+        prepared
+    }
 
-        let reusable = self.reusable(runs.iter().flatten().filter_map(|it| it.1).collect()).await;
+    /// The second half, with no [`Self::move_to`] in between.
+    pub async fn put_prepared(&self, mut prepared: Prepared) -> Result<Vec<Vec<Extent>>> {
+        // Equal data may have been put since.
+        self.find_reusable(&mut prepared).await;
+        let Prepared { runs, reusable } = prepared;
         let (mut ready, mut new) = (Vec::new(), Vec::new());
         for (piece, hash) in runs.iter().flatten() {
             ready.push(match piece.len() <= INLINE_BYTES_MAX {
                 true => Some(Extent::Inline(Bytes::copy_from_slice(piece))),
-                false => hash.and_then(|hash| reusable.get(&hash).copied()).map(Extent::whole),
+                false => hash.and_then(|hash| *reusable.get(&hash)?).map(Extent::whole),
             });
             if ready.last() == Some(&None) {
                 new.push((piece.clone(), *hash));
@@ -169,12 +192,15 @@ impl PackWriter {
         Ok(runs.iter().map(|run| extents.by_ref().take(run.len()).collect()).collect())
     }
 
-    async fn reusable(&self, hashes: Vec<ChunkHash>) -> BTreeMap<ChunkHash, ChunkRef> {
-        let known = hashes.iter().filter_map(|it| self.recent.lock().get(it).copied()).collect();
-        let sound = self.chunks.sound_among(known).await;
-        let bytes = sound.iter().map(|it| u64::from(it.stored_len)).sum::<u64>();
-        self.unstored.0.lock().reused_bytes += bytes;
-        sound.into_iter().map(|chunk| (chunk.hash, chunk)).collect()
+    async fn find_reusable(&self, Prepared { runs, reusable }: &mut Prepared) {
+        let known: BTreeSet<_> = (runs.iter().flatten().filter_map(|it| it.1))
+            .filter(|hash| !reusable.contains_key(hash))
+            .filter_map(|hash| self.recent.lock().get(&hash).copied())
+            .collect();
+        reusable.extend(known.iter().map(|chunk| (chunk.hash, None)));
+        let count = |bytes| self.unstored.0.lock().reused_bytes += bytes;
+        let sound = self.chunks.sound_among(known, count).await;
+        reusable.extend(sound.into_iter().map(|chunk| (chunk.hash, Some(chunk))));
     }
 
     fn remember(&self, chunks: &[ChunkRef]) {

@@ -63,7 +63,7 @@ pub async fn describe(cut: &Files) -> Option<Rewritten> {
     // The old file came from a cache. Whoever writes it again may be mending it after a lost pack.
     let extents = rewritten.values().flatten();
     let named = BTreeSet::from_iter(extents.filter_map(|(_, it)| it.chunk()));
-    (named.len() == cut.saved.chunks().sound_among(named).await.len()).then_some(rewritten)
+    (named.len() == cut.saved.chunks().sound_among(named, drop).await.len()).then_some(rewritten)
 }
 
 /// The rewritten files, and the room that the other files leave in the record.

@@ -1,11 +1,13 @@
 //! Sends written data to the store ahead of the save that will name it.
 
 use std::collections::VecDeque;
+use std::iter;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use forklog_core::Result;
-use forklog_tree::PackWriter;
+use forklog_tree::{PackWriter, Prepared};
+use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::blob::Blob;
@@ -18,6 +20,8 @@ use crate::workspace::Shared;
 pub const AHEAD_BYTES: usize = 3 << 20;
 /// Lets memory come free steadily while a long queue drains.
 const BATCH_BYTES_MAX: usize = 12 << 20;
+/// A copy is read back about as many bytes at a time as new data is sent.
+const BATCHES_AT_ONCE: usize = 6;
 /// Less than this is not worth a PUT of its own, and shares one with the tree's nodes.
 const OWN_PACK_BYTES_MIN: usize = 256 << 10;
 
@@ -113,24 +117,33 @@ impl Uploader {
     /// Chunks the first `count` blobs of the queue.
     async fn chunk(&self, mut count: usize) -> Result<()> {
         while count > 0 {
-            let Batch { blobs, runs, charges, bytes } = self.take_batch(&mut count);
-            let extents = persist(|| self.writer.put_data(runs.clone())).await?;
-            blobs.iter().zip(extents).for_each(|(blob, extents)| blob.set_chunked(extents));
-            if bytes >= OWN_PACK_BYTES_MIN {
-                self.writer.seal();
-                let writer = self.writer.clone();
-                self.shared.spawn(async move {
-                    // The packs take about as much memory as the blobs did.
-                    let _charges = charges;
-                    persist(|| writer.flush()).await
-                });
+            let batches = iter::from_fn(|| (count > 0).then(|| self.take_batch(&mut count)));
+            let prepare = async |(batch, runs)| (batch, self.writer.prepare(runs).await);
+            let batches = Vec::from_iter(batches.take(BATCHES_AT_ONCE).map(prepare));
+            for (batch, prepared) in join_all(batches).await {
+                self.put(batch, prepared).await?;
             }
         }
         Ok(())
     }
 
-    fn take_batch(&self, count: &mut usize) -> Batch {
-        let mut batch = Batch::default();
+    async fn put(&self, Batch { blobs, charges, bytes }: Batch, data: Prepared) -> Result<()> {
+        let extents = persist(|| self.writer.put_prepared(data.clone())).await?;
+        blobs.iter().zip(extents).for_each(|(blob, extents)| blob.set_chunked(extents));
+        if bytes >= OWN_PACK_BYTES_MIN {
+            self.writer.seal();
+            let writer = self.writer.clone();
+            self.shared.spawn(async move {
+                // The packs take about as much memory as the blobs did.
+                let _charges = charges;
+                persist(|| writer.flush()).await
+            });
+        }
+        Ok(())
+    }
+
+    fn take_batch(&self, count: &mut usize) -> (Batch, Vec<Bytes>) {
+        let (mut batch, mut runs) = (Batch::default(), Vec::new());
         while *count > 0 && batch.bytes < BATCH_BYTES_MAX {
             *count -= 1;
             let next = self.queue.lock().blobs.pop_front();
@@ -139,18 +152,17 @@ impl Uploader {
             {
                 batch.bytes += run.len();
                 batch.blobs.push(blob);
-                batch.runs.push(run);
+                runs.push(run);
                 batch.charges.push(charge);
             }
         }
-        batch
+        (batch, runs)
     }
 }
 
 #[derive(Default)]
 struct Batch {
     blobs: Vec<Arc<Blob>>,
-    runs: Vec<Bytes>,
     charges: Vec<Charge>,
     bytes: usize,
 }

@@ -1,5 +1,6 @@
 //! What a workspace promises, case by case.
 
+mod copies;
 mod files;
 mod garbage;
 mod mapped_pages;
