@@ -6,10 +6,14 @@
 
 **Cause.** By reading, a caller counts progress only until as many bytes have gone as were unsaved at its first look, so that a busy writer cannot hold it for ever. But its save may start after the later writes, and then includes them.
 
-**Fix.** The caller's save begins at the latest when the one under way ends, which moves the session's position. So the caller measures the backlog once more at the first look that shows a new position. That happens only once, so a busy writer still cannot hold it.
+**The first fix** measured the backlog once more when the session's position moved, since the caller's own save begins then at the latest. Its test then failed once in a whole run: the `sync` gave up after 30 s.
 
-**Test.** `test_later_writes_fail_no_sync` in `scenarios/outcomes/test_slow_stores.py`.
+**The second cause.** We logged each pack's arrival and the holder's counts in that test. Packs of the later writes were on the link beside the first save's last ones, and sometimes before them. So the count passed the first backlog about 6 s before the position moved, and the caller saw no progress meanwhile. In one of two logged runs the position moved only 4 s before the caller's third timeout, which is where the failure had been. One more pack in front was enough.
 
-**Cost.** One more call at each look, which only a slow save causes.
+**Fix.** The caller no longer looks at the position. It counts uploads up to four times the largest backlog that it has seen: there are two saves, and each waits for what is queued as it begins and for what is being sent as it ends. A host's memory bounds the backlog, so a busy writer still cannot hold a caller for ever. Python has the same rule.
 
-**What is left.** The test failed once in a whole run on a machine with a load of about 80: the `sync` gave up after 30 s. Eight runs by themselves passed, four of them on 0.6. The cause is not known. One guess is that packs of the later writes took the link before the first save's last one. The caller counts no progress past its first backlog until the position moves.
+**What failed.** A proxy that held back the first pack could not force the order, since the host then sends no other. So the new tests give the client the holder's counts directly.
+
+**Tests.** `test_later_writes_fail_no_sync` in `scenarios/outcomes/test_slow_stores.py`, `crates/client/tests/patience.rs` and `python/tests/test_progress.py`.
+
+**Cost.** A store that refuses just one pack looks like a link on which it is overtaken, and the backlog grows meanwhile. Beside a writer of up to 8 MB/s, a `sync` with a timeout of 4 s then took almost 3 minutes to give up.

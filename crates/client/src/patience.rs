@@ -6,7 +6,7 @@ use std::time::Duration;
 use forklog_core::retry::{FOREVER, retry_while};
 use forklog_core::{Error, ErrorKind, LeaseId, Result, SessionId};
 use forklog_protocol::api::{
-    ListBases, Merge, MergeMany, Merged, MergedMany, Pause, Saved, Show, ShowUnsaved, Unsaved,
+    ListBases, Merge, MergeMany, Merged, MergedMany, Pause, Saved, Show, ShowUnsaved,
 };
 use forklog_protocol::{Call, Series};
 use futures::FutureExt;
@@ -19,6 +19,10 @@ use crate::Client;
 const POLL: Duration = Duration::from_millis(100);
 /// A call that takes its usual time is over before the first look.
 const LOOKS_PER_TIMEOUT: u32 = 5;
+/// A call waits for the save under way and then its own. Each waits for all that is queued as it begins,
+/// and for all that is being sent as it ends, later writes included. Uploads past that are no progress,
+/// or a busy writer could keep the call of a stuck save waiting for ever.
+const BACKLOGS_PER_CALL: u64 = 4;
 /// A merge that keeps failing reads the same things again, which is no progress.
 const MERGE_RESTARTS_MAX: u32 = 2;
 /// As for a host, a failure is an outage if it has taken this long.
@@ -194,24 +198,17 @@ impl Client {
         let watch = |session: SessionId| async move {
             let look = async || loop {
                 sleep(self.timeout / LOOKS_PER_TIMEOUT).await;
-                let (show, unsaved) = (Show { session }, ShowUnsaved { session });
-                if let Ok((shown, unsaved)) =
-                    tokio::try_join!(self.call(&show), self.call(&unsaved))
-                {
-                    return (shown.position, unsaved);
+                if let Ok(unsaved) = self.call(&ShowUnsaved { session }).await {
+                    return unsaved;
                 }
             };
-            let end_of = |it: &Unsaved| it.uploaded_bytes.saturating_add(it.bytes);
-            let (first_position, mut last) = look().await;
-            let (mut backlog_end, mut has_own_save) = (end_of(&last), false);
+            let mut last = look().await;
+            let (uploaded_before, mut backlog) = (last.uploaded_bytes, last.bytes);
             loop {
-                let (position, now) = look().await;
-                // The call's own save begins when the one under way ends, and takes in all that has been
-                // written by then. Later writes do not count, or a busy writer could keep this going.
-                if !has_own_save && position > first_position {
-                    (backlog_end, has_own_save) = (end_of(&now), true);
-                }
-                let has_sent = now.uploaded_bytes.min(backlog_end) > last.uploaded_bytes;
+                let now = look().await;
+                backlog = backlog.max(now.bytes);
+                let end = uploaded_before.saturating_add(backlog.saturating_mul(BACKLOGS_PER_CALL));
+                let has_sent = now.uploaded_bytes.min(end) > last.uploaded_bytes;
                 advances.fetch_add(has_sent.into(), Ordering::Relaxed);
                 last = now;
             }

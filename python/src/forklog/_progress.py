@@ -13,6 +13,10 @@ if TYPE_CHECKING:
 LOOKS_PER_TIMEOUT = 5
 # Progress shows only when a pack is stored, and this is long enough for a slow link to finish one.
 PACK_SECONDS = 5.0
+# A call waits for the save under way and then its own. Each waits for all that is queued as it
+# begins, and for all that is being sent as it ends, later writes included. Uploads past that are no
+# progress, or a busy writer could keep the call of a stuck save waiting for ever.
+BACKLOGS_PER_CALL = 4
 # A merge that keeps failing reads the same things again, which is no progress.
 MERGE_RESTARTS_MAX = 2
 
@@ -25,24 +29,18 @@ class Progress:
         return self._until - time.monotonic()
 
     async def watch_save(self, session: str) -> None:
-        last, first_position, backlog_end, has_own_save = None, 0, 0, False
+        last, uploaded_before, backlog = None, 0, 0
         while True:
             await asyncio.sleep(self._timeout / LOOKS_PER_TIMEOUT)
             with contextlib.suppress(ForklogError):
-                shown, now = await asyncio.gather(
-                    self._client.show(session), self._client.unsaved(session)
-                )
+                now = await self._client.unsaved(session)
+                backlog = max(backlog, now.bytes)
                 if last is None:
-                    first_position, backlog_end = shown.position, now.uploaded_bytes + now.bytes
                     self._allow(self._timeout + PACK_SECONDS if now.bytes else 0)
-                    last = now
+                    last, uploaded_before = now, now.uploaded_bytes
                     continue
-                # The call's own save begins when the one under way ends. Later writes do not count,
-                # or a busy writer could keep this going for ever.
-                if not has_own_save and shown.position > first_position:
-                    backlog_end, has_own_save = now.uploaded_bytes + now.bytes, True
                 has_sent = now.uploaded_bytes > last.uploaded_bytes or now.bytes == 0 < last.bytes
-                if has_sent and last.uploaded_bytes < backlog_end:
+                if has_sent and last.uploaded_bytes < uploaded_before + BACKLOGS_PER_CALL * backlog:
                     self._allow(max(self._timeout, PACK_SECONDS))
                 last = now
 
