@@ -30,6 +30,8 @@ use crate::host::Shared;
 /// A server that has just started can place no session here until it hears from this host.
 const RETRY_FIRST: Duration = Duration::from_millis(50);
 const RETRY_MAX: Duration = Duration::from_millis(500);
+/// Hosts that start together miss each other in their first answers, and would each read every block.
+const SECOND_BEAT_AFTER: Duration = Duration::from_millis(100);
 /// After a failure, every server is called within this time, unless one has taken the heartbeat.
 const SEARCH: Duration = Duration::from_millis(500);
 /// This bounds the wait for a live server. A call to a silent one fails sooner by itself.
@@ -126,12 +128,13 @@ impl Sender<'_> {
         loop {
             draining.mark_unchanged();
             let (sent, load) = (Instant::now(), self.host.table.count());
+            let is_first = !self.host.known.is_cancelled();
             let outcome = self.beat(!is_taken).await;
             is_taken = outcome == Outcome::Taken;
             let pause = if outcome != Outcome::Failed {
                 retry_after = RETRY_FIRST;
                 self.greet_outsiders();
-                HEARTBEAT_INTERVAL
+                if is_first { SECOND_BEAT_AFTER } else { HEARTBEAT_INTERVAL }
             } else {
                 let pause = retry_after;
                 retry_after = RETRY_MAX.min(pause * 2);
