@@ -224,9 +224,12 @@ async fn keep_time(node: &Node) {
 /// Reads every sign while some host is missed, since a sign counts from when it is first read. It
 /// also deletes those of dead hosts. No verdict rests on it.
 async fn survey(node: &Node) {
+    let mut missed = false;
     loop {
         sleep(SURVEY_INTERVAL).await;
-        if node.vigil.misses_a_host()
+        // A host may have been found dead, and ceased to be missed, since the last listing.
+        let misses = node.vigil.misses_a_host();
+        if (std::mem::replace(&mut missed, misses) || misses)
             && let Ok(listed) = node.store.list(SignOfLife::PREFIX).await
         {
             let mut signs = node.vigil.note_signs(&listed);
