@@ -147,11 +147,6 @@ def test_a_server_that_loses_its_peer_and_a_host_delays_a_save_by_3_s(scene: Sce
     promise(took < 3, took)
 
 
-@known_issue(
-    harm="other",
-    text="A host that reaches the store but no server keeps a session past its `--ttl`, until the"
-    " cut ends. `--takeover` gets it.",
-)
 def test_a_term_ends_on_a_host_that_reaches_only_the_store(scene: Scene) -> None:
     cluster = in_own_network(scene, servers=1)
     mount = cluster.resume(None, "--ttl=10s")

@@ -110,7 +110,10 @@ impl ShardLeader {
     /// `Held` if the session's lease is live.
     pub(crate) async fn check_unheld(&self, session: &Session) -> Result<()> {
         match &session.holder {
-            Some(holder) if !self.has_lapsed(session.lease(), &holder.host).await => {
+            Some(holder)
+                if !self.has_lapsed(session.lease(), &holder.host).await
+                    && !self.has_outstayed(session.lease(), &holder.host).await? =>
+            {
                 let (id, host, lease) = (session.id, &holder.host.name, session.lease());
                 Err(Error::held(format!("session {id} is mounted on {host}"))
                     .with_hint(format!("`forklog pause {lease}` releases it")))

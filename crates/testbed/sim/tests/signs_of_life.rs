@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use forklog_client::Client;
 use forklog_core::{ErrorKind, LeaseId, Store};
-use forklog_protocol::api::{Resume, Save, Show};
+use forklog_protocol::api::{Delete, Renew, Resume, Save, Show};
 use forklog_protocol::node::SignOfLife;
 use forklog_protocol::{Address, Call};
 use forklog_sim::fleet::{Fleet, OWNER, Shape};
@@ -224,6 +224,49 @@ fn of_two_parted_servers_the_one_that_reaches_every_host_ends_up_leading() {
                 let saved = timeout_at(due, workspace.save()).await;
                 assert!(matches!(saved, Ok(Ok(_))), "seed {seed}, round {round}");
                 sleep(SECOND).await;
+            }
+        });
+    }
+}
+
+/// The host has a write that it cannot save while it is cut off.
+#[test]
+fn a_term_on_an_unheard_host_ends_only_unrenewed_and_for_a_caller_who_needs_the_session() {
+    for seed in 0..12 {
+        World::run(seed, async |world| {
+            let (is_needed, has_new_leaders) = (seed % 2 == 0, seed % 4 < 2);
+            let rig = Rig::start(&world, 1).await;
+            let session = rig.leases[0].session;
+            let resume = format!(
+                r#"{{"session": "{session}", "key": "t", "takeover": true, "ttl_ms": 90000}}"#
+            );
+            let resume: Resume = Resume::WIRE.decode(resume.as_bytes()).unwrap();
+            let lease = rig.client.call(&resume).await.unwrap().lease;
+            let position = async || rig.client.call(&Show { session }).await.unwrap().position;
+            let (before, (workspace, _)) = (position().await, rig.fleet.mount_of(lease).unwrap());
+            rig.part_hosts_from_servers(false);
+            workspace.make(1, b"new", NewFile::new(0o100_644, OWNER)).await.unwrap();
+            if has_new_leaders {
+                rig.fleet.server_names().for_each(|name| rig.fleet.restart(&name));
+            }
+            let delete = async || {
+                let delete = format!(r#"{{"session": "{session}"}}"#);
+                let delete: Delete = Delete::WIRE.decode(delete.as_bytes()).unwrap();
+                rig.client.call(&delete).await.map(drop).map_err(|error| error.kind)
+            };
+            for _ in 0..3 {
+                rig.client.call(&Renew { lease }).await.unwrap();
+                sleep(80 * SECOND).await;
+                assert_eq!(delete().await, Err(ErrorKind::Held), "seed {seed}");
+            }
+            sleep(100 * SECOND).await;
+            if is_needed {
+                assert_eq!(delete().await, Ok(()), "seed {seed}");
+            } else {
+                rig.heal();
+                sleep(20 * SECOND).await;
+                assert!(rig.client.call(&Show { session }).await.unwrap().holder.is_none());
+                assert!(position().await > before, "seed {seed}");
             }
         });
     }

@@ -155,7 +155,8 @@ impl Holders {
         }
     }
 
-    /// Notices when this process has been frozen, and drops the entries of dead hosts.
+    /// Notices when this process has been frozen, and drops the entries of dead hosts once their terms
+    /// are over.
     pub async fn keep_time(&self) {
         for tick in 1_u64.. {
             sleep(TICK).await;
@@ -167,6 +168,7 @@ impl Holders {
                 entries.retain(|_, entry| {
                     entry.seen.elapsed() < LEASE_TERM
                         || entry.stranded
+                        || matches!(entry.ttl, Ttl::Running { .. } | Ttl::UsedUp)
                         || matches!(entry.check, Check::Ending(at) if at.elapsed() < RECHECK_AFTER)
                 });
                 unchecked.retain(|lease, _| entries.contains_key(lease));
@@ -201,11 +203,10 @@ impl Holders {
 
     /// Starts the time to live of a lease that an earlier leader granted.
     pub fn learn_ttl(&self, lease: LeaseId, ttl_ms: Option<u64>) {
-        self.with(lease, |entry| {
-            if let Ttl::None = entry.ttl {
-                entry.ttl = Ttl::starting(ttl_ms, self.term_clock(), true);
-            }
-        });
+        let state = &mut *self.state.lock();
+        if let ttl @ Ttl::None = &mut state.entry(lease).ttl {
+            *ttl = Ttl::starting(ttl_ms, self.term_clock(), true);
+        }
     }
 
     /// False if it is too late.

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::limits::{LEASE_TERM, SIGN_OF_LIFE_AFTER};
-use forklog_core::{ErrorKind, LeaseId};
+use forklog_core::{ErrorKind, LeaseId, Result};
 use forklog_ledger::leases;
 use forklog_ledger::sessions::Session;
 use forklog_protocol::node::{Heartbeat, HostRun};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep_until};
 
+use super::lifetimes::EXPIRED;
 use crate::ShardLeader;
 pub(crate) use crate::handlers::hosts::gossip::revocations::revoke;
 use crate::handlers::hosts::heartbeats;
@@ -64,6 +65,22 @@ impl ShardLeader {
             _ if is_heard() => is_unclaimed(),
             _ => node.is_dead(host.run, alive).await,
         }
+    }
+
+    /// Whether the lease's time to live is over, and its host cannot be told to pause it. That is no
+    /// lapse: the host may yet return and save, so only a call that needs the session ends the lease.
+    pub(crate) async fn has_outstayed(&self, lease: LeaseId, host: &HostRun) -> Result<bool> {
+        let Self { node, holders, .. } = self;
+        if holders.is_live(lease) {
+            return Ok(false);
+        }
+        let ttl_ms = leases::terms(&self.shard, lease.session).await?.ttl_ms;
+        // No heartbeat may ever have shown the lease to this leader.
+        holders.learn_ttl(lease, ttl_ms);
+        Ok(ttl_ms == EXPIRED
+            && matches!(node.check_host(&host.address, FINDING_LASTS).await, Finding::Silent)
+            && !(node.mounts.is_heavy() || node.is_answering(&host.address))
+            && !holders.is_live(lease))
     }
 
     /// Whether the session has a lease that is not known to have lapsed. It asks nobody.
