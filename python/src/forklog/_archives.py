@@ -6,6 +6,7 @@ import io
 import os
 import stat
 import tarfile
+import zlib
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import IO, Any
@@ -24,13 +25,17 @@ END = bytes(2 * tarfile.BLOCKSIZE)
 Filter = Callable[[str, bool], bool]
 
 
+class _AtOnce(bytes):
+    """A part that must not wait for more."""
+
+
 def pack(top: Path, is_sent: Filter | None = None) -> Iterator[bytes]:
     """The archive, in parts of about a megabyte. It follows no symlink under `top`."""
     pending = bytearray()
     with _importing(top), tarfile.TarFile(fileobj=io.BytesIO(), mode="w") as describer:
         for part in _members(describer, top.resolve(strict=True), is_sent):
             pending += part
-            if len(pending) >= PART_BYTES:
+            if len(pending) >= PART_BYTES or isinstance(part, _AtOnce):
                 yield bytes(pending)
                 pending.clear()
     yield bytes(pending) + END
@@ -62,7 +67,7 @@ def _members(describer: tarfile.TarFile, top: Path, is_sent: Filter | None) -> I
     if not top.is_dir():
         raise Invalid(f"cannot import {top}: it is not a directory")
     paths, first_names = [top], dict[tuple[int, int], str]()
-    listings = dict[Path, int]()
+    listings, versions = dict[Path, int](), dict[Path, int]()
     while paths:
         path = paths.pop()
         name = str(path.relative_to(top))
@@ -86,11 +91,20 @@ def _members(describer: tarfile.TarFile, top: Path, is_sent: Filter | None) -> I
             paths += children
             listings[path] = hash(children)
         elif info.isfile():
+            versions[path] = _version(before)
             yield from _contents(path, info.size, before)
     # A file that has moved to a directory that was already listed is in no listing.
     for path, listed in listings.items():
         if hash(_listing(path)) != listed:
             raise Invalid(f"cannot import {path}: its names changed while the tree was read")
+    # Files may belong together, as a database and its log do, so all must be of one moment.
+    for path, version in versions.items():
+        if _version(path.lstat()) != version:
+            raise Invalid(f"cannot import {path}: it changed while the tree was read")
+
+
+def _version(file: os.stat_result) -> int:
+    return hash((file.st_dev, file.st_ino, file.st_size, file.st_mtime_ns, file.st_ctime_ns))
 
 
 def _listing(directory: Path) -> tuple[Path, ...]:
@@ -122,15 +136,22 @@ def _xattr_key(name: str) -> str:
 
 def _contents(path: Path, size: int, before: os.stat_result) -> Iterator[bytes]:
     with os.fdopen(os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK), "rb") as file:
-        left = size
-        while left and (part := file.read(min(left, PART_BYTES))):
-            left -= len(part)
-            yield part
+        left, last, sent, again = size, b"", 0, 0
+        while left and (part := file.read(left % PART_BYTES or PART_BYTES)):
+            yield last
+            left, last, sent = left - len(part), part, zlib.crc32(part, sent)
+        # A write through a mapping moves none of a file's times, so only a second read shows it.
+        file.seek(0)
+        for number in range(1, -(-size // PART_BYTES) + 1):
+            again = zlib.crc32(file.read(PART_BYTES), again)
+            # The server would give up an upload that stood still meanwhile.
+            if number % 64 == 0 and last:
+                yield _AtOnce(last[:1])
+                last = last[1:]
         after = os.fstat(file.fileno())
-    same = os.path.samestat(before, after) and before.st_mtime_ns == after.st_mtime_ns
-    if left or not same or after.st_size != size:
+    if left or again != sent or _version(after) != _version(before) or after.st_size != size:
         raise Invalid(f"cannot import {path}: it changed while it was read")
-    yield bytes(-size % tarfile.BLOCKSIZE)
+    yield last + bytes(-size % tarfile.BLOCKSIZE)
 
 
 def check_empty(directory: Path) -> None:
