@@ -3,11 +3,6 @@
 from harness import TRIGGER, Cluster, Scene, known_issue, promise
 
 
-@known_issue(
-    harm="other",
-    text="A `create` with the key of an `import` or a `commit` succeeds or is `key_reused`,"
-    " depending on the key's hash.",
-)
 def test_the_key_of_an_import_is_free_for_all_creates_or_none(scene: Scene) -> None:
     cluster, kinds = scene.up(shards=4 if TRIGGER else 1), set()
     for key in (f"--key=task-{it}" for it in range(24)):

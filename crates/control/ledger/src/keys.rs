@@ -7,6 +7,7 @@ use forklog_protocol::Call;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::families::Family;
 use crate::table::{decode, encode};
 use crate::{Reader, Writer};
 
@@ -96,6 +97,18 @@ impl IdempotencyKey {
             Some(first) if first.request == self.request => decode(&first.outcome).map(Some),
             Some(_) => Err(reused()),
         }
+    }
+
+    /// Where a `create` with this key keeps its outcome in the bases' shard. Only some creates come to
+    /// that shard, so they must not meet the keys of its imports. Earlier releases kept both together.
+    pub async fn apart_from_imports(self, from: &impl Reader) -> Result<Self> {
+        let first = from.row::<Outcome>((self.scope, self.key)).await?;
+        if let Some(Ok(session)) = first.map(|it| decode::<SessionId>(&it.outcome))
+            && from.row::<Family>(session.family).await?.is_some_and(|it| it.key == self.key)
+        {
+            return Ok(self);
+        }
+        Ok(Self { key: Digest::of(&[b"create", &self.key.0]), ..self })
     }
 
     /// The key with the request that it was first used with, if it has been.

@@ -123,7 +123,7 @@ impl Files {
 
     pub async fn load(&self, ino: Ino) -> Result<Arc<File>> {
         self.0.reads.lock().add_inode(ino);
-        let file = File::empty(ino, self.0.tree.named_inode(ino).await?);
+        let file = File::bare(&self.0.tree, ino).await?;
         match file.has_other_names() {
             true => self.0.linked.get(ino, || self.fill(file)).await,
             false => Box::pin(self.fill(file)).await,

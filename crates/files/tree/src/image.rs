@@ -118,6 +118,10 @@ impl Tree {
         self.image_item(CONFIG).await
     }
 
+    pub async fn is_image(&self) -> Result<bool> {
+        Ok(self.raw().get(&key(CONFIG)).await?.is_some())
+    }
+
     /// It is also `None` for an image that an earlier release imported.
     pub async fn image_details(&self) -> Result<Option<ImageDetails>> {
         self.image_item(DETAILS).await

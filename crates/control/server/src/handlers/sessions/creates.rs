@@ -11,7 +11,7 @@ use forklog_core::{Error, Result, ShardId};
 use forklog_ledger::families::{self, ShardCount};
 use forklog_ledger::keys::{Digest, IdempotencyKey, Scope};
 use forklog_ledger::{Reader, Writer, answers, finish, mirrors, sessions};
-use forklog_protocol::api::{Create, Created};
+use forklog_protocol::api::{BASES_SHARD, Create, Created};
 use forklog_protocol::{Attempt, Call, call, namespace};
 use serde::{Deserialize, Serialize};
 
@@ -47,12 +47,18 @@ async fn create(leader: Arc<ShardLeader>, call: Create, attempt: Attempt) -> Res
     limits::check_is_no_pulls_key(&call.key)?;
     let call_key = IdempotencyKey::new(Scope::Shard, &call.key, &call)?.within(namespace()?);
     let _flight = leader.in_flight.enter(&call_key).await?;
-    if let Some(first) = call_key.lookup(&leader.shard).await.transpose() {
+    let stored = match leader.shard.id() {
+        BASES_SHARD => call_key.apart_from_imports(&leader.shard.view()).await?,
+        _ => call_key,
+    };
+    if let Some(first) = stored.lookup(&leader.shard).await.transpose() {
         return leader.confirmed(first.map(|session| Created { session })).await;
     }
     // The delete's commit moves the outcome there, so this order of reading cannot miss it.
-    if let Some(first) = answers::created(&leader.shard, &call_key).await.transpose() {
-        return leader.confirmed(first.map(|session| Created { session })).await;
+    for key in std::iter::once(stored).chain((stored != call_key).then_some(call_key)) {
+        if let Some(first) = answers::created(&leader.shard, &key).await.transpose() {
+            return leader.confirmed(first.map(|session| Created { session })).await;
+        }
     }
     match next_shard(&leader, call_key.key).await? {
         Some(shard) => {
@@ -60,7 +66,7 @@ async fn create(leader: Arc<ShardLeader>, call: Create, attempt: Attempt) -> Res
             leader.node.call(shard, &CreateIn(shard, Create::WIRE.encode(&call), attempt)).await
         }
         None => {
-            let answer = Box::pin(create_here(&leader, call, call_key));
+            let answer = Box::pin(create_here(&leader, call, stored));
             unless_key_refused(&leader, call_key, attempt, answer).await
         }
     }
@@ -109,10 +115,6 @@ async fn create_here(
     // It shares no row with another call but the mirror, which it only reads.
     let mut txn = leader.shard.begin_on(NO_FAMILY_LOCK, leader.node.env.random() >> 1).await?;
     let outcome = async {
-        // An import does not take turns with it, and may have used the key meanwhile.
-        if let Some(session) = call_key.lookup(&txn).await? {
-            return Ok(Created { session });
-        }
         let changed =
             || Error::unavailable(format!("base {:?} has just changed; retry", call.base));
         let mirror = mirrors::find(&txn, &base).await?.ok_or_else(changed)?;

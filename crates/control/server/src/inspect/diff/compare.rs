@@ -18,7 +18,7 @@ pub async fn same_inode(trees: [&Tree; 2], inos: [Ino; 2]) -> Result<bool> {
 
 /// All but its extents.
 async fn describe(tree: &Tree, ino: Ino) -> Result<File> {
-    let mut file = File::empty(ino, tree.named_inode(ino).await?);
+    let mut file = File::bare(tree, ino).await?;
     file.xattrs = tree.xattrs(ino).await?;
     if file.inode.kind == Kind::Symlink {
         file.link_target = Some(tree.target(ino).await?);

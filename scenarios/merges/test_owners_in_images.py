@@ -1,0 +1,32 @@
+"""In an image, a file's owner is its number, however and wherever the file was made."""
+
+import os
+
+from harness import Cluster, Scene, promise
+from merges.test_merge_limits import work
+from merges.test_merged_units import forks, merge
+from merges.units import files_of
+
+
+def test_a_file_that_root_has_only_rewritten_is_unchanged(cluster: Cluster) -> None:
+    parent = cluster.create(cluster.image("rm -r bin; seq 9 | tee a > b"))
+    source, target = forks(cluster, parent, "sed -i s/x/y/ a b", "echo 10 >> a; rm b")
+    promise(cluster.run("diff", parent, source).ok().out == "")
+    before = files_of(cluster, target)
+    promise(merge(cluster, source, target)["applied"] and files_of(cluster, target) == before)
+
+
+def test_a_rewrite_by_root_merges_with_a_new_mode(cluster: Cluster) -> None:
+    parent = cluster.create(cluster.image("rm -r bin; seq 9 > a"))
+    source, target = forks(cluster, parent, "sed -i 1d a", "chmod 600 a")
+    promise(merge(cluster, source, target, "--lines")["applied"])
+    promise(work(cluster, target, "stat -c %a:%u a; head -1 a").split() == ["600:0", "2"])
+
+
+def test_a_hosts_owner_takes_no_file_of_an_image(scene: Scene) -> None:
+    cluster = scene.up("--host-arg=--owner=1000:1000")
+    session = cluster.create(cluster.image("rm -r bin"))
+    work(cluster, session, "touch own; chown 1000:1000 own")
+    cluster.call("export", session, "copy")
+    promise((os.stat("copy/own").st_uid, os.stat("copy/etc").st_uid) == (1000, 0))
+    promise(cluster.resume().path.stat().st_uid == 1000)
