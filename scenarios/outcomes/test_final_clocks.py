@@ -130,11 +130,6 @@ def test_a_busy_timeout_under_gvisor_voids_no_later_command(gvisor: Cluster) -> 
             promise(False, void)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A command of root's that calls `pivot_root` in its sandbox is `interrupted`, and so has"
-    " no score.",
-)
 def test_a_command_that_moves_its_root_keeps_its_exit_code(cluster: Cluster) -> None:
     move = "pivot_root /tmp/new /tmp/new/old" if TRIGGER else ":"
     script = f"mkdir /tmp/new && mount -t tmpfs new /tmp/new && mkdir /tmp/new/old && {{ {move}"
@@ -143,11 +138,6 @@ def test_a_command_that_moves_its_root_keeps_its_exit_code(cluster: Cluster) -> 
     promise(done.code == 7, done)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If the caller of `enter` has a terminal, a command can stop that caller, and its own"
-    " clock, by sending SIGTTIN and SIGTSTP to its own group.",
-)
 def test_a_command_cannot_stop_its_caller(scene: Scene, cluster: Cluster) -> None:
     script = "trap '' TTIN TSTP; for _ in $(seq 20); do kill -TTIN 0; sleep 0.5; kill -TSTP 0"
     script = f"{script}; sleep 0.5; done" if TRIGGER else ":"

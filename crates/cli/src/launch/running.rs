@@ -68,16 +68,16 @@ impl Launcher<'_> {
             cwd: self.cwd(),
             user: self.flags.user.clone(),
             prints_to_stderr: self.cx.json,
-        };
-        let limits = Limits {
+limits: Limits {
             time_limit: self.flags.time_limit,
             timeout: self.cx.timeout,
             grace: Duration::ZERO,
             spares_daemons: false,
+},
         };
         let running = invocation.start(&self.mount, sandbox.as_deref())?;
         let ending = tokio::select! {
-            ending = self.wait(&running, limits, purpose, signals) => ending?,
+            ending = self.wait(&running, purpose, signals) => ending?,
             breach = watch(sandbox.clone()) => return Err(breach),
         };
         let mut surroundings = Ok(());
@@ -107,7 +107,6 @@ impl Launcher<'_> {
     async fn wait(
         &self,
         running: &Running,
-        limits: Limits,
         purpose: Purpose,
         signals: &mut Signals,
     ) -> Result<Ending> {
@@ -129,7 +128,7 @@ impl Launcher<'_> {
             sleep(GRACE).await;
         };
         let ending = tokio::select! {
-            ending = running.wait(limits, grace_is_over) => ending,
+            ending = running.wait(grace_is_over) => ending,
             never = pass_signals_on => never,
         };
         let is_preempted = |signals: &Signals| {

@@ -37,6 +37,7 @@ pub struct Invocation {
     pub cwd: PathBuf,
     pub user: Option<User>,
     pub prints_to_stderr: bool,
+    pub limits: Limits,
 }
 
 impl Invocation {
@@ -49,7 +50,8 @@ impl Invocation {
             }
             let (supervisor, caller) = Supervisor::new(request)?;
             let joiner = self.start_joiner(sandbox, &caller)?;
-            Ok(Running { supervisor, joiner, registry: registry.into(), lease: mount.lease })
+            let (lease, limits) = (mount.lease, self.limits);
+Ok(Running { supervisor, joiner, registry: registry.into(), lease, limits })
         };
         start().map_err(|cause: io::Error| {
             Error::unavailable(format!("cannot start the command: {cause}"))
@@ -77,6 +79,7 @@ impl Invocation {
         let (mut joiner, _program) = init::command("join")?;
         fcntl_setfd(caller, FdFlags::empty())?;
         joiner.arg(caller.as_raw_fd().to_string());
+        joiner.arg(u8::from(self.limits.time_limit.is_some()).to_string());
         let inherited = sandbox.map(|it| dup(&it.init)).transpose()?;
         if let Some((sandbox, init)) = sandbox.zip(inherited.as_ref()) {
             joiner.args([init.as_raw_fd().to_string(), sandbox.description.namespaces.to_string()]);
@@ -114,6 +117,7 @@ pub struct Running {
     joiner: Pid,
     registry: Arc<File>,
     lease: LeaseId,
+    limits: Limits,
 }
 
 impl Running {
@@ -123,8 +127,8 @@ impl Running {
     }
 
     /// Waits for the command, and kills it at its time limit or at `stop`.
-    pub async fn wait(&self, limits: Limits, stop: impl Future<Output = ()>) -> Result<Ending> {
-        let mut clock = Clock::start(self.registry.clone(), self.lease, limits, false);
+    pub async fn wait(&self, stop: impl Future<Output = ()>) -> Result<Ending> {
+        let mut clock = Clock::start(self.registry.clone(), self.lease, self.limits, false);
         clock.watch(Some(self.joiner));
         let waits = clock.meter_waits();
         let helper = None::<fn(UnixStream) -> io::Result<()>>;

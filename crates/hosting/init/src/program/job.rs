@@ -6,6 +6,9 @@
 //!
 //! Only one group can have the terminal. The caller may have other commands, and needs its Ctrl-C, so
 //! the command gets the terminal once it is stopped for using it, or if the job is `enter` alone.
+//!
+//! A command can stop itself just as the terminal would, and editors do. So whether its caller stops
+//! with it depends only on how that has started it.
 
 use super::sys::{self, Fd, Pid, Result, SIGCHLD, SIGCONT, SIGTSTP, SIGTTIN, SIGTTOU, signal_bit};
 
@@ -28,20 +31,27 @@ pub struct Job {
     terminal: Fd,
     /// Whether the caller has no other process that could want the terminal.
     is_alone: bool,
+    /// Whether the command has a time limit, which a stopped caller would not keep.
+    is_timed: bool,
+    /// Whether its output goes to the terminal, and so to a person who can continue the job.
+    is_watched: bool,
+    /// Whether the caller's group has been told to stop, and not yet to go on.
+    is_suspended: bool,
     has_lent: bool,
 }
 
 impl Job {
     /// Closes every descriptor but `kept`. The process must block every signal.
-    pub fn new(supervisor: Pid, kept: Fd) -> Self {
+    pub fn new(supervisor: Pid, is_timed: bool, kept: Fd) -> Self {
         // The supervisor may not yet have done this itself.
         let _ = sys::lead_group(supervisor);
         let callers = sys::group_of(0);
-        let is_alone = callers == sys::parent() && sys::foreground_of(OUTPUT).is_ok();
+        let is_watched = sys::foreground_of(OUTPUT).is_ok();
+let is_alone = callers == sys::parent() && is_watched;
         sys::close_all_but(kept, kept);
         let terminal = sys::open(sys::AT_FDCWD, c"/dev/tty", sys::O_RDWR_NOCTTY | sys::O_NONBLOCK);
         let terminal = terminal.unwrap_or(-1);
-        let mut job = Self { callers, commands: supervisor, terminal, is_alone, has_lent: false };
+        let mut job = Self { callers, commands: supervisor, terminal, is_alone, is_timed, is_watched, is_suspended: false, has_lent: false };
         if is_alone {
             job.lend();
         }
@@ -58,6 +68,9 @@ impl Job {
                 sys::kill_group(self.callers, SIGCONT);
             }
             _ => {
+                if matches!(signal, SIGTSTP | SIGCONT) {
+                    self.is_suspended = signal == SIGTSTP;
+                }
                 if signal == SIGCONT && self.is_alone {
                     self.lend();
                 }
@@ -71,13 +84,17 @@ impl Job {
         match signal {
             SIGTTIN | SIGTTOU if self.lend() => sys::kill_group(self.commands, SIGCONT),
             // A shell shows a job in the background as stopped, so that its user brings it forward.
-            SIGTTIN | SIGTTOU if self.terminal >= 0 && self.callers == sys::parent() => {
+            SIGTTIN | SIGTTOU if !self.is_timed && self.terminal >= 0 && self.callers == sys::parent() => {
                 sys::kill(self.callers, signal);
             }
             // Ctrl-Z has reached only the command, and the caller's shell must hear of it.
-            SIGTSTP if self.has_lent => {
+            SIGTSTP if self.has_lent && self.is_watched && !self.is_timed => {
                 self.take_back();
                 sys::kill_group(self.callers, SIGTSTP);
+            }
+            // Nobody else would continue it, and it has the terminal.
+            SIGTSTP if self.has_lent && !self.is_suspended => {
+                sys::kill_group(self.commands, SIGCONT);
             }
             _ => {}
         }

@@ -15,12 +15,20 @@ use super::sys::{self, Change, ChildSignals, Fd, Polled, Result};
 use super::wire::{Report, Step};
 
 /// `sandbox` is a pidfd of its init, and the namespaces to take from that.
-pub fn join(caller: Fd, sandbox: Option<(Fd, usize)>) -> Result {
-    try_join(caller, sandbox)
+pub fn join(caller: Fd, is_timed: bool, sandbox: Option<(Fd, usize)>) -> Result {
+    try_join(caller, is_timed, sandbox)
         .inspect_err(|&errno| Report::NotStarted { step: Step::Fork, errno }.send(caller))
 }
 
-fn try_join(caller: Fd, sandbox: Option<(Fd, usize)>) -> Result {
+/// A `pivot_root` moves the root of every process in its mount namespace, so no command may be in the
+/// init's. What one mounts still reaches the init, and through that the other commands.
+fn copy_mounts() -> Result {
+    const ALL_SHARED: usize = 0x10_4000;
+    sys::mount(c"", c"/", ALL_SHARED)?;
+    sys::unshare(sys::CLONE_NEWNS)
+}
+
+fn try_join(caller: Fd, is_timed: bool, sandbox: Option<(Fd, usize)>) -> Result {
     sys::prctl(sys::PR_SET_NAME, c"forklog".as_ptr() as usize)?;
     sys::close_on_exec(caller)?;
     // A caller that ignored this could not wait for children.
@@ -29,6 +37,7 @@ fn try_join(caller: Fd, sandbox: Option<(Fd, usize)>) -> Result {
     if let Some((init, namespaces)) = sandbox {
         sys::setns(init, namespaces)?;
         sys::close(init);
+        copy_mounts()?;
         // No command may trace the supervisor. The command's `exec` undoes this.
         sys::prctl(sys::PR_SET_DUMPABLE, 0)?;
         give_up_network_powers()?;
@@ -43,7 +52,7 @@ fn try_join(caller: Fd, sandbox: Option<(Fd, usize)>) -> Result {
         let will = Will { has_only_mark: sandbox.is_some().into(), ..Will::default() };
         supervise(caller, Attachment::Attached, (&will, None), let_go);
     }
-    let mut job = Job::new(supervisor, signals.0);
+    let mut job = Job::new(supervisor, is_timed, signals.0);
     loop {
         while let Some(signal) = signals.take() {
             job.pass_on(signal);

@@ -22,7 +22,7 @@ use core::ffi::CStr;
 /// ```text
 /// [container DIRECTORY]                    a container's first process
 /// sandbox LEASE [root]                     a sandbox's
-/// join CALLER [INIT NAMESPACES]            the parent of a command of `enter`
+/// join CALLER TIMED [INIT NAMESPACES]      the parent of a command of `enter`
 /// standby INTERFACE LIFELINE CALLS
 ///     EXCEPTIONS HELPER ...                the parent of a sandbox's network helper
 /// ```
@@ -40,7 +40,8 @@ pub unsafe fn main(words: &[usize]) -> ! {
     let number = |at| word(at).and_then(|it| process_tree::number(it.to_bytes()));
     let played = || match word(1).map(CStr::to_bytes) {
         Some(b"join") => {
-            Some(joiner::join(number(2)?, number(3).zip(number(4).map(|it| it as usize))))
+            let sandbox = number(4).zip(number(5).map(|it| it as usize));
+Some(joiner::join(number(2)?, number(3)? != 0, sandbox))
         }
         Some(b"standby") => {
             let (fds, exceptions) = ([number(2)?, number(3)?, number(4)?], word(5)?.to_bytes());

@@ -40,6 +40,8 @@ pub const PR_SET_DUMPABLE: usize = 4;
 pub const PR_SET_NAME: usize = 15;
 pub const PR_SET_CHILD_SUBREAPER: usize = 36;
 
+pub const CLONE_NEWNS: usize = 0x2_0000;
+
 const SOL_SOCKET: usize = 1;
 const MSG_DONTWAIT: usize = 0x40;
 const MSG_NOSIGNAL: usize = 0x4000;
@@ -99,6 +101,7 @@ numbers! {
     SYS_capget = 125, 90;
     SYS_capset = 126, 91;
     SYS_prctl = 157, 167;
+    SYS_mount = 165, 40;
     SYS_getdents64 = 217, 61;
     SYS_timer_create = 222, 107;
     SYS_timer_settime = 223, 110;
@@ -512,9 +515,17 @@ pub fn setns(process: Fd, namespaces: usize) -> Result {
 /// Joins the user namespace that owns `namespace`, with a copy of this mount namespace.
 pub fn join_owner_of(namespace: Fd) -> Result {
     const NS_GET_USERNS: usize = 0xb701;
-    const CLONE_NEWNS: usize = 0x2_0000;
     syscall!(SYS_setns, syscall!(SYS_ioctl, namespace, NS_GET_USERNS)?)?;
-    syscall!(SYS_unshare, CLONE_NEWNS).map(drop)
+    unshare(CLONE_NEWNS)
+}
+
+pub fn unshare(namespaces: usize) -> Result {
+    syscall!(SYS_unshare, namespaces).map(drop)
+}
+
+/// A new file system has its kind for a `source`.
+pub fn mount(source: &CStr, target: &CStr, flags: usize) -> Result {
+    syscall!(SYS_mount, source.as_ptr(), target.as_ptr(), source.as_ptr(), flags).map(drop)
 }
 
 /// Unlocks the replica of a pseudo-terminal, and returns its number.
