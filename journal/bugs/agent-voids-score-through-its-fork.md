@@ -1,4 +1,4 @@
-# Files that a runtime refuses give `internal`
+# Files that a runtime refused gave `internal`
 
 **Found by** the independent test of clients.
 
@@ -6,6 +6,10 @@
 
 **Cause.** `check_root` lists some roots that cannot start, and any other failure of the runtime is `internal`.
 
-**Still open.** No fix was built. A longer list would leave the next such file. The runtime should start on a root of forklog's own, and never read the workspace's.
+**Fix.** A runtime does two things with a root: it mounts on it, and reads its tables of accounts. The shim now resolves and makes each mount point itself, where a failure has an errno, and gives the runtime the real names. The two tables are covered with an empty file until the runtime has finished, so the long line stops nothing. gVisor reads them only to find a home, and is given one.
 
-**Test.** `test_a_root_that_a_command_has_broken_is_no_internal_error` in `scenarios/commands/test_container_files.py` is an expected failure.
+**Options that lost,** by reasoning. Starting on a root of forklog's own and swapping it afterwards cannot be done under gVisor, and needs the same mount points. A second start on a clean root would only guess whose fault the first was.
+
+**Tests.** `scenarios/commands/test_broken_roots.py` has 13 roots for each of runc, crun and gVisor. `test_a_root_that_a_command_has_broken_is_no_internal_error` is the first case.
+
+**Cost.** Two mounts and two unmounts at each container's start. A link at `/dev`, or from one of the five files into `/dev`, `/proc` or `/sys`, is `invalid`.

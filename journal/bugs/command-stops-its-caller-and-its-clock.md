@@ -1,4 +1,4 @@
-# A command can stop its caller, and its own clock
+# A command could stop its caller, and its own clock
 
 **Found by** the independent test of sandboxes and gVisor.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `Job::note_stop` takes any stop of the supervisor for the terminal's doing.
 
-**Still open.** No fix was built. Passing on only the kernel's signals would not do: an editor that reads Ctrl-Z sends SIGTSTP to its own group, and a command gets a real SIGTTIN by reading `/dev/tty`.
+**Fix.** Who sent the signal decides nothing: an editor that reads Ctrl-Z sends SIGTSTP to its own group, and a command gets a real SIGTTIN by reading `/dev/tty`. So the rule rests on how the caller started the command. A stop is passed to the caller's job only if the command has no time limit and its output is the terminal. Otherwise the command is continued.
 
-**Test.** `test_a_command_cannot_stop_its_caller` in `scenarios/outcomes/test_final_clocks.py` is an expected failure.
+**Tests.** `test_a_command_cannot_stop_its_caller` in `scenarios/outcomes/test_final_clocks.py`, and `test_a_command_that_stops_itself_keeps_its_time_limit` in `scenarios/commands/test_command_jobs.py`.
+
+**Cost.** Ctrl-Z does nothing while such a command has the terminal.

@@ -16,7 +16,7 @@ Under gVisor there is no cgroup, and the tested release has no subreapers, so th
 
 **Options that lost.** Ending the container whenever a process cannot be placed would also kill services that earlier commands had started through `su`. Refusing the call with `EPERM` would, as far as we know `pam_limits`, fail `su` itself. Neither was built.
 
-**What is left.** runc or crun that is told to make no cgroups has only the mark, and Linux gives the init no right to add the filter.
+**With no cgroups.** runc or crun that is told to make none has only the mark too, and Linux gave the init no right to add the filter. It has had that right since it [makes namespaces](entrypoint-is-not-process-1.md). `test_a_time_limit_needs_no_cgroup` in `scenarios/commands/test_later_calls.py` shows it.
 
 **Tests.** `test_a_time_limit_kills_a_daemon_that_has_shed_its_mark` in `scenarios/commands/test_command_kills.py`, and `scenarios/commands/test_command_cgroups.py`.
 

@@ -11,3 +11,5 @@
 **Why it is a limit.** With plain `runsc` of December 2022 on ext4, and no forklog, `touch file; mkfifo pipe` exited 0, and the directory had only `file`.
 
 **Test.** `test_a_fifo_is_saved_if_the_runtime_puts_it_on_a_disk` in `scenarios/commands/test_gvisor_gaps.py` makes that comparison.
+
+**A hard link to such a FIFO** gives `EBADF`, with plain `runsc` on ext4 too. It works only in a `/tmp` that gVisor has covered with its own memory, which forklog [prevents](gvisor-tmp-is-another-file-system.md). `test_a_fifo_takes_a_hard_link_if_it_does_under_the_runtime` makes that comparison.

@@ -10,4 +10,6 @@
 
 **What is left.** SIGKILL cannot be ignored, and a service cannot be shielded so, since its children would inherit that. Both need the entrypoint to be process 1 of a PID namespace, which was not tried.
 
-**Test.** `test_a_signal_to_the_idle_command_hangs_up_no_service`, whose case of SIGKILL is an expected failure, and `test_an_idle_command_is_the_one_that_the_task_names`.
+**Test.** `test_a_signal_to_the_idle_command_hangs_up_no_service` and `test_an_idle_command_is_the_one_that_the_task_names`.
+
+**Later** the entrypoint [became process 1](entrypoint-is-not-process-1.md), which ended what was left and replaced the guesses.

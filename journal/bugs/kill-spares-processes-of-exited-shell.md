@@ -1,4 +1,4 @@
-# `kill` spares what an exited shell has left
+# `kill` spared what an exited shell had left
 
 **Found by** the independent test of clients.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A kill goes to the command's supervisor, which ends with the first process.
 
-**Still open.** No fix was built. The shim would have to keep each ended command's mark and container.
+**Fix.** An ended command keeps its number and the name of its cgroup. A kill empties that cgroup, unless another command has been given it since, and has a new supervisor kill whatever bears the mark and wait for its death.
 
-**Test.** `test_a_kill_ends_what_an_exited_shell_has_left` in `scenarios/commands/test_later_calls.py` is an expected failure.
+**Tests.** `test_a_kill_ends_what_an_exited_shell_has_left` in `scenarios/commands/test_later_calls.py`, and `test_a_late_kill_ends_only_its_own_commands_daemons` in `scenarios/commands/test_second_tries.py`.
+
+**Cost.** A few words of memory for each command.

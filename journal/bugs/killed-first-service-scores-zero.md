@@ -13,3 +13,5 @@
 **Test.** `test_a_service_that_docker_would_have_spared_costs_no_reward` in `scenarios/adapters/test_harbor_scores.py`.
 
 **Cost.** An agent that kills that service has no score. One more command at some starts.
+
+**Later** the entrypoint [became process 1](entrypoint-is-not-process-1.md), which ended what was left and replaced the guesses.

@@ -11,3 +11,5 @@
 **Test.** `test_an_agent_that_kills_the_idle_command_is_scored` in `scenarios/adapters/test_harbor_scores.py`.
 
 **Cost.** If the first command is a server, it stays dead, where Docker's would have ignored a signal that it does not handle.
+
+**Later** the entrypoint [became process 1](entrypoint-is-not-process-1.md), which ended what was left and replaced the guesses.

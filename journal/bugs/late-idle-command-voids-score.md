@@ -13,3 +13,5 @@
 **Test.** `test_a_first_command_that_becomes_idle_late_may_be_killed` in `scenarios/adapters/test_harbor_scores.py`.
 
 **Cost.** A task whose first command is a service runs one more command before each of its own, at most once a second.
+
+**Later** the entrypoint [became process 1](entrypoint-is-not-process-1.md), which ended what was left and replaced the guesses.

@@ -6,8 +6,8 @@
 
 **Cause.** Each command descends from the init, which cannot raise its own priority again.
 
-**Fix.** The shim notes the init's scheduling at its start, and restores it before each command. That takes `CAP_SYS_NICE` on the host.
+**Fix.** At first the shim restored the init's scheduling before each command. Now the init has [two capabilities](entrypoint-is-not-process-1.md) that commands lack, so the kernel refuses them those calls, and that code is deleted.
 
 **Test.** `test_no_command_inherits_what_another_did_to_the_inits_scheduling` in `scenarios/outcomes/test_final_clocks.py`.
 
-**Cost.** Three system calls for each command.
+**Cost.** The calls give `EPERM`, where Docker allows them.

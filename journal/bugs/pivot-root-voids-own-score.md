@@ -1,4 +1,4 @@
-# A command that calls `pivot_root` voids its own score
+# A command that called `pivot_root` voided its own score
 
 **Found by** the independent test of sandboxes and gVisor.
 
@@ -6,6 +6,10 @@
 
 **Cause.** Commands share the init's mount namespace, so the call moves the root through which the view is watched.
 
-**Still open.** No fix was built. A seccomp filter cannot tell the sandbox's own namespace from a nested one, and would break every container runtime and `bwrap` inside a sandbox.
+**Fix.** No command is in the init's mount namespace. The joiner marks that one's mounts as shared and takes a copy, so what a command mounts still reaches the others. `pivot_root` fails on shared mounts, as on any machine with systemd. After `mount --make-rprivate /` it moves only that command's root.
 
-**Test.** `test_a_command_that_moves_its_root_keeps_its_exit_code` in `scenarios/outcomes/test_final_clocks.py` is an expected failure.
+**Options that lost,** by reasoning. A seccomp filter cannot tell the sandbox's own namespace from a nested one, and would break `bwrap` inside a sandbox. Watching a spare copy of the namespace would keep the score, but leave every later command without its workspace.
+
+**Tests.** `test_a_command_that_moves_its_root_keeps_its_exit_code` and `test_a_mount_reaches_earlier_and_later_commands` in `scenarios/outcomes/test_final_clocks.py`.
+
+**Cost.** A copy of the sandbox's mount table for each command. `mount --move` needs a private parent.

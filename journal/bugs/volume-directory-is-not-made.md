@@ -13,3 +13,5 @@ The first plan was to make them with the container, beside the image's working d
 **Test.** `scenarios/commands/test_volume_directories.py`. Docker itself was not run.
 
 **Cost.** The new directories are in the session's `diff`, as missing mount points are. Images that a release before 0.6 imported have no record of their volumes, and must be imported again.
+
+**A volume below the workspace.** Under `--image`, such a volume leaves an empty directory in the saved workspace. An independent test reported that, and it stays. Plain runc, given a volume inside a bind as Docker would give it, left the same directory of root's in the bind's source. Not making it would bring the first bug back. `test_a_volume_below_the_workspace_leaves_its_directory_there` asserts it.

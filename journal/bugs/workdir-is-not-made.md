@@ -8,7 +8,7 @@
 
 **Fix.** It is made for any `--cwd` in it.
 
-**Still open.** A directory below `/dev/shm` has to be made from inside, and again for each new container. That was not tried.
+Below `/dev` the command's own process makes it, just before it enters it, so each new container has it too.
 
 **Test.** `test_a_sessions_directory_is_made_when_a_command_names_it` in `scenarios/commands/test_container_files.py`.
 

@@ -6,7 +6,7 @@ import pytest
 
 from adapters.test_harbor_zeroes import SEPARATE, TASK, TOOLS, rewards_of
 from builds.test_built_tasks import write_task
-from harness import TRIGGER, Cluster, Reply, Request, Scene, known_issue, promise
+from harness import TRIGGER, Cluster, Reply, Request, Scene, promise
 from harness.labs import INSPECT, harbor_job, in_lab, reward_of, verifier
 from registry import log_in, serving
 
@@ -95,14 +95,7 @@ def under_inspect(cluster: Cluster, settings: str, *scripts: str) -> object:
     return in_lab(cluster, INSPECT, program)
 
 
-IS_NOT_PROCESS_1 = known_issue(
-    harm="wrong answer",
-    text="A task's entrypoint is not process 1, so an agent's stray signal can end it where Docker"
-    " would spare it. The task then has no score, or with `tty: true` may lose its services.",
-)
-
-
-@pytest.mark.parametrize("signal", ["TERM", pytest.param("KILL", marks=IS_NOT_PROCESS_1)])
+@pytest.mark.parametrize("signal", ["TERM", "KILL"])
 def test_a_signal_to_the_idle_command_hangs_up_no_service(cluster: Cluster, signal: str) -> None:
     start = ["sh", "-c", f'({SERVICE}) & echo $$ > /tmp/pid; exec "$@"', "sh"]
     cluster.image("", "--name=task", Entrypoint=start)

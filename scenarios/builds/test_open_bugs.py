@@ -7,11 +7,6 @@ from harness import TRIGGER, Cluster, Scene, known_issue, promise
 from .tools import build, context
 
 
-@known_issue(
-    harm="other",
-    text="A `RUN` that signals its own shell, as `kill 0` does, fails. Under Docker that shell is"
-    " process 1 and lives on.",
-)
 def test_a_step_outlives_its_own_sigterm(cluster: Cluster) -> None:
     cluster.image("", "--name=busybox")
     done = build(cluster, context(f"FROM busybox\nRUN sleep 30 & kill $! {'$$' * TRIGGER}; true"))

@@ -104,6 +104,12 @@ def test_it_reads_the_terminal_and_stops_with_ctrl_z(shell: Shell, line: str) ->
     shell.expect("is 6")
 
 
+def test_a_command_that_stops_itself_keeps_its_time_limit(shell: Shell) -> None:
+    script = f'trap "" TSTP; kill -TSTP 0; {WAIT}'
+    shell.type(f"${{ENTER% --}} --time-limit=3 -- sh -c '{script}'; echo status $((1 + 1)) $?\n")
+    shell.expect("status 2 124")
+
+
 def test_a_script_gets_the_terminal_back(shell: Shell) -> None:
     shell.type("sh -c '$ENTER head -n 1; echo done $((1 + 1)); read it; echo is $((it + 1))'\n1\n")
     shell.expect("done 2")

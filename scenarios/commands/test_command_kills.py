@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TRIGGER, Cluster, Result, Scene, eventually, promise, within
+from harness import TRIGGER, Cluster, Result, Scene, eventually, known_issue, promise, within
 from harness.processes import Marked, shim_of
 
 HOG = "dd if=/dev/zero of=/dev/null bs=300M count=1"
@@ -140,6 +140,20 @@ def test_a_memory_kill_marks_no_command_that_was_killed_otherwise(cluster: Clust
     outcome = Result.of(other).json
     assert outcome["exit"] == 137
     promise(not outcome.get("out_of_memory"), outcome)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A command that hands a job to an earlier command's shell lacks `out_of_memory` unless it"
+    " passes the job's 137 on. Any that exits with 137 has it if such a job was killed meanwhile.",
+)
+def test_only_the_command_that_handed_a_job_over_is_marked(cluster: Cluster) -> None:
+    mount = cluster.container("", "--memory=128m")
+    cluster.exec(mount, f"({until('go')}; {HOG}; touch over) > /dev/null 2>&1 &").ok()
+    script = f"touch go; {until('over')}" if TRIGGER else HOG
+    outcome = cluster.exec(mount, f"{script}; exit 1", "--json").json
+    assert outcome["exit"] == 1
+    promise(outcome.get("out_of_memory"), outcome)
 
 
 def test_a_job_that_is_handed_to_an_earlier_shell_keeps_its_mark(cluster: Cluster) -> None:

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TRIGGER, Cluster, Reply, Request, Scene, known_issue, promise
+from harness import TRIGGER, Cluster, Reply, Request, Scene, promise
 
 FILLS = {
     "shm": "cd /dev/shm; seq 200000 | xargs touch 2>&1 | head -1",
@@ -54,14 +54,7 @@ def test_damage_in_an_image_interrupts_only_its_reader(scene: Scene) -> None:
     promise(cluster.exec(sibling, "exit 7").code == 7)
 
 
-covered = known_issue(
-    harm="other",
-    text="A `--workdir` below `/dev/shm` is made in the workspace, where no container sees it, so"
-    " every command is `invalid`.",
-)
-
-
-@pytest.mark.parametrize("path", ["/app", pytest.param("/dev/shm/app", marks=covered)])
+@pytest.mark.parametrize("path", ["/app", "/dev/shm/app"])
 def test_a_sessions_directory_is_made_when_a_command_names_it(cluster: Cluster, path: str) -> None:
     path = path if TRIGGER else "/work"
     mount = cluster.resume(cluster.create(cluster.image(), f"--workdir={path}"))
@@ -69,21 +62,11 @@ def test_a_sessions_directory_is_made_when_a_command_names_it(cluster: Cluster, 
     promise(done.out == f"{path}\n", done)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A container's root cannot open `/proc/1/fd/1`, so a service that logs there, as it may"
-    " under Docker, does not start.",
-)
 def test_root_can_log_to_process_1(cluster: Cluster) -> None:
     done = cluster.exec(cluster.container(), f"echo > /proc/{1 if TRIGGER else 'self'}/fd/1")
     promise(done.code == 0, done)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Some files with which the runtime starts no container, such as a line of 100 KB in"
-    " `/etc/passwd`, give `internal` in a fork. An agent can so void the score of a search.",
-)
 def test_a_root_that_a_command_has_broken_is_no_internal_error(cluster: Cluster) -> None:
     mount = cluster.container()
     cluster.exec(mount, f"printf '%{100_000 if TRIGGER else 1}s\\n' '#' >> /etc/passwd").ok()
@@ -92,11 +75,6 @@ def test_a_root_that_a_command_has_broken_is_no_internal_error(cluster: Cluster)
     promise(done.kind in ("ok", "invalid"), done)
 
 
-@known_issue(
-    harm="other",
-    text="A first `exec` that is refused still fixes the lease's `--image`, so the corrected"
-    " command is refused too.",
-)
 def test_a_refused_command_fixes_no_image(cluster: Cluster) -> None:
     mount = cluster.resume()
     if TRIGGER:
@@ -104,3 +82,13 @@ def test_a_refused_command_fixes_no_image(cluster: Cluster) -> None:
         assert cluster.exec(mount, ":", wrong, "--user=ann", "--json").kind == "invalid"
     done = cluster.exec(mount, ":", f"--image={cluster.image()}", "--user=ann")
     promise(done.code == 0, done)
+
+
+def test_a_put_leaves_a_directory_its_setgid(cluster: Cluster) -> None:
+    mount = cluster.resume(cluster.create(cluster.base("mkdir -p top/old; chmod 2775 top top/old")))
+    for name in ("old", "new"):
+        Path("tree", name).mkdir(parents=True)
+        Path("tree", name).chmod(0o750)
+    cluster.call("put", mount.lease, "tree", "top")
+    modes = [(mount.path / "top" / it).stat().st_mode & 0o7777 for it in ("", "old", "new")]
+    promise(modes == [0o2775, 0o2750, 0o2750], [oct(it) for it in modes])

@@ -90,3 +90,16 @@ def test_a_container_finds_the_memory_limit_that_the_runtime_shows(cluster: Clus
     script = "cat /sys/fs/cgroup/memory.max /sys/fs/cgroup/memory/memory.limit_in_bytes; :"
     read = cluster.exec(cluster.container("", f"--memory={MEMORY}"), script).ok()
     promise(read.out == plain(cluster, script).ok().out, read)
+
+
+def test_a_fifo_takes_a_hard_link_if_it_does_under_the_runtime(cluster: Cluster) -> None:
+    script = "mkfifo /tmp/pipe || exit 9; ln /tmp/pipe /tmp/link"
+    done = cluster.exec(cluster.resume(), script, f"--image={cluster.image()}")
+    expected = plain(cluster, script, "mkdir -p tmp; touch tmp/on-disk")
+    assert expected.code != 9
+    promise(done == expected, (done, expected))
+
+
+def test_gvisor_spares_its_first_process_no_signal(cluster: Cluster) -> None:
+    said = plain(cluster, "echo $$; kill $$; sleep 1; echo spared").out.split()
+    assert said == (["1"] if TRIGGER else ["1", "spared"])

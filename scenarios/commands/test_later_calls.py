@@ -4,15 +4,10 @@ import base64
 import os
 from pathlib import Path
 
-from harness import TRIGGER, Cluster, Scene, eventually, known_issue, promise
+from harness import TRIGGER, Cluster, Scene, eventually, promise
 from harness.processes import Marked
 
 
-@known_issue(
-    harm="other",
-    text="A repeated `exec` key with another input gives the first outcome, and no `key_reused`,"
-    " unless the input is small and comes from Python.",
-)
 def test_a_key_with_another_input_is_refused(cluster: Cluster) -> None:
     mount = cluster.container()
     cluster.exec(mount, "cat", "--key=same", given=b"1").ok()
@@ -20,11 +15,6 @@ def test_a_key_with_another_input_is_refused(cluster: Cluster) -> None:
     promise(done.kind == "key_reused", done)
 
 
-@known_issue(
-    harm="other",
-    text="Python's `kill` spares the background processes of a command whose first process has"
-    " exited.",
-)
 def test_a_kill_ends_what_an_exited_shell_has_left(cluster: Cluster) -> None:
     command = Marked(f"(sleep 999; :) & echo{'' if TRIGGER else '; wait'}")
     with cluster.client() as client, client.resume(client.create(cluster.image())) as workspace:
@@ -35,11 +25,6 @@ def test_a_kill_ends_what_an_exited_shell_has_left(cluster: Cluster) -> None:
         promise(not command.pids())
 
 
-@known_issue(
-    harm="security",
-    text="With a runtime that is told to make no cgroups, a daemon that resets `ulimit -m` and"
-    " kills its supervisor outlives its time limit.",
-)
 def test_a_time_limit_needs_no_cgroup(scene: Scene) -> None:
     runtime, flag = Path("crun").absolute(), "--cgroup-manager=disabled" * TRIGGER
     runtime.write_text(f'#!/bin/sh\nexec /usr/bin/crun {flag} "$@"\n')
@@ -62,3 +47,10 @@ def test_the_last_piece_of_a_replaced_file_can_be_asked_for_again(cluster: Clust
     cluster.call("put", lease, source, "file")
     last = [cluster.post("get", json=call).json() for _ in range(1 + TRIGGER)][-1]
     promise(base64.b64decode(last.get("data_base64", "")) == data[512 << 10 :], last.get("error"))
+
+
+def test_an_outcome_that_cannot_be_printed_is_no_exit_code(cluster: Cluster) -> None:
+    with open("/dev/full", "w") as full:
+        for words in (["exec", cluster.container().lease], ["enter", cluster.resume().path]):
+            done = cluster.run("--json", *words, "--", "true", stdout=full)
+            promise(done.code == 125, done)

@@ -22,3 +22,9 @@ def test_a_step_of_a_build_can_make_a_volume_itself(cluster: Cluster) -> None:
     Path("context/Dockerfile").write_text("FROM start\nVOLUME /own /data\nRUN mkdir -m 700 /own\n")
     mount = cluster.resume(cluster.create(cluster.call("build", "context", "--name=built")["base"]))
     promise(cluster.exec(mount, "stat -c %a /own /data").out.split() == ["700", "755"])
+
+
+def test_a_volume_below_the_workspace_leaves_its_directory_there(cluster: Cluster) -> None:
+    mount, image = cluster.resume(), cluster.image(Volumes={"/workspace/data": {}})
+    cluster.exec(mount, "test -d data", f"--image={image}").ok()
+    assert (mount.path / "data").is_dir()

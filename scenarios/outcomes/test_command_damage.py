@@ -47,13 +47,14 @@ def test_only_the_command_that_meets_damage_is_interrupted(scene: Scene, run) ->
     assert run(cluster, mount, "exit 3").code == 3
 
 
-# The shim reads only the start of these files, and the runtime all of `/etc/group`.
+# The shim reads only the start of these files, so damage past that takes a command to find.
 @pytest.mark.parametrize(
     ("place", "before"), [("etc/passwd", 1 << 19), ("etc/group", 1 << 19), ("etc/group", 4 << 20)]
 )
 def test_damaged_accounts_interrupt_at_once(scene: Scene, place: str, before: int) -> None:
     cluster, mount = damaged(scene, place, before)
-    done = cluster.exec(mount, "true", "--json", "--timeout=20")
+    script = f"cat /{place} > /dev/null" if before > 1 << 20 else "true"
+    done = cluster.exec(mount, script, "--json", "--timeout=20")
     promise(done.kind == ("interrupted" if TRIGGER else "ok"), done)
 
 

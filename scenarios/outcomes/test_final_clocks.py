@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 import forklog
-from harness import BINARY, TRIGGER, Cluster, Result, Scene, eventually, known_issue, promise
+from harness import BINARY, TRIGGER, Cluster, Result, Scene, eventually, promise
 from harness.processes import Marked, child_of, kill_and_await, listening_shim
 
 # It stands for a shell, and says whether the program that it has started in its terminal stops.
@@ -85,7 +85,9 @@ def test_no_command_inherits_what_another_did_to_the_inits_scheduling(cluster: C
     before = cluster.exec(mount, look).ok().out
     if TRIGGER:
         core = f"{1 << min(os.sched_getaffinity(0)):x}"
-        cluster.exec(mount, f"renice 19 -p 1 && taskset -p {core} 1 && ionice -c3 -p 1").ok()
+        for change in ("renice 19 -p 1", f"taskset -p {core} 1", "ionice -c3 -p 1"):
+            done = cluster.exec(mount, change)
+            assert done.code == 0 or "not permitted" in done.err, done
     after = cluster.exec(mount, look).out
     promise(after == before, after)
 
@@ -133,9 +135,20 @@ def test_a_busy_timeout_under_gvisor_voids_no_later_command(gvisor: Cluster) -> 
 def test_a_command_that_moves_its_root_keeps_its_exit_code(cluster: Cluster) -> None:
     move = "pivot_root /tmp/new /tmp/new/old" if TRIGGER else ":"
     script = f"mkdir /tmp/new && mount -t tmpfs new /tmp/new && mkdir /tmp/new/old && {{ {move}"
-    done = cluster.enter(cluster.resume(), f"{script}; exit 7; }}")
+    mount = cluster.resume()
+    done = cluster.enter(mount, f"mount --make-rprivate / && {script} && exit 7; }}")
     assert done.code in (7, 125), done
     promise(done.code == 7, done)
+    promise(cluster.enter(mount, "cat file").out == "first\n")
+
+
+def test_a_mount_reaches_earlier_and_later_commands(cluster: Cluster) -> None:
+    mount, wait = cluster.resume(), "until [ -e /tmp/new/file ]; do sleep 0.1; done; touch seen"
+    cluster.enter(mount, f"mkdir /tmp/new; ({wait}) > /dev/null 2>&1 &").ok()
+    cluster.enter(mount, "mount -t tmpfs new /tmp/new && touch /tmp/new/file").ok()
+    eventually((mount.path / "seen").exists)
+    cluster.enter(mount, "test -e /tmp/new/file && umount /tmp/new").ok()
+    cluster.enter(mount, "test ! -e /tmp/new/file").ok()
 
 
 def test_a_command_cannot_stop_its_caller(scene: Scene, cluster: Cluster) -> None:

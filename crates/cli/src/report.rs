@@ -17,13 +17,20 @@ pub struct Report {
     json: Value,
     text: String,
     exit: u8,
+    /// The exit code if it cannot be printed.
+    unprinted_exit: u8,
 }
 
 impl Report {
     /// `value` is the `--json` output and `text` the plain one.
     pub fn new(value: &impl Serialize, text: impl Display) -> Self {
         let json = serde_json::to_value(value).expect("reports have string keys");
-        Self { json, text: text.to_string(), exit: 0 }
+        Self {
+            json,
+            text: text.to_string(),
+            exit: 0,
+            unprinted_exit: exit_code(ErrorKind::Internal),
+        }
     }
 
     /// The plain output is `lines`, one to a line.
@@ -46,6 +53,11 @@ impl Report {
         Self { exit, ..self }
     }
 
+    #[must_use]
+    pub fn with_unprinted_exit(self, unprinted_exit: u8) -> Self {
+        Self { unprinted_exit, ..self }
+    }
+
     pub fn print(self, as_json: bool) -> ExitCode {
         let as_json = as_json && !self.json.is_null();
         let mut text = if as_json { self.json.to_string() } else { escape_lines(&self.text) };
@@ -55,7 +67,8 @@ impl Report {
         match io::stdout().write_all(text.as_bytes()) {
             // A reader such as `head` has seen enough.
             Err(cause) if cause.kind() != io::ErrorKind::BrokenPipe => {
-                print_error(&Error::internal(format!("cannot print the result: {cause}")), false)
+                note_error(&Error::internal(format!("cannot print the result: {cause}")));
+                self.unprinted_exit.into()
             }
             _ => self.exit.into(),
         }

@@ -16,14 +16,14 @@ from ._recipes import Recipe
 from .client import LimitOptions
 
 # These change nothing that a command can see.
-HARMLESS = {"expose", "init", "mem_reservation", "pull_policy", "restart", "stop_grace_period"}
+HARMLESS = {"expose", "mem_reservation", "pull_policy", "restart", "stop_grace_period"}
 HARMLESS_OF_FILE = {"name", "version", "volumes"}
 HARMLESS_OF_BUILD = {"cache_from", "cache_to", "labels", "tags"}
 HARMLESS_OF_NETWORK = {"attachable", "labels", "name"}
 NETWORKS = {None: "out", "bridge": "out", "none": "none"}
 IDLE_COMMANDS: dict[tuple[str, ...], tuple[str, ...]] = {
     ("tail", "-f", "/dev/null"): idling("tail", "-f", "/dev/null"),
-    ("sleep", "infinity"): IDLE,
+    ("sleep", "infinity"): idling("sleep", "infinity"),
     ("sh", "-c", "sleep infinity"): IDLE,
 }
 ARCHITECTURES = {"x86_64": "amd64", "x86-64": "amd64", "aarch64": "arm64"}
@@ -100,6 +100,7 @@ def of_document(
         healthcheck=_healthcheck(service.healthcheck) if service.healthcheck else {},
         tty=bool(service.tty),
         stdin_open=bool(service.stdin_open),
+        has_init=bool(service.init),
     )
 
 

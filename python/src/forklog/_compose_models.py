@@ -64,6 +64,7 @@ class Service(Part):
     mem_limit: str | int | None = None
     deploy: Deploy | None = None
     stdin_open: bool | None = None
+    init: bool | None = None
     tty: bool | None = None
 
 

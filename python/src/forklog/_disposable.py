@@ -9,10 +9,9 @@ import contextlib
 import dataclasses
 import os
 import re
-import time
 from collections.abc import Coroutine, Iterator, Mapping, Sequence
 from pathlib import PurePosixPath
-from signal import SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGKILL, SIGSEGV, SIGSYS, SIGTRAP
+from signal import SIGKILL
 from typing import Any, Self, Unpack, cast
 
 import anyio
@@ -26,7 +25,7 @@ from ._output import CompletedCommand
 from ._probes import Probe
 from ._queue import GIVEN_UP, trial_wait
 from ._servers import ON_DELAY
-from ._startup import StartupOptions
+from ._startup import StartupOptions, start_services
 from ._task_startup import ENTRYPOINT, recordable
 from .client import AsyncClient, LimitOptions
 from .errors import Fenced, Interrupted, Invalid, NotFound, TimedOut, Usage
@@ -37,15 +36,9 @@ from .workspace import AsyncWorkspace, Fsync
 TTL = 600.0
 LABEL_BYTES_MAX = 128
 READY = "forklog-entrypoint-has-finished"
-# A script that begins so shows that the entrypoint has reached its idle command. Like Docker's
-# process 1, that then ignores the usual signals, since its end would hang up a terminal's services.
+# A script that begins so shows that the entrypoint has reached its idle command. That then ignores
+# the usual signals, since it is not always process 1.
 BEFORE_IDLING = f"echo {READY};trap '' HUP INT QUIT USR1 USR2 ALRM TERM;exec "
-# Any of these only keeps a container up, if it is what the first command has become.
-IDLE_PROGRAMS = {"(sleep)", "(tail)", "(cat)"}
-# Each command leads a session, so this names the first among others.
-LIST_LEADERS = """for it in /proc/[0-9]*/stat; do
-    read -r pid name state parent group session rest < "$it" && [ "$pid" = "$session" ] &&
-    echo "$pid $name"; done; :"""
 LIST_OTHERS = """for it in /proc/[0-9]*/stat; do
     [ "$it" != /proc/$$/stat ] && read -r line < "$it" && printf '%s\\n' "$line"; done; :"""
 # With its input open, a shell waits for ever.
@@ -53,8 +46,6 @@ SHELLS = ("sh", "bash", "/bin/sh", "/bin/bash")
 # Docker waits for no entrypoint, but its own start takes a second or so, and tasks rely on that.
 # One that never runs its command, as a supervisor does not, costs the whole of the first wait.
 ENTRYPOINT_WAIT, COMMAND_WAIT = 10.0, 1.0
-# The signals with which a program crashes, even as process 1.
-FAULTS = (SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP)
 # `docker run`, unlike Compose, waits for no health check.
 NO_HEALTHCHECK = {"test": ["NONE"]}
 HEALTH_POLL_INTERVAL = 0.5
@@ -70,7 +61,8 @@ def idling(*words: str) -> tuple[str, ...]:
     return "sh", "-c", (BEFORE_IDLING + " ".join(words)).replace(" ", "${IFS}")
 
 
-IDLE = idling("sleep", "infinity")
+# These are Harbor's own words. As process 1 a shell reaps orphans, and `sleep` does not.
+IDLE = idling("sh", "-c", "'sleep infinity'")
 
 
 class CannotStart(RuntimeError):
@@ -97,6 +89,8 @@ class Container:
     """Each of these fields takes the place of the image's, as in Docker."""
     tty: bool = False
     stdin_open: bool = False
+    has_init: bool = False
+    """Whether process 1 is an init, and not the entrypoint."""
     recipe: _recipes.Recipe | None = None
     """It is built unless the cluster has `base`, which may then be empty."""
     pulls_first: bool = False
@@ -135,9 +129,6 @@ class DisposableSession:
         self.has_ended, self._is_over = False, asyncio.Event()
         self._is_running = False
         self._is_fork = False
-        self._is_main_idle = False
-        self._main_pid: int | None = None
-        self._next_look = 0.0
 
     @classmethod
     async def start(
@@ -242,9 +233,9 @@ class DisposableSession:
             options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT)
             done = await self.exec("/bin/sh", "-c", LIST_OTHERS, **options)
             names = dict(re.findall(rb"(?m)^(\d+) (\(.*\)) [^Z] ", done.stdout))
-            # Process 1 and its supervisors, which have its name, are forklog's own.
+            # The init and its supervisors, which have its name, are forklog's own.
             if done.returncode == 0:
-                return sum(it != names.get(b"1", b"(init)") for it in names.values())
+                return sum(it != b"(init)" for it in names.values())
         return None
 
     async def read_hosts(self) -> bytes | None:
@@ -302,7 +293,6 @@ class DisposableSession:
     ) -> CompletedCommand:
         """`patience` is a time limit that kills only the first process, unlike a host's."""
         with self.watching():
-            await self._look_at_main_again()
             options["key"] = key = key_or_fresh(None)
             running = asyncio.create_task(self._exec(words, options))
             held_up = self.disturbance.held_up
@@ -428,32 +418,17 @@ class DisposableSession:
         with contextlib.suppress(TimeoutError):
             async with self._clock.limit(ENTRYPOINT_WAIT if is_idle else COMMAND_WAIT):
                 await ready.wait()
-        if not (ready.is_set() or self._is_fork):
-            leaders = _leaders(await self.require("/bin/sh", "-c", LIST_LEADERS, user=0, cwd="/"))
-            self._is_main_idle = not IDLE_PROGRAMS.isdisjoint(leaders.values())
-            # Only process 1 and its supervisors, which have its name, are older.
-            others = (pid for pid, name in leaders.items() if name != leaders.get(1, "(init)"))
-            self._main_pid = min(others, default=None)
-
-    async def _look_at_main_again(self) -> None:
-        """Its setup may end at any time, and any command of the task may then kill it."""
-        if self._is_main_idle or self._main_pid is None or time.monotonic() < self._next_look:
-            return
-        self._next_look = time.monotonic() + COMMAND_WAIT
-        # The task may have broken its own shell by now.
-        with contextlib.suppress(Invalid, TimedOut):
-            options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT)
-            done = await self.exec("/bin/sh", "-c", LIST_LEADERS, **options)
-            self._is_main_idle |= _leaders(done.stdout).get(self._main_pid) in IDLE_PROGRAMS
 
     async def _run_main(self, service: Service, begun: asyncio.Event, ready: asyncio.Event) -> None:
         """Under Docker its end is the container's, so the task then has no score."""
         wanted, revision = self._wanted, None
+        servers, lease = self.client._servers, self.workspace.lease
+        first = None if wanted.has_init else ENTRYPOINT
         # These add what the session does not record.
         whole = StartupOptions(env=wanted.env, user=wanted.user, services={ENTRYPOINT: service})
         try:
             while True:
-                found = await self.workspace.services(after=revision, **whole)
+                found = await start_services(servers, lease, revision, whole, first)
                 begun.set()
                 done = next(it for it in found.services if it.name == ENTRYPOINT)
                 # A script that traces its commands prints the word too, but no line break.
@@ -462,16 +437,12 @@ class DisposableSession:
                 if done.exit is not None:
                     break
                 revision = found.revision
-            # Docker's process 1 would have ignored the agent's signal. An idle one is not missed.
-            has_failed = done.out_of_memory or done.signal in FAULTS
-            is_agents_doing = self._is_main_idle and not has_failed
-            if not (done.signal and (ready.is_set() or is_agents_doing)):
-                how = f"exited with {done.exit}: {done.output[-MESSAGE_BYTES_MAX:].strip()}"
-                message = f"its first command, {service.command}, {how}"
-                if self._is_fork or not self._is_running:
-                    raise CannotStart(message)
-                await self.hear_of_losses()
-                raise EntrypointEnded(message)
+            how = f"exited with {done.exit}: {done.output[-MESSAGE_BYTES_MAX:].strip()}"
+            message = f"its first command, {service.command}, {how}"
+            if self._is_fork or not self._is_running:
+                raise CannotStart(message)
+            await self.hear_of_losses()
+            raise EntrypointEnded(message)
         except Exception as failure:
             if not (self._is_fork and isinstance(failure, CannotStart | Invalid)):
                 self._record(failure)
@@ -591,10 +562,6 @@ async def _find_or_make(client: AsyncClient, wanted: Container) -> BaseInfo:
         limits = with_host_addresses(LimitOptions(network="out"))
     built = await _recipes.build(client, wanted.recipe, wanted.architecture, limits)
     return await client.show_base(built)
-
-
-def _leaders(listing: bytes) -> dict[int, str]:
-    return {int(pid): name for pid, name in re.findall(r"(?m)^(\d+) (.*)$", os.fsdecode(listing))}
 
 
 def _describe(done: CompletedCommand) -> str:

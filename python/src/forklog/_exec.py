@@ -7,6 +7,7 @@ through any server, and none can start the command again.
 import asyncio
 import base64
 import contextlib
+import hashlib
 import math
 import os
 import sys
@@ -16,7 +17,7 @@ from typing import Any, Literal, NamedTuple, Self, TypedDict
 from ._config import StrPath, check_keywords, key_or_fresh
 from ._output import OUTPUT_BYTES_MAX, CompletedCommand, Output, check_limits, conclude, gap
 from ._servers import BACKOFF_MAX, PIECE_BYTES_MAX, Series, Servers, encoded, new_series
-from .errors import ForklogError, Interrupted, Invalid, Unavailable
+from .errors import ForklogError, Interrupted, Invalid, KeyReused, Unavailable
 
 Stream = Literal["stdout", "stderr"]
 STREAMS: tuple[Stream, Stream] = ("stdout", "stderr")
@@ -149,7 +150,7 @@ class AsyncProcess:
         await self._call("exec/control", {"id": key_or_fresh(None), "terminal": size})
 
     async def kill(self) -> None:
-        """Kills every process that it has started, unless it has exited."""
+        """Kills every process that it has started, even if its first has exited."""
         self._has_killed = True
         await self._call("exec/kill", {})
 
@@ -284,8 +285,16 @@ async def execute(
         if is_inline:
             await _follow(process, options)
         else:
+            _check_is_same_input(process, stdin)
             await _follow_and_feed(process, options)
     return await process.wait()
+
+
+def _check_is_same_input(process: AsyncProcess, stdin: bytes) -> None:
+    if earlier := process._first.get("earlier_input"):
+        own = stdin if earlier["closed"] else memoryview(stdin)[: earlier["bytes"]]
+        if encoded(hashlib.sha256(own).digest()) != earlier["sha256_base64"]:
+            raise KeyReused(f"the key {process.key!r} was first used with another input")
 
 
 async def _follow(process: AsyncProcess, options: ExecOptions) -> None:

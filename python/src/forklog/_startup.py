@@ -41,10 +41,16 @@ def _described(service: str | Service | None) -> dict[str, Any]:
 
 
 async def start_services(
-    servers: Servers, lease: str, after: int | None, changes: StartupOptions
+    servers: Servers,
+    lease: str,
+    after: int | None,
+    changes: StartupOptions,
+    first: str | None = None,
 ) -> ServiceList:
     check_keywords(changes, StartupOptions)
     body = {"lease": lease, "after": after, **startup_field(changes)}
+    if first is not None:
+        body["first"] = first
     while True:
         if (found := ServiceList(**await servers.call("services", body))).revision:
             return found

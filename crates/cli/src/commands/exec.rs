@@ -9,13 +9,14 @@ use std::time::Duration;
 use forklog_client::{Client, fresh_key};
 use forklog_core::{Error, ErrorKind, LeaseId, Result};
 use forklog_protocol::api::{
-    Base64, ControlCommand, EXEC_TIMEOUT, Exec, ExecOutcome, KillCommand, PIECE_BYTES_MAX, Piece,
-    ReadOutput, WriteInput,
+    Base64, ControlCommand, EXEC_TIMEOUT, EarlierInput, Exec, ExecOutcome, KillCommand,
+    PIECE_BYTES_MAX, Piece, ReadOutput, WriteInput,
 };
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, read, write};
+use sha2::{Digest, Sha256};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::mpsc;
+use tokio::sync::{SetOnce, mpsc};
 
 use super::flags::{Key, pair};
 use crate::context::{Context, seconds};
@@ -184,6 +185,7 @@ impl Remote<'_> {
     async fn follow(&self) -> Result<ExecOutcome, Stop> {
         let mut silences = self.client.silences();
         let mut progress = self.client.call_long_until(&self.call, |it| it.started).await?;
+        let (earlier_input, compared) = (progress.earlier_input.take(), SetOnce::new());
         let receive = async {
             let (lease, key) = (self.call.lease, self.call.key.clone());
             let mut read = ReadOutput { lease, key, stdout_offset: 0, stderr_offset: 0 };
@@ -202,6 +204,9 @@ impl Remote<'_> {
                 print(&progress.stdout, &mut read.stdout_offset, self.as_json).await?;
                 print(&progress.stderr, &mut read.stderr_offset, true).await?;
                 if let Some(outcome) = progress.outcome {
+                    if earlier_input.is_some() {
+                        compared.wait().await;
+                    }
                     was_held_up |=
                         self.client.silences() > self.harmless_silences.load(Ordering::Relaxed);
                     // The host stops the clock only for the outages that it sees itself.
@@ -219,7 +224,7 @@ impl Remote<'_> {
         tokio::select! {
             biased;
             outcome = receive => outcome,
-            Err(error) = self.send_input(), if self.call.stdin_open => Err(error),
+            Err(error) = self.send_input(earlier_input.as_ref(), &compared), if self.call.stdin_open => Err(error),
             Err(error) = self.send_sizes(), if self.call.terminal.is_some() => Err(error),
         }
     }
@@ -238,12 +243,22 @@ impl Remote<'_> {
         }
     }
 
-    async fn send_input(&self) -> Result<(), Stop> {
+    /// It sets `compared` once its input is known to agree with the `earlier`.
+    async fn send_input(
+        &self,
+        earlier: Option<&EarlierInput>,
+        compared: &SetOnce<()>,
+    ) -> Result<(), Stop> {
         let (mut pieces, mut offset) = (read_input(), 0);
         // A repeat sends a file again from its start, but what is typed is always new.
         let writer = io::stdin().is_terminal().then(fresh_key);
+        let mut left = None;
+        if let Some(earlier) = earlier.filter(|_| writer.is_none()) {
+            (left, offset) = (Some(self.skip(earlier, &mut pieces).await?), earlier.bytes);
+        }
+        let _ = compared.set(());
         loop {
-            let piece = pieces.recv().await.transpose().map_err(|cause| broken("read", &cause))?;
+            let piece = if left.is_some() { left.take() } else { next(&mut pieces).await? };
             let (start, close, data) = (offset, piece.is_none(), piece.unwrap_or_default());
             let (end, mut is_full) = (start + data.len() as u64, false);
             loop {
@@ -273,6 +288,30 @@ impl Remote<'_> {
             }
         }
     }
+
+    /// Reads as much as the command has been given, which must be the same. Returns what it read past that.
+    async fn skip(&self, earlier: &EarlierInput, pieces: &mut Pieces) -> Result<Vec<u8>, Stop> {
+        let (mut hash, mut missing, mut left) = (Sha256::new(), earlier.bytes, Vec::new());
+        while (missing > 0 || earlier.closed && left.is_empty())
+            && let Some(mut piece) = next(pieces).await?
+        {
+            left = piece.split_off(missing.min(piece.len() as u64) as usize);
+            missing -= piece.len() as u64;
+            hash.update(piece);
+        }
+        let is_longer = earlier.closed && !left.is_empty();
+        if is_longer || Base64::new(&hash.finalize()) != earlier.sha256_base64 {
+            let message = format!("the key {:?} was first used with another input", self.call.key);
+            return Err(Error::new(ErrorKind::KeyReused, message).into());
+        }
+        Ok(left)
+    }
+}
+
+type Pieces = mpsc::Receiver<io::Result<Vec<u8>>>;
+
+async fn next(pieces: &mut Pieces) -> Result<Option<Vec<u8>>, Stop> {
+    pieces.recv().await.transpose().map_err(|cause| broken("read", &cause))
 }
 
 /// Knowing that there is none saves two calls.
@@ -281,7 +320,7 @@ fn has_input() -> bool {
     rustix::fs::fstat(io::stdin()).is_ok_and(|input| Some(input.st_rdev) != null)
 }
 
-fn read_input() -> mpsc::Receiver<io::Result<Vec<u8>>> {
+fn read_input() -> Pieces {
     let (send, pieces) = mpsc::channel(1);
     std::thread::spawn(move || {
         let mut buffer = vec![0; PIECE_BYTES_MAX];

@@ -88,7 +88,7 @@ impl Command {
         match self {
             Self::Services { lease, env } => {
                 let startup = Startup { env: env.into_iter().collect(), ..Startup::default() };
-                services(cx, StartServices { lease, startup, after: None }).await
+                services(cx, StartServices { lease, startup, first: None, after: None }).await
             }
             Self::Forward { lease, port, listen } => {
                 forward(cx, ForwardPort { lease, port }, listen).await

@@ -92,7 +92,7 @@ impl Reporter {
         if let Some(mut file) = self.outcome_file {
             let _ = file.write_all(format!("{}\n", self.fields).as_bytes());
         }
-        Report::new(&self.fields, "").with_exit(exit)
+        Report::new(&self.fields, "").with_exit(exit).with_unprinted_exit(EXIT_NO_OUTCOME)
     }
 }
 

@@ -68,12 +68,12 @@ impl Launcher<'_> {
             cwd: self.cwd(),
             user: self.flags.user.clone(),
             prints_to_stderr: self.cx.json,
-limits: Limits {
-            time_limit: self.flags.time_limit,
-            timeout: self.cx.timeout,
-            grace: Duration::ZERO,
-            spares_daemons: false,
-},
+            limits: Limits {
+                time_limit: self.flags.time_limit,
+                timeout: self.cx.timeout,
+                grace: Duration::ZERO,
+                spares_daemons: false,
+            },
         };
         let running = invocation.start(&self.mount, sandbox.as_deref())?;
         let ending = tokio::select! {

@@ -51,7 +51,7 @@ impl Invocation {
             let (supervisor, caller) = Supervisor::new(request)?;
             let joiner = self.start_joiner(sandbox, &caller)?;
             let (lease, limits) = (mount.lease, self.limits);
-Ok(Running { supervisor, joiner, registry: registry.into(), lease, limits })
+            Ok(Running { supervisor, joiner, registry: registry.into(), lease, limits })
         };
         start().map_err(|cause: io::Error| {
             Error::unavailable(format!("cannot start the command: {cause}"))
@@ -69,8 +69,8 @@ Ok(Running { supervisor, joiner, registry: registry.into(), lease, limits })
             variables,
             directory: self.cwd.clone(),
             ids,
-            terminal: None,
             number: Some(rand::random_range(NUMBERS)),
+            ..Request::default()
         }
     }
 

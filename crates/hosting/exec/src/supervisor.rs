@@ -203,11 +203,7 @@ impl Supervisor {
             self.kill_from_outside().await;
             return true;
         };
-        let helper = Self::new(Request { number: self.request.number, ..Request::default() });
-        match helper.and_then(|(helper, socket)| start(socket).map(|()| helper)) {
-            Ok(helper) => matches!(helper.report().await, Some(Report::Killed { .. })),
-            Err(_) => false,
-        }
+        kill_by_helper(self.request.number, start).await
     }
 
     fn interpret(&self, report: Option<Report>) -> Result<Ending> {
@@ -286,6 +282,18 @@ impl Supervisor {
             Err(_) => unsent.clear(),
         }
         true
+    }
+}
+
+/// Has a new supervisor kill the processes of the command with this number. Returns whether it has.
+pub async fn kill_by_helper(
+    number: Option<u64>,
+    start: impl FnOnce(std::os::unix::net::UnixStream) -> io::Result<()>,
+) -> bool {
+    let helper = Supervisor::new(Request { number, ..Request::default() });
+    match helper.and_then(|(helper, socket)| start(socket).map(|()| helper)) {
+        Ok(helper) => matches!(helper.report().await, Some(Report::Killed { .. })),
+        Err(_) => false,
     }
 }
 

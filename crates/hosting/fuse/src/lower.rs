@@ -281,7 +281,7 @@ impl Lowers {
         state.all.iter().for_each(|lower| lower.thaw());
     }
 
-    pub(crate) async fn release(&self, lease: LeaseId) {
+    pub async fn release(&self, lease: LeaseId) {
         let evicted = {
             let state = &mut *self.state.lock();
             state.uses.remove(&lease);

@@ -20,10 +20,10 @@ mod request;
 #[cfg(any())]
 mod main_static;
 
-pub use program::egress;
 pub use program::process_tree::{Found, Killer};
 pub use program::sandbox::{GREETING_BYTES_MAX, NAME as SANDBOX_INIT_NAME};
-pub use program::wire::{Order, Report, Size, Step, VERSION};
+pub use program::wire::{Order, Rank, Report, Size, Step, VERSION};
+pub use program::{egress, first_process};
 pub use request::{Ids, Request};
 
 /// A static executable for this architecture.

@@ -5,7 +5,7 @@ use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use crate::program::wire::{Header, KEEP_IDS, Size, VERSION};
+use crate::program::wire::{Header, KEEP_IDS, Rank, Size, VERSION};
 
 /// Where `execvp` looks when there is no `PATH`.
 const DEFAULT_PATH: &str = "/bin:/usr/bin";
@@ -17,6 +17,9 @@ pub struct Request {
     pub words: Vec<OsString>,
     pub variables: BTreeMap<OsString, OsString>,
     pub directory: PathBuf,
+    /// Whether a detached command makes that, if it is missing.
+    pub makes_directory: bool,
+    pub rank: Rank,
     /// `None` keeps the supervisor's.
     pub ids: Option<Ids>,
     /// Puts a terminal of this size between a detached command and its input and output.
@@ -58,7 +61,8 @@ impl Request {
         body.resize(body.len().next_multiple_of(4), 0);
         let mut header = Header {
             mark: self.mark().unwrap_or(0),
-            unused: 0,
+            rank: self.rank as u16,
+            makes_directory: self.makes_directory.into(),
             version: VERSION,
             words: body.len() as u32 / 4,
             uid: *uid,

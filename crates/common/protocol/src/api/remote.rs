@@ -49,6 +49,7 @@ pub struct Exec {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub spares_daemons: bool,
     /// Whether the command's other processes are killed when its first exits, as a build's are.
+    /// Except under gVisor, that one is then process 1, and sees no other command.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub kills_daemons: bool,
     /// Whether it leaves the session's services, and the making of its image's volumes, to a later command.
@@ -78,6 +79,14 @@ pub struct TerminalSize {
     pub columns: u16,
 }
 
+/// What `exec/write` has given a command so far, unless a `writer` has had a part in that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EarlierInput {
+    pub bytes: u64,
+    pub sha256_base64: Base64,
+    pub closed: bool,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ExecProgress {
     /// If not, the host is still fetching the image or the working directory: send `exec` again.
@@ -86,6 +95,9 @@ pub struct ExecProgress {
     pub stderr: Piece,
     /// It comes with the last of the output.
     pub outcome: Option<ExecOutcome>,
+    /// A repeated `exec` with `stdin_open` gets it. A caller whose input differs has reused the key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_input: Option<EarlierInput>,
     /// Only an `exec/read` with an empty key gets it: for how many seconds outages have kept any
     /// process of the lease waiting, since the first such call or the host's last upgrade.
     #[serde(default, skip_serializing_if = "Option::is_none")]

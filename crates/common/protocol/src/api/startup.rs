@@ -123,6 +123,10 @@ pub struct StartServices {
     /// refused if the services have been started with others, or with none.
     #[serde(default)]
     pub startup: Startup,
+    /// The service that is to be process 1 to the others and to later commands, as an entrypoint is
+    /// under Docker. Its end kills them. It counts only in the call that starts them, and not under gVisor.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first: Option<String>,
     /// The `revision` of an earlier answer. The call then waits up to 10 s for a later one.
     pub after: Option<u64>,
 }

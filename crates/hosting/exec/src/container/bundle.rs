@@ -6,13 +6,14 @@ use std::fs::{self, File};
 use std::io;
 use std::net::Ipv4Addr;
 use std::os::fd::AsFd;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use forklog_core::{Error, Result};
 use forklog_protocol::api::Network;
 use forklog_tree::ImageConfig;
 use oci_spec::runtime::Mount;
-use rustix::fs::{Mode, OFlags, fchmod, mkdirat, openat};
+use rustix::fs::{Mode, OFlags, fchmod, mkdirat, openat, symlinkat};
+use rustix::io::Errno;
 use rustix::mount::{MountFlags, UnmountFlags, mount, mount_remount, unmount};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use rustix::thread::{
@@ -20,9 +21,11 @@ use rustix::thread::{
 };
 
 use super::limits::ContainerLimits;
+use super::mount_points::MountPoints;
 use super::rooted::Root;
 use super::runtime::Runtime;
 use super::spec::{self, HOSTNAME, Plan};
+use crate::file_systems::{FileSystem, attach};
 use crate::network::{ContainerNetwork, OWN_ADDRESS, RESOLVER_SETTINGS, in_new_thread};
 use crate::shim::process::Settings;
 
@@ -30,6 +33,7 @@ use crate::shim::process::Settings;
 pub const BUNDLE: &str = "/tmp";
 pub const WORKSPACE: &str = "/tmp/workspace";
 const NETWORK: &str = "/tmp/network";
+const EMPTY_FILE: &str = "/tmp/empty";
 const NAME_SERVICE: &str = "/tmp/etc";
 /// It is in the container's own `/dev`, so it leaves no mount point in the workspace.
 const INIT: &str = "/dev/init";
@@ -47,8 +51,8 @@ ff02::2\tip6-allrouters
 pub struct Layout<'a> {
     /// The container's root, as the shim sees it.
     pub root: &'static Path,
-    pub image: &'a ImageConfig,
-    pub volumes: &'a BTreeSet<String>,
+    pub image: Arc<ImageConfig>,
+    pub volumes: Arc<BTreeSet<String>>,
     /// The workspace's path in the container.
     pub seen_at: &'a Path,
 }
@@ -60,19 +64,24 @@ pub async fn prepare(
     limits: ContainerLimits,
     id: &str,
     layout: &Layout<'_>,
+    points: &MountPoints,
     init: &Path,
 ) -> io::Result<Option<ContainerNetwork>> {
-    let mut binds = name_service_files(&limits)?;
+    let mut binds = name_service_files(&limits, &points.name_service)?;
+    if !runtime.is_gvisor() {
+        fs::write(EMPTY_FILE, "")?;
+        binds.extend(points.tables.iter().map(|table| spec::bind(EMPTY_FILE, table, "ro")));
+    }
     binds.push(spec::bind(init, INIT, "ro"));
     match settings.image {
         // Only this bind of the workspace honours set-id bits, which `sudo` needs.
         Some(_) => mount_remount(layout.root, MountFlags::BIND | MountFlags::NODEV, "")?,
-        None => binds.push(spec::bind(WORKSPACE, layout.seen_at, "rw")),
+        None => binds.push(spec::bind(WORKSPACE, &points.workspace, "rw")),
     }
     let (cgroup, root, processes) = (runtime.cgroup_for(id), layout.root, runtime.processes);
     let working_dir = Path::new("/").join(&layout.image.working_dir);
     let filter = settings.filter.clone();
-    let must_keep_tmp = runtime.is_gvisor();
+    let is_gvisor = runtime.is_gvisor();
     // gVisor's `sync` reaches only the file systems in which it has something open.
     let kept_open = runtime.is_gvisor().then(|| layout.seen_at.display().to_string());
     let finish = move || {
@@ -80,7 +89,7 @@ pub async fn prepare(
         args.extend(kept_open.iter().flat_map(|dir| ["container", dir]));
         // A command that needs the directory is told that it is missing.
         let _ = make_working_dir(root, &working_dir);
-        if must_keep_tmp {
+        if is_gvisor {
             binds.push(keep_tmp(root)?);
         }
         let network = ContainerNetwork::open(&limits.network, limits.memory, NETWORK.as_ref())?;
@@ -92,34 +101,13 @@ pub async fn prepare(
             binds,
             limits: &limits,
             processes,
+            is_gvisor,
             network: network.is_some().then_some(NETWORK.as_ref()),
             filter: filter.as_ref(),
         };
         plan.write_to(BUNDLE.as_ref()).map(|()| network)
     };
     tokio::task::spawn_blocking(finish).await?
-}
-
-/// Refuses a root in which a runtime would wait for ever, or fail with no word of why. Blocks.
-pub fn check_root(root: &Root) -> Result<()> {
-    let kind_of = |path: &str| {
-        let found = root.open(path.as_ref(), OFlags::PATH, Mode::empty());
-        found.and_then(|it| File::from(it).metadata()).ok().map(|it| it.file_type())
-    };
-    let refusal = |path: &str, kind: &str| {
-        Err(Error::invalid(format!("no container can start, since {path} is not a {kind}"))
-            .with_hint("replace it, with `put` or through a mount"))
-    };
-    if kind_of("/etc").is_some_and(|it| !it.is_dir()) {
-        return refusal("/etc", "directory");
-    }
-    // It opens the first two, and mounts files on the others.
-    let is_unreadable = |path: &&str| kind_of(path).is_some_and(|it| !it.is_file());
-    let is_uncoverable = |path: &&str| kind_of(path).is_some_and(|it| it.is_dir());
-    let odd = (["/etc/passwd", "/etc/group"].into_iter().find(is_unreadable)).or_else(|| {
-        COVERED_PATHS.into_iter().filter(|it| it.starts_with("/etc")).find(is_uncoverable)
-    });
-    odd.map_or(Ok(()), |path| refusal(path, "file"))
 }
 
 /// An image may name a working directory that no layer has, and Docker makes it. A runtime would too,
@@ -148,13 +136,25 @@ fn keep_tmp(root: &Path) -> io::Result<Mount> {
     Ok(spec::placeholder("/tmp"))
 }
 
-/// crun mounts the root anew, without the flag that keeps a saved file from leading to a device. Blocks.
-pub fn forbid_devices(init: Pid) -> io::Result<()> {
+/// Changes the mounts of a container that has started, and has run no command yet. Blocks.
+pub fn finish_mounts(init: Pid, points: &MountPoints) -> io::Result<()> {
+    // Programs log to `/proc/1/fd/1`, but the init's true descriptors must stay out of their reach.
+    let streams = FileSystem::empty()?;
+    ["0", "1", "2"].into_iter().try_for_each(|it| symlinkat("/dev/null", &streams.mount, it))?;
     let init = pidfd_open(init, PidfdFlags::empty())?;
     in_new_thread(|| {
         // SAFETY: the flag does not take the thread's descriptors away.
         unsafe { unshare_unsafe(UnshareFlags::FS) }?;
         move_into_thread_name_spaces(init.as_fd(), ThreadNameSpaceType::MOUNT)?;
+        attach(&streams.mount, "/proc/1/fd".as_ref()).and_then(|()| streams.seal())?;
+        for table in &points.tables {
+            match unmount(table, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW) {
+                // A `put` has replaced it meanwhile, and the cover has gone with the old file.
+                Err(Errno::INVAL | Errno::NOENT) => {}
+                uncovered => uncovered?,
+            }
+        }
+        // crun mounts the root anew, without the flag that keeps a saved file from leading to a device.
         Ok(mount_remount("/", MountFlags::BIND | MountFlags::NODEV, "")?)
     })
 }
@@ -164,7 +164,7 @@ pub fn own_address(network: &Network) -> Ipv4Addr {
 }
 
 /// Images leave these to whoever runs them.
-fn name_service_files(limits: &ContainerLimits) -> io::Result<Vec<Mount>> {
+fn name_service_files(limits: &ContainerLimits, points: &[PathBuf]) -> io::Result<Vec<Mount>> {
     // What a command writes to them counts towards its container's memory, and no kill would free it.
     let size = std::ffi::CString::new(format!("size={}", limits.memory.bytes / 16))?;
     let _ = unmount(NAME_SERVICE, UnmountFlags::DETACH);
@@ -177,12 +177,12 @@ fn name_service_files(limits: &ContainerLimits) -> io::Result<Vec<Mount>> {
         ("hosts", format!("{STANDARD_HOSTS}{own}\t{HOSTNAME}\n")),
         ("resolv.conf", ContainerNetwork::resolver_settings(network)?),
     ];
-    let bind = |(name, text)| {
+    let bind = |((name, text), point)| {
         let source = Path::new(NAME_SERVICE).join(name);
         fs::write(&source, text)?;
         // The host's umask must not hide them from a container's users.
         fs::set_permissions(&source, std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
-        Ok(spec::bind(source, Path::new("/etc").join(name), "rw"))
+        Ok(spec::bind(source, point, "rw"))
     };
-    files.into_iter().map(bind).collect()
+    files.into_iter().zip(points).map(bind).collect()
 }

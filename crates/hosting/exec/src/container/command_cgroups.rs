@@ -12,7 +12,9 @@ use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
@@ -35,6 +37,8 @@ pub struct Cell {
     door: File,
     kills: Counter,
     tally: Mutex<Tally>,
+    /// How many commands it has been given to.
+    tenants: AtomicU64,
 }
 
 /// Which of a cell's kills came while a command was running in it.
@@ -57,15 +61,11 @@ impl Tenant {
 
     /// Kills whatever is in the cell. Returns whether none of it can run again.
     pub fn kill_all(&self) -> bool {
-        let mut killed = HashSet::new();
-        (0..KILL_ROUNDS_MAX).any(|_| {
-            let (members, known) = (self.0.members(), killed.len());
-            let ids = members.iter().flat_map(|it| it.lines()).filter_map(|id| id.parse().ok());
-            for process in ids.filter_map(Pid::from_raw).filter(|it| killed.insert(*it)) {
-                let _ = kill_process(process, Signal::KILL);
-            }
-            members.is_ok() && killed.len() == known
-        })
+        self.0.kill_all()
+    }
+
+    pub fn stay(&self) -> Stay {
+        Stay { cell: Arc::downgrade(&self.0), tenants: self.0.tenants.load(Relaxed) }
     }
 
     /// How many of the command's processes have been killed for memory.
@@ -78,6 +78,21 @@ impl Drop for Tenant {
     fn drop(&mut self) {
         let (kills, tally) = (self.kills(), &mut *self.0.tally.lock());
         *tally = Tally { past: tally.past + kills, at_start: None };
+    }
+}
+
+/// Names a command's cell after its end, and does not keep that from the next.
+pub struct Stay {
+    cell: Weak<Cell>,
+    tenants: u64,
+}
+
+impl Stay {
+    /// As [`Tenant::kill_all`]. A cell goes to another command only once it is empty.
+    pub fn kill_rest(&self) -> bool {
+        self.cell
+            .upgrade()
+            .is_none_or(|it| it.tenants.load(Relaxed) != self.tenants || it.kill_all())
     }
 }
 
@@ -113,6 +128,7 @@ impl Cells {
     pub fn take(&self) -> io::Result<Tenant> {
         let cell = self.find_empty()?;
         cell.tally.lock().at_start = Some(cell.kills.read());
+        cell.tenants.fetch_add(1, Relaxed);
         Ok(Tenant(cell))
     }
 
@@ -158,7 +174,20 @@ impl Cell {
             }
         }
         let door = File::options().write(true).open(own.dir.join(door))?;
-        Ok(Arc::new(Self { door, kills: own.kills(), tally: Mutex::default(), dir: own.dir }))
+        let (tally, tenants) = Default::default();
+        Ok(Arc::new(Self { door, kills: own.kills(), tally, tenants, dir: own.dir }))
+    }
+
+    fn kill_all(&self) -> bool {
+        let mut killed = HashSet::new();
+        (0..KILL_ROUNDS_MAX).any(|_| {
+            let (members, known) = (self.members(), killed.len());
+            let ids = members.iter().flat_map(|it| it.lines()).filter_map(|id| id.parse().ok());
+            for process in ids.filter_map(Pid::from_raw).filter(|it| killed.insert(*it)) {
+                let _ = kill_process(process, Signal::KILL);
+            }
+            members.is_ok() && killed.len() == known
+        })
     }
 
     fn is_empty(&self) -> bool {

@@ -9,28 +9,29 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use forklog_core::{Error, ErrorKind, Result};
-use forklog_init::{Ids, Request};
+use forklog_init::{Ids, Rank, Request};
 use forklog_protocol::api::{Done, Exec, Network, TerminalSize};
 use forklog_protocol::call;
 use forklog_protocol::node::SessionStart;
 use forklog_tree::ImageConfig;
 use futures::FutureExt;
-use rustix::mount::{MountFlags, mount};
+use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Mutex, OnceCell};
+use tokio::sync::Mutex;
 
 use super::accounts::Account;
 use super::bundle::{self, BUNDLE, Layout, WORKSPACE};
 use super::cgroups;
 use super::children::{self, Children, Exits};
 use super::images;
+use super::mount_points::MountPoints;
 use super::rooted::Root;
 use super::runtime::{Runtime, no_runtime};
 use super::spec;
@@ -51,6 +52,8 @@ const IMAGE: &str = "/tmp/image";
 const LAYER: &str = "/tmp/layer";
 /// What a full layer leaves of the container's memory, for its processes and `/dev/shm`.
 const LAYER_HEADROOM_BYTES: u64 = 256 << 20;
+/// Each container has a new one, in which only its own processes can make a directory.
+const IN_MEMORY: &str = "/dev";
 const OVERLAY: &str = "/tmp/root";
 /// The end of the lease kills what is left in any case. Only an empty cgroup would stay behind.
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -67,6 +70,11 @@ pub struct UseImage {
 }
 call!(UseImage => Done, "use-image", Json, Admin);
 
+/// Has the lease give its image up, unless something has run on it. The answer says whether it has.
+#[derive(Serialize, Deserialize)]
+pub struct DropImage {}
+call!(DropImage => bool, "drop-image", Json, Admin);
+
 #[derive(Serialize, Deserialize)]
 pub struct StartContainer {}
 call!(StartContainer => Done, "start-container", Json, Admin);
@@ -78,15 +86,19 @@ pub struct Launch<'a> {
     pub env: &'a BTreeMap<String, String>,
     pub user: Option<&'a String>,
     pub terminal: Option<TerminalSize>,
+    pub rank: Rank,
+    pub is_service: bool,
 }
+
+type Image = (Arc<ImageConfig>, Arc<BTreeSet<String>>);
 
 pub struct Containers {
     pub record: Arc<Record>,
     settings: Settings,
     registry: Arc<File>,
     children: Children,
-    /// The settings and the volumes of the image that was named, once it is mounted.
-    image: OnceLock<(ImageConfig, BTreeSet<String>)>,
+    /// The settings and the volumes of the workspace's own image, or of a named one that is mounted.
+    image: parking_lot::Mutex<Option<Image>>,
     mounting_image: parking_lot::Mutex<()>,
     /// The latest names that were found to stand for it.
     image_names: parking_lot::Mutex<VecDeque<String>>,
@@ -97,30 +109,31 @@ pub struct Containers {
     loss: parking_lot::Mutex<Option<Error>>,
     /// Whether there has ever been such a loss.
     has_lost: AtomicBool,
-    /// It is set once the session's working directory has been made.
-    workdir: OnceCell<()>,
-    /// It is set once the directories of the image's volumes have been made.
-    volumes: OnceCell<()>,
+    /// Whether the session's working directory has been made.
+    has_workdir: Mutex<bool>,
+    /// Whether the directories of the image's volumes have been made.
+    has_volumes: Mutex<bool>,
 }
 
 impl Containers {
     pub fn new(settings: Settings, registry: File, record: Arc<Record>) -> io::Result<Arc<Self>> {
         let children = Children::watch()?;
-        let (image, mounting_image, image_names, current, loss) = Default::default();
+        let own = settings.image.clone().map(|own| (own.into(), settings.volumes.clone().into()));
+        let (mounting_image, image_names, current, loss) = Default::default();
         Ok(Arc::new(Self {
             record,
             settings,
             registry: registry.into(),
             children,
-            image,
+            image: own.into(),
             mounting_image,
             image_names,
             current,
             told_damage: Arc::default(),
             loss,
             has_lost: AtomicBool::new(false),
-            workdir: OnceCell::new(),
-            volumes: OnceCell::new(),
+            has_workdir: Mutex::default(),
+            has_volumes: Mutex::default(),
         }))
     }
 
@@ -170,12 +183,26 @@ impl Containers {
 
     /// Carries on with the image of the lease's earlier shims, whose base may be gone by now.
     pub async fn recall_image(self: &Arc<Self>) -> Result<()> {
-        for fact in &self.record.facts {
+        let mut spans = self.record.facts.rsplit(|it| matches!(it, Fact::ImageDropped));
+        for fact in spans.next().unwrap_or_default() {
             if let Fact::Image(image) = fact {
                 self.take_image((**image).clone()).await?;
             }
         }
         Ok(())
+    }
+
+    /// Nothing may have run on the image, or be about to.
+    pub async fn drop_image(&self) -> Result<()> {
+        self.record.note(&Fact::ImageDropped)?;
+        self.image_names.lock().clear();
+        *self.image.lock() = None;
+        *self.has_volumes.lock().await = false;
+        *self.has_workdir.lock().await = false;
+        self.stop().await;
+        // A mount that stayed would only lie under the next image's.
+        let detach = |path| _ = unmount(path, UnmountFlags::DETACH);
+        blocking(move || Ok([OVERLAY, IMAGE, LAYER].map(detach))).await.map(drop)
     }
 
     async fn take_image(self: &Arc<Self>, call: UseImage) -> Result<()> {
@@ -192,11 +219,11 @@ impl Containers {
     /// Blocks.
     fn mount_image(&self, config: ImageConfig, volumes: BTreeSet<String>) -> Result<()> {
         let _turn = self.mounting_image.lock();
-        if self.image.get().is_none() {
+        if self.image.lock().is_none() {
             let image = images::ask_host(&self.registry, self.settings.lease)
                 .map_err(|cause| Error::unavailable(format!("cannot get the image: {cause}")))?;
             overlay(&image, self.settings.container_limits()?.memory.bytes).map_err(failed)?;
-            self.image.get_or_init(|| (config, volumes));
+            *self.image.lock() = Some((config.into(), volumes.into()));
         }
         Ok(())
     }
@@ -211,7 +238,9 @@ impl Containers {
 
         let mut cwd = seen_at.to_owned();
         cwd.extend(self.settings.image.as_ref().map(|own| &own.working_dir));
-        cwd.extend(startup.workdir.iter().chain(call.cwd));
+        cwd.extend(&startup.workdir);
+        let usual = cwd.clone();
+        cwd.extend(call.cwd);
         let defaults =
             [("PATH", spec::DEFAULT_PATH), ("HOSTNAME", spec::HOSTNAME), ("HOME", &user.home)];
         let from_image = image.env.iter().filter_map(|pair| pair.split_once('='));
@@ -230,6 +259,9 @@ impl Containers {
             words: call.words.iter().map(Into::into).collect(),
             variables: env.into_iter().map(|(name, value)| (name.into(), value.into())).collect(),
             directory: cwd.components().collect(),
+            makes_directory: cwd.starts_with(IN_MEMORY) && (call.is_service || cwd == usual),
+            // gVisor has no `setns`, and spares its process 1 no signal.
+            rank: if self.runtime()?.is_gvisor() { Rank::Ordinary } else { call.rank },
             ids: Some(Ids { uid: user.uid, gid: user.gid, groups: user.groups }),
             terminal: call.terminal.map(terminal_size),
             number: None,
@@ -279,11 +311,13 @@ impl Containers {
     /// The process that `call` asks for, and the container to run it in. Nothing has run if this fails.
     pub async fn prepare(&self, call: &Exec) -> Result<(Arc<Container>, Request)> {
         // The server then looks the name up, and sends the call again with its base.
-        if let Some(name) = call.image.as_ref().filter(|it| !self.image_names.lock().contains(it)) {
-            return Err(Error::not_found(format!("the lease has no image {name:?}")));
+        if call.image.as_ref().is_some_and(|it| !self.image_names.lock().contains(it)) {
+            return Err(unknown_image());
         }
         let (words, cwd, user) = (&call.command, call.cwd.as_ref(), call.user.as_ref());
-        let launch = Launch { words, cwd, env: &call.env, user, terminal: call.terminal };
+        let rank = if call.kills_daemons { Rank::FirstOfItsOwn } else { Rank::Ordinary };
+        let (env, terminal) = (&call.env, call.terminal);
+        let launch = Launch { words, cwd, env, user, terminal, rank, is_service: false };
         let prepare = async {
             let (request, container) = (self.describe(&launch).await?, self.running().await?);
             if !call.no_services {
@@ -291,8 +325,12 @@ impl Containers {
             }
             let workdir = self.settings.start.startup.workdir.as_ref();
             let is_within = |cwd: &Path| workdir.is_some_and(|it| cwd.starts_with(it));
-            if cwd.map(Path::new).is_none_or(|it| it.is_relative() || is_within(it)) {
-                self.workdir.get_or_try_init(|| self.make_directory(workdir)).await?;
+            let has_workdir = &mut *self.has_workdir.lock().await;
+            if !*has_workdir
+                && cwd.map(Path::new).is_none_or(|it| it.is_relative() || is_within(it))
+            {
+                self.make_directory(workdir).await?;
+                *has_workdir = true;
             }
             Ok((container, request))
         };
@@ -318,18 +356,21 @@ impl Containers {
 
     /// Docker makes them as a container starts. BuildKit does not, so a build's steps say `no_services`.
     async fn make_volumes(&self) -> Result<()> {
-        let make = || async {
-            for volume in self.layout()?.volumes {
+        let has_volumes = &mut *self.has_volumes.lock().await;
+        if !*has_volumes {
+            for volume in &*self.layout()?.volumes {
                 self.make_directory(Some(volume)).await?;
             }
-            Ok(())
-        };
-        self.volumes.get_or_try_init(make).await.copied()
+            *has_volumes = true;
+        }
+        Ok(())
     }
 
     /// If it cannot be made, the process that needs it is told that it is missing.
     async fn make_directory(&self, path: Option<&String>) -> Result<()> {
-        let Some(path) = path.map(Path::new) else { return Ok(()) };
+        let Some(path) = path.map(Path::new).filter(|it| !it.starts_with(IN_MEMORY)) else {
+            return Ok(());
+        };
         let Layout { root, seen_at, .. } = self.layout()?;
         let (root, path) = match path.strip_prefix(seen_at) {
             Ok(inner) => (WORKSPACE.as_ref(), Path::new("/").join(inner)),
@@ -383,33 +424,37 @@ impl Containers {
 
     fn layout(&self) -> Result<Layout<'_>> {
         self.runtime()?;
-        match (&self.settings.image, self.image.get()) {
-            (Some(own), _) => {
-                let volumes = &self.settings.volumes;
-                Ok(Layout { root: WORKSPACE.as_ref(), image: own, volumes, seen_at: "/".as_ref() })
-            }
-            (None, Some((image, volumes))) => {
-                let seen_at = &self.settings.fixed_path;
-                Ok(Layout { root: OVERLAY.as_ref(), image, volumes, seen_at })
-            }
-            (None, None) => {
-                Err(Error::invalid("the workspace is not an image, so it has no programs to run")
-                    .with_hint("give the lease's first command an --image"))
-            }
-        }
+        let Some((image, volumes)) = self.image.lock().clone() else {
+            return Err(Error::invalid(
+                "the workspace is not an image, so it has no programs to run",
+            )
+            .with_hint("give the lease's first command an --image"));
+        };
+        let (root, seen_at) = match self.settings.image {
+            Some(_) => (WORKSPACE, Path::new("/")),
+            None => (OVERLAY, &*self.settings.fixed_path),
+        };
+        Ok(Layout { root: root.as_ref(), image, volumes, seen_at })
     }
 
     async fn create(&self, id: &str) -> Result<Arc<Container>> {
         let (runtime, layout) = (self.runtime()?, self.layout()?);
         let limits = self.settings.container_limits()?;
         let has_network = limits.network != Network::None;
-        let check = move || bundle::check_root(&Root(File::open(layout.root).map_err(failed)?));
-        blocking(check).await?;
+        let (root, seen_at) = (layout.root, layout.seen_at.to_owned());
+        let points = blocking(move || MountPoints::make(root, &seen_at)).await?;
         let create = async {
             write_init()?;
-            let network =
-                bundle::prepare(&self.settings, runtime, limits, id, &layout, INIT.as_ref())
-                    .await?;
+            let network = bundle::prepare(
+                &self.settings,
+                runtime,
+                limits,
+                id,
+                &layout,
+                &points,
+                INIT.as_ref(),
+            )
+            .await?;
             let (log, mut run) =
                 (ErrorLog::new()?, runtime.command(Path::new(BUNDLE), has_network));
             let (mut channel, inits_end) = Channel::new()?;
@@ -421,7 +466,7 @@ impl Containers {
             let is_gvisor = runtime.is_gvisor();
             if !is_gvisor {
                 let init = started.0;
-                tokio::task::spawn_blocking(move || bundle::forbid_devices(init)).await??;
+                tokio::task::spawn_blocking(move || bundle::finish_mounts(init, &points)).await??;
             }
             let gofer = is_gvisor.then(|| children::find(GOFER)).flatten();
             let gofers_exit = gofer.map(|gofer| follow(exits, gofer));
@@ -461,6 +506,10 @@ impl Containers {
         drop(command);
         Ok(exits.of(child).await.exit_status() == Some(0))
     }
+}
+
+pub fn unknown_image() -> Error {
+    Error::not_found("the lease has no image of that name")
 }
 
 fn follow(exits: Exits, process: Pid) -> Exit {

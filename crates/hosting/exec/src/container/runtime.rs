@@ -140,6 +140,7 @@ impl Runtime {
             binds: system.map(|dir| spec::bind(dir, dir, "ro")).collect(),
             limits: &limits,
             processes: self.processes,
+            is_gvisor: self.is_gvisor(),
             network: None,
             filter: None,
         };

@@ -1,6 +1,9 @@
 //! The system calls that a container may make: those that Docker's default profile allows to a
 //! container with the default capabilities. Any other fails with `EPERM`. Only file leases differ.
+//!
+//! The init needs a few more, for which the kernel itself gives a command `EPERM`.
 
+use forklog_init::first_process::{MOUNT_FLAGS, NAMESPACE_FLAGS};
 use oci_spec::Result;
 use oci_spec::runtime::LinuxSeccompAction::{ScmpActAllow, ScmpActErrno};
 use oci_spec::runtime::LinuxSeccompOperator::{
@@ -45,6 +48,17 @@ pub fn profile() -> Result<LinuxSeccomp> {
     for (name, op, value) in by_first_argument.into_iter().chain(personalities) {
         let test = LinuxSeccompArgBuilder::default().index(0usize).op(op).value(value).build()?;
         rules.push(rule(name, ScmpActAllow).args([test]).build()?);
+    }
+    let inits = [
+        ("unshare", 0usize, NAMESPACE_FLAGS),
+        ("setns", 1, NAMESPACE_FLAGS),
+        ("mount", 3, MOUNT_FLAGS),
+    ];
+    for (name, index, values) in inits {
+        for value in values {
+            let test = LinuxSeccompArgBuilder::default().index(index).op(ScmpCmpEq);
+            rules.push(rule(name, ScmpActAllow).args([test.value(value as u64).build()?]).build()?);
+        }
     }
     rules.extend(fcntl_without_leases()?);
     let architectures = match std::env::consts::ARCH {

@@ -2,10 +2,12 @@
 //! `docker run` gives by default, apart from the differences that `docs/containers.md` lists.
 
 use std::collections::HashMap;
+use std::ffi::CStr;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use forklog_init::first_process::{MASKED_IN_PROC, READ_ONLY_IN_PROC};
 use forklog_protocol::api::Base64;
 use oci_spec::Result;
 use oci_spec::runtime::*;
@@ -33,6 +35,9 @@ const CAPABILITIES: [Capability; 14] = [
     Capability::Setuid,
     Capability::SysChroot,
 ];
+/// The init has these too, for [`forklog_init::first_process`]. They also keep commands from changing its
+/// scheduling, which later ones would inherit.
+const INITS_CAPABILITIES: [Capability; 2] = [Capability::SysAdmin, Capability::SysPtrace];
 /// Each one's mount point, type, source and options.
 const FILE_SYSTEMS: [[&str; 4]; 6] = [
     ["/proc", "proc", "proc", "nosuid,noexec,nodev"],
@@ -43,22 +48,7 @@ const FILE_SYSTEMS: [[&str; 4]; 6] = [
     ["/dev/mqueue", "mqueue", "mqueue", "nosuid,noexec,nodev"],
 ];
 const SHARED_MEMORY_KIB_MAX: u64 = 64 << 10;
-const MASKED: [&str; 12] = [
-    "/proc/acpi",
-    "/proc/asound",
-    "/proc/interrupts",
-    "/proc/kcore",
-    "/proc/keys",
-    "/proc/latency_stats",
-    "/proc/sched_debug",
-    "/proc/scsi",
-    "/proc/timer_list",
-    "/proc/timer_stats",
-    "/sys/devices/virtual/powercap",
-    "/sys/firmware",
-];
-const READ_ONLY: [&str; 5] =
-    ["/proc/bus", "/proc/fs", "/proc/irq", "/proc/sys", "/proc/sysrq-trigger"];
+const MASKED_IN_SYS: [&str; 2] = ["/sys/devices/virtual/powercap", "/sys/firmware"];
 /// They let any user ping, and listen on any port.
 const SYSCTLS: [(&str, &str); 2] =
     [("net.ipv4.ping_group_range", "0 2147483647"), ("net.ipv4.ip_unprivileged_port_start", "0")];
@@ -85,6 +75,8 @@ pub struct Plan<'a> {
     pub binds: Vec<Mount>,
     pub limits: &'a ContainerLimits,
     pub processes: u32,
+    /// Commands can reach the init there, so it gets no more capabilities than they have.
+    pub is_gvisor: bool,
     /// The network namespace to join. Without one it gets a new one, with only a loopback.
     pub network: Option<&'a Path>,
     /// The seccomp profile, already compiled by crun.
@@ -141,10 +133,12 @@ impl Plan<'_> {
     }
 
     fn process(&self) -> Result<Process> {
+        let more = INITS_CAPABILITIES.into_iter().filter(|_| !self.is_gvisor);
+        let all = Capabilities::from_iter(CAPABILITIES.into_iter().chain(more));
         let capabilities = LinuxCapabilitiesBuilder::default()
-            .bounding(CAPABILITIES)
-            .effective(CAPABILITIES)
-            .permitted(CAPABILITIES)
+            .bounding(all.clone())
+            .effective(all.clone())
+            .permitted(all)
             .inheritable([])
             .ambient([]);
         // Raising a hard limit takes a capability that even a host's root may lack.
@@ -155,7 +149,8 @@ impl Plan<'_> {
         ProcessBuilder::default()
             .args(strings(self.args.iter().copied()))
             .cwd(self.cwd)
-            .env([format!("PATH={DEFAULT_PATH}")])
+            // With no home, a runtime would look for one in `/etc/passwd`.
+            .env([format!("PATH={DEFAULT_PATH}"), "HOME=/".into()])
             .user(UserBuilder::default().umask(0o022u32).build()?)
             .capabilities(capabilities.build()?)
             .rlimits(rlimits.collect::<Result<Vec<_>>>()?)
@@ -178,8 +173,10 @@ impl Plan<'_> {
             .resources(self.resources()?)
             .sysctl(HashMap::from(sysctls))
             .seccomp(seccomp::profile()?)
-            .masked_paths([strings(MASKED), thermal_counters()].concat())
-            .readonly_paths(strings(READ_ONLY))
+            .masked_paths(
+                [paths(&MASKED_IN_PROC), strings(MASKED_IN_SYS), thermal_counters()].concat(),
+            )
+            .readonly_paths(paths(&READ_ONLY_IN_PROC))
             .build()
     }
 
@@ -209,6 +206,10 @@ fn thermal_counters() -> Vec<String> {
     let cores = fs::read_dir("/sys/devices/system/cpu").into_iter().flatten().flatten();
     let paths = cores.map(|core| core.path().join("thermal_throttle")).filter(|it| it.exists());
     paths.map(|path| path.display().to_string()).collect()
+}
+
+fn paths(paths: &[&CStr]) -> Vec<String> {
+    paths.iter().map(|path| path.to_string_lossy().into_owned()).collect()
 }
 
 fn strings<'a>(texts: impl IntoIterator<Item = &'a str>) -> Vec<String> {

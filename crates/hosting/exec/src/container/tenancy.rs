@@ -3,9 +3,9 @@
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
@@ -19,14 +19,13 @@ use serde::Serialize;
 use tokio::io::AsyncReadExt;
 use tokio::time::{sleep, timeout};
 
-use super::command_cgroups::Tenant;
+use super::command_cgroups::{Stay, Tenant};
 use super::counters::{Counters, Counts};
-use super::scheduling::Scheduling;
 use super::termination::{OwnSigterms, Sender, sender_of_sigterm};
 use crate::greeting;
 use crate::network::ContainerNetwork;
 use crate::shim::streams::has_writer;
-use crate::supervisor::Ending;
+use crate::supervisor::{Ending, kill_by_helper};
 use crate::verdict::{Evidence, MemoryKills};
 
 /// A first process can be reaped only once all the others are gone, and one may wait for the mount.
@@ -89,8 +88,6 @@ pub struct Container {
     pub instance: u64,
     /// That of gVisor's file server.
     gofers_exit: Option<Exit>,
-    /// What its init started with. Under gVisor no command can change that of the machine's process.
-    scheduling: Option<Scheduling>,
     /// Whether this process has killed it. It may take seconds to die.
     is_killed: AtomicBool,
     pub counters: Arc<Counters>,
@@ -127,7 +124,6 @@ impl Container {
             exit,
             instance: rand::random(),
             gofers_exit,
-            scheduling: (!is_gvisor).then(|| Scheduling::of(process)),
             is_killed: AtomicBool::new(false),
             counters,
             channel,
@@ -283,26 +279,49 @@ impl Container {
         streams: [OwnedFd; 3],
         input: InputKind,
     ) -> io::Result<Tenancy> {
-        if let Some(scheduling) = self.scheduling.as_ref().filter(|_| self.is_alive()) {
-            scheduling.restore();
-        }
         let cell = self.counters.take_cell()?;
         let (mut fds, counts) = (vec![socket.as_fd()], self.counters.counts());
         fds.extend(streams.iter().map(AsFd::as_fd));
         fds.extend(cell.as_ref().map(Tenant::door));
         greeting::send(&self.channel.0, &input, &fds)?;
-        self.started.fetch_add(1, Relaxed);
         Ok(Tenancy {
+            number: self.started.fetch_add(1, Relaxed),
             container: self.clone(),
             counts,
             cell,
             throttled: self.counters.cpu.throttled(),
         })
     }
+
+    fn start_helper(&self, socket: &UnixStream) -> io::Result<()> {
+        let (unused, _) = io::pipe()?;
+        let fds = [socket.as_fd(), unused.as_fd(), unused.as_fd(), unused.as_fd()];
+        greeting::send(&self.channel.0, &InputKind::Pipe, &fds)
+    }
+}
+
+/// The processes that a command may have left at its end.
+pub struct Remains {
+    container: Weak<Container>,
+    number: u64,
+    cell: Option<Stay>,
+}
+
+impl Remains {
+    /// Returns whether none of them can run again.
+    pub async fn kill(&self) -> bool {
+        let Some(container) = self.container.upgrade().filter(|it| it.is_alive()) else {
+            return true;
+        };
+        let is_certain = self.cell.as_ref().is_some_and(Stay::kill_rest);
+        kill_by_helper(Some(self.number), |socket| container.start_helper(&socket)).await
+            || is_certain
+    }
 }
 
 /// One command's time in a container, with the container's counts at its start.
 pub struct Tenancy {
+    number: u64,
     container: Arc<Container>,
     counts: Counts,
     cell: Option<Tenant>,
@@ -317,11 +336,12 @@ impl Tenancy {
 
     /// What has the init start one more supervisor, which runs no command. Only gVisor needs one.
     pub fn helper(&self) -> Option<impl FnOnce(UnixStream) -> io::Result<()>> {
-        self.container.tracing.is_none().then_some(|socket: UnixStream| {
-            let (unused, _) = io::pipe()?;
-            let fds = [socket.as_fd(), unused.as_fd(), unused.as_fd(), unused.as_fd()];
-            greeting::send(&self.container.channel.0, &InputKind::Pipe, &fds)
-        })
+        self.container.tracing.is_none().then_some(|socket| self.container.start_helper(&socket))
+    }
+
+    pub fn remains(&self) -> Remains {
+        let (container, cell) = (Arc::downgrade(&self.container), self.cell.as_ref());
+        Remains { container, number: self.number, cell: cell.map(Tenant::stay) }
     }
 
     /// Whether one of the command's processes has been killed for memory.

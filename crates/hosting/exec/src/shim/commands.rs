@@ -19,21 +19,23 @@ use forklog_protocol::api::{
 };
 use forklog_protocol::node::{ListCommands, Refusal, RefuseExec};
 use forklog_protocol::{Attempt, Attempted, Call, Router, while_wanted};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
+use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::WAIT_MAX;
 use super::history::History;
 use super::metrics::{Event, ShowUsage, Usage};
 use super::refusals::Refusals;
 use super::running::{Command, Launched};
 use super::services::Services;
 use super::streams::Input;
+use super::{WAIT_MAX, to_the_end};
 use crate::clock::{Limits, Streams};
 use crate::container::bundle::WORKSPACE;
-use crate::container::lifecycle::{Containers, StartContainer};
-use crate::container::tenancy::Container;
+use crate::container::lifecycle::{Containers, DropImage, StartContainer, UseImage};
+use crate::container::tenancy::{Container, Remains};
 use crate::mount::take_in_stores;
 
 /// With the size of a piece, this bounds the output of commands that have not finished.
@@ -57,6 +59,8 @@ pub struct Commands {
     containers: Arc<Containers>,
     services: Arc<Services>,
     table: Mutex<Table>,
+    /// A command reads it until it is in the table, so that its image is not dropped meanwhile.
+    image_turn: Arc<RwLock<()>>,
 }
 
 #[derive(Default)]
@@ -75,7 +79,7 @@ struct Table {
 
 impl Commands {
     pub fn new(containers: Arc<Containers>, services: Arc<Services>) -> Self {
-        Self { containers, services, table: Mutex::default() }
+        Self { containers, services, table: Mutex::default(), image_turn: Arc::default() }
     }
 
     pub fn register(self, router: &mut Router) {
@@ -101,7 +105,9 @@ impl Commands {
             let containers = containers.clone();
             async move { containers.running().await.map(|_| Done {}) }
         });
-        router.on(move |call| commands.containers.clone().use_image(call));
+        let this = commands.clone();
+        router.on(move |DropImage {}| to_the_end(this.clone().drop_image()));
+        router.on(move |call| to_the_end(commands.clone().use_image(call)));
     }
 
     async fn exec(self: Arc<Self>, copy: Attempted<Exec>) -> Result<ExecProgress> {
@@ -115,7 +121,8 @@ impl Commands {
         let command = match found {
             Some(command) => command,
             None => {
-                let prepared = self.prepare(&call, limits).await;
+                let turn = Arc::new(self.image_turn.clone().read_owned().await);
+                let prepared = self.prepare(&call, limits, turn.clone()).await;
                 self.start((key, asked, attempt), &call, prepared, limits)?
             }
         };
@@ -123,16 +130,24 @@ impl Commands {
             return Err(key_reused(&call.key));
         }
         let patience = if call.stdin_open { Duration::ZERO } else { WAIT_MAX };
-        self.answer(key, &command, [0; 2], patience).await
+        let progress = self.answer(key, &command, [0; 2], patience).await?;
+        let earlier_input = call.stdin_open.then(|| command.input.borrow().so_far()).flatten();
+        Ok(ExecProgress { earlier_input, ..progress })
     }
 
     /// The time that this takes is not the command's, but an outage may hold it up only for as long as
     /// it may hold up the command.
-    async fn prepare(&self, call: &Exec, limits: Limits) -> Result<(Arc<Container>, Request)> {
+    async fn prepare(
+        &self,
+        call: &Exec,
+        limits: Limits,
+        turn: Arc<OwnedRwLockReadGuard<()>>,
+    ) -> Result<(Arc<Container>, Request)> {
         let (containers, call) = (self.containers.clone(), call.clone());
         let services = (!call.no_services).then(|| self.services.clone());
         // A container's start must not be dropped halfway.
         let preparing = tokio::spawn(async move {
+            let _turn = turn;
             let prepared = containers.prepare(&call).await?;
             if let Some(services) = services {
                 services.prepare().await?;
@@ -221,8 +236,35 @@ impl Commands {
     async fn kill(self: Arc<Self>, call: KillCommand) -> Result<Done> {
         let (key, _) = fingerprints(&call.key, &call)?;
         let Some(command) = self.table.lock().kill(key) else { return Ok(Done {}) };
-        let is_slow = |_| Error::unavailable("some of the command's processes are still running");
-        timeout(WAIT_MAX, command.ended()).await.map(|()| Done {}).map_err(is_slow)
+        let kill_rest = async {
+            command.ended().await;
+            OptionFuture::from(command.remains.get().map(Remains::kill)).await
+        };
+        match timeout(WAIT_MAX, kill_rest).await {
+            Ok(None | Some(true)) => Ok(Done {}),
+            _ => Err(Error::unavailable("some of the command's processes are still running")),
+        }
+    }
+
+    async fn use_image(self: Arc<Self>, call: UseImage) -> Result<Done> {
+        let _in_use = self.image_turn.read().await;
+        self.containers.clone().use_image(call).await
+    }
+
+    async fn drop_image(self: Arc<Self>) -> Result<bool> {
+        let has_run = || {
+            let may_have_run = |it: &Arc<Command>| it.request.is_some() && it.refusal().is_none();
+            self.containers.record.is_successor
+                || self.table.lock().by_key.values().any(may_have_run)
+        };
+        if has_run() {
+            return Ok(false);
+        }
+        let _turn = self.image_turn.write().await;
+        match self.services.hold_back().await {
+            Some(_held) if !has_run() => self.containers.drop_image().await.map(|()| true),
+            _ => Ok(false),
+        }
     }
 
     fn find(&self, key: &str) -> Result<(Hash, Arc<Command>)> {

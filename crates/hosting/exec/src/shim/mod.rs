@@ -24,5 +24,14 @@ pub(crate) mod streams;
 
 use std::time::Duration;
 
+use forklog_core::{Error, Result};
+
 /// The longest that a call waits for something to tell. Proxies and clients expect an answer.
 const WAIT_MAX: Duration = Duration::from_secs(10);
+
+/// Does all of `work`, even if its caller gives up.
+async fn to_the_end<T: Send + 'static>(
+    work: impl Future<Output = Result<T>> + Send + 'static,
+) -> Result<T> {
+    tokio::spawn(work).await.map_err(|panic| Error::internal(panic.to_string()))?
+}

@@ -44,6 +44,8 @@ type ShortHash = [u8; 16];
 #[derive(Serialize, Deserialize)]
 pub enum Fact {
     Image(Box<UseImage>),
+    /// It undoes each earlier `Image`.
+    ImageDropped,
     ServicesStarted,
 }
 
@@ -52,6 +54,7 @@ pub struct Record {
     inherited: HashMap<ShortHash, u32>,
     /// What they have noted, oldest first.
     pub facts: Vec<Fact>,
+    pub is_successor: bool,
     state: Mutex<State>,
 }
 
@@ -100,7 +103,7 @@ impl Record {
             is_death_untold: is_successor,
             told: None,
         };
-        Ok(Some(Self { inherited, facts, state: Mutex::new(state) }))
+        Ok(Some(Self { inherited, facts, is_successor, state: Mutex::new(state) }))
     }
 
     /// Call it before anything relies on the fact.

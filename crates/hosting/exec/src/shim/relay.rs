@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_core::{Error, LeaseId, Result, Snapshot, Store};
+use forklog_core::{ChunkRef, Error, LeaseId, Result, Snapshot, Store};
 use forklog_fuse::Lowers;
 use forklog_host::Host;
 use forklog_protocol::api::{Base64, Exec, ExecOutcome, ExecProgress, Limits, ReadOutput};
@@ -27,13 +27,13 @@ use tokio::process::Command;
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{sleep, timeout};
 
-use super::WAIT_MAX;
 use super::activity::Activity;
 use super::metrics::ContainerMetrics;
 use super::process as shim;
+use super::{WAIT_MAX, to_the_end};
 use crate::container::bundle::COVERED_PATHS;
 use crate::container::images;
-use crate::container::lifecycle::{StartContainer, UseImage};
+use crate::container::lifecycle::{DropImage, StartContainer, UseImage, unknown_image};
 use crate::container::runtime::{Runtime, no_runtime};
 use crate::pace::Pace;
 use crate::registry::{address, greeted};
@@ -65,6 +65,7 @@ pub struct Relay {
     filter: OnceCell<Option<Base64>>,
     /// The shims that are being started.
     starts: Mutex<HashMap<LeaseId, Arc<OnceCell<()>>>>,
+    image_turns: Mutex<HashMap<LeaseId, Arc<tokio::sync::Mutex<()>>>>,
     clocks: clock::LeaseClocks,
 }
 
@@ -87,6 +88,7 @@ impl Relay {
             chunks,
             filter: OnceCell::new(),
             starts: Mutex::default(),
+            image_turns: Mutex::default(),
             clocks: clock::LeaseClocks::default(),
         }
     }
@@ -132,12 +134,17 @@ impl Relay {
             return Ok(Wire::Json.encode(&counts));
         }
         let answer = while_wanted(async {
-            if let Some(image) = image
-                && !self.bring_image(Exec::WIRE.decode(&body)?, &tree, &terms, &image).await?
+            if let Some(image) = &image
+                && !self.bring_image(Exec::WIRE.decode(&body)?, &tree, &terms, image).await?
             {
                 return Ok(Wire::Json.encode(&ExecProgress::default()));
             }
-            self.send(lease, &tree, &terms, &name, &body).await
+            match self.send(lease, &tree, &terms, &name, &body).await {
+                Err(error) if image.is_some() && error == unknown_image() => {
+                    Err(Error::unavailable("another command has just brought another image"))
+                }
+                answer => answer,
+            }
         });
         let mut answer = answer.await;
         if let Ok(reply) = &answer
@@ -180,7 +187,7 @@ impl Relay {
 
     /// Returns false if the image's settings have not yet arrived.
     async fn bring_image(
-        &self,
+        self: &Arc<Self>,
         Attempted { call: Exec { lease, image: name, time_limit, .. }, .. }: Attempted<Exec>,
         workspace: &Tree,
         terms: &Terms,
@@ -213,16 +220,40 @@ impl Relay {
             };
         };
         let ImageSettings { config, extras, .. } = settings?.unwrap_or_default();
-        let (lowers, chunks, root) = (self.lowers.clone(), self.chunks.clone(), image.root);
-        let files = self.host.live_workspace(lease).await?;
-        let given = tokio::task::spawn_blocking(move || lowers.give(lease, &files, &chunks, root));
-        if !given.await.map_err(|panic| Error::internal(panic.to_string()))?? {
-            return Err(Error::invalid("the lease's container has another image")
-                .with_hint("a lease's first command fixes it; pause and resume to change it"));
+        let call = UseImage { name: name.unwrap_or_default(), config, volumes: extras.volumes };
+        let (workspace, terms) = (workspace.clone(), terms.clone());
+        to_the_end(self.clone().give_image(lease, workspace, terms, image.root, call)).await?;
+        Ok(true)
+    }
+
+    /// The host and the shim must agree on the image, so a lease's calls take turns here.
+    async fn give_image(
+        self: Arc<Self>,
+        lease: LeaseId,
+        workspace: Tree,
+        terms: Terms,
+        root: ChunkRef,
+        call: UseImage,
+    ) -> Result<()> {
+        let turns = shared_entry(&self.image_turns, lease);
+        let is_slow = |_| Error::unavailable("the lease is being given an image");
+        let _turn = timeout(WAIT_MAX, turns.lock()).await.map_err(is_slow)?;
+        loop {
+            let (lowers, chunks) = (self.lowers.clone(), self.chunks.clone());
+            let files = self.host.live_workspace(lease).await?;
+            let given =
+                tokio::task::spawn_blocking(move || lowers.give(lease, &files, &chunks, root));
+            if given.await.map_err(|panic| Error::internal(panic.to_string()))?? {
+                let call = UseImage::WIRE.encode(&call);
+                return self.send(lease, &workspace, &terms, UseImage::NAME, &call).await.map(drop);
+            }
+            let is_dropped = self.send(lease, &workspace, &terms, DropImage::NAME, b"{}").await?;
+            if !DropImage::WIRE.decode::<bool>(&is_dropped)? {
+                return Err(Error::invalid("the lease's container has another image")
+                    .with_hint("a lease's first command fixes it; pause and resume to change it"));
+            }
+            self.lowers.release(lease).await;
         }
-        let (name, volumes) = (name.unwrap_or_default(), extras.volumes);
-        let call = UseImage::WIRE.encode(&UseImage { name, config, volumes });
-        self.send(lease, workspace, terms, UseImage::NAME, &call).await.map(|_| true)
     }
 
     async fn send(
@@ -256,11 +287,7 @@ impl Relay {
     /// A second shim would only find the first, and exit, but a lease's first command often comes just
     /// as its container is being started.
     async fn start_shim_once(&self, mount: &LeaseMount, tree: &Tree, terms: &Terms) -> Result<()> {
-        let start = {
-            let starts = &mut *self.starts.lock();
-            starts.retain(|_, start| Arc::strong_count(start) > 1);
-            starts.entry(mount.lease).or_default().clone()
-        };
+        let start = shared_entry(&self.starts, mount.lease);
         start.get_or_try_init(|| self.start_shim(mount, tree, terms)).await.copied()
     }
 
@@ -298,6 +325,13 @@ impl Relay {
         };
         Err(Error::unavailable(format!("cannot start a shim for {}: {why}", mount.lease)))
     }
+}
+
+/// An entry lasts only while somebody has it.
+fn shared_entry<T: Default>(table: &Mutex<HashMap<LeaseId, Arc<T>>>, lease: LeaseId) -> Arc<T> {
+    let table = &mut *table.lock();
+    table.retain(|_, entry| Arc::strong_count(entry) > 1);
+    table.entry(lease).or_default().clone()
 }
 
 /// Fails with `NotFound` if the lease has no shim.

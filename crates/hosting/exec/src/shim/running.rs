@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::OwnedFd;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use blake3::Hash;
@@ -27,7 +27,7 @@ use super::pipes::{Reader, Writer};
 use super::streams::{Input, Output};
 use crate::clock::{Clock, Streams};
 use crate::container::lifecycle::Containers;
-use crate::container::tenancy::{Container, InputKind, Tenancy};
+use crate::container::tenancy::{Container, InputKind, Remains, Tenancy};
 use crate::supervisor::{Ending, Supervisor};
 
 /// Output waits this long for more, or for the end, so that a quick command takes one call.
@@ -51,6 +51,8 @@ pub struct Command {
     pub state: watch::Sender<State>,
     pub input: watch::Sender<Input>,
     pub killed: CancellationToken,
+    /// It is set if the command has ended with no kill of all its processes.
+    pub remains: OnceLock<Remains>,
     entered: Arc<SetOnce<()>>,
     /// It is gone once the command's first process is.
     supervisor: Weak<Supervisor>,
@@ -263,11 +265,14 @@ impl Command {
         };
         drop((supervisor, stdin));
         clock.watch(None);
-        match &ending {
-            Ok(Ending::Killed(outcome)) if outcome.timed_out && clock.spares_daemons() => {}
-            Ok(Ending::Killed(_)) | Err(_) => tenancy.kill_rest(),
-            Ok(_) if kills_daemons => tenancy.kill_rest(),
-            Ok(_) => {}
+        let spares_daemons = match &ending {
+            Ok(Ending::Killed(outcome)) => outcome.timed_out && clock.spares_daemons(),
+            Ok(_) => !kills_daemons,
+            Err(_) => false,
+        };
+        match spares_daemons {
+            true => _ = self.remains.set(tenancy.remains()),
+            false => tenancy.kill_rest(),
         }
         *self.controls.lock() = VecDeque::new();
         let throttled = tenancy.throttled().min(started.elapsed());

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use forklog_core::{Error, Result};
-use forklog_init::Request;
+use forklog_init::{Rank, Request};
 use forklog_protocol::api::{
     EXEC_TIMEOUT, ExecOutcome, ServiceInfo, ServiceList, StartServices, Startup, TerminalSize,
 };
@@ -108,7 +108,7 @@ impl Services {
     pub async fn prepare(self: &Arc<Self>) -> Result<()> {
         let phase = &mut *self.phase.lock().await;
         if *phase == Phase::NotStarted {
-            *phase = self.start_all(Startup::default()).await?;
+            *phase = self.start_all(Startup::default(), None).await?;
             if *phase == Phase::OnTrial {
                 self.await_early_failure().await;
             }
@@ -129,6 +129,11 @@ impl Services {
         Ok(())
     }
 
+    /// None starts until the result is dropped. It is `None` if one has started.
+    pub async fn hold_back(&self) -> Option<impl Drop> {
+        Some(self.phase.lock().await).filter(|_| self.states.borrow().by_name.is_empty())
+    }
+
     /// Whether one of them may be about to listen on a port.
     pub fn are_starting(&self) -> bool {
         self.start.get().is_some_and(|(at, _)| at.elapsed() < LISTEN_TIME)
@@ -136,7 +141,7 @@ impl Services {
     }
 
     pub async fn answer(self: Arc<Self>, call: StartServices) -> Result<ServiceList> {
-        let (StartServices { startup: changes, after, .. }, this) = (call, self.clone());
+        let (StartServices { startup: changes, first, after, .. }, this) = (call, self.clone());
         // A container's start must not be dropped halfway.
         let starting = tokio::spawn(async move {
             let phase = &mut *this.phase.lock().await;
@@ -147,7 +152,7 @@ impl Services {
                         Error::interrupted(lost).with_hint("pause and resume to start them")
                     );
                 }
-                None => *phase = this.start_all(changes).await?,
+                None => *phase = this.start_all(changes, first).await?,
                 Some((_, first)) if changes.is_empty() || changes == *first => {}
                 Some(_) => {
                     return Err(Error::invalid("the lease's services have been started otherwise")
@@ -172,17 +177,25 @@ impl Services {
     }
 
     /// None has started if it fails.
-    async fn start_all(self: &Arc<Self>, changes: Startup) -> Result<Phase> {
+    async fn start_all(self: &Arc<Self>, changes: Startup, first: Option<String>) -> Result<Phase> {
         let (containers, mut planned) = (&self.containers, Vec::new());
         let startup = containers.session_start().startup.clone().changed_by(&changes);
         startup.check()?;
-        for (name, service) in &startup.services {
+        if let Some(first) = first.as_ref().filter(|it| !startup.services.contains_key(*it)) {
+            return Err(Error::invalid(format!("the lease has no service {first:?}")));
+        }
+        let is_first = |name: &String| first.as_ref() == Some(name);
+        let mut services = Vec::from_iter(&startup.services);
+        services.sort_by_key(|(name, _)| !is_first(name));
+        for (name, service) in services {
             let launch = Launch {
                 words: &service.command,
                 cwd: service.workdir.as_ref().or(startup.workdir.as_ref()),
                 env: &startup.env,
                 user: startup.user.as_ref(),
                 terminal: service.tty.then_some(TERMINAL),
+                rank: if is_first(name) { Rank::FirstOfAll } else { Rank::Ordinary },
+                is_service: true,
             };
             planned.push((name, containers.prepare_service(launch).await?, service));
         }
@@ -198,7 +211,18 @@ impl Services {
                     .map_err(|cause| Error::unavailable(format!("cannot start it: {cause}")))
             });
             match running {
-                Ok(running) => drop(tokio::spawn(self.clone().follow(name.clone(), running))),
+                Ok(running) => {
+                    let entered = running.supervisor.entered.clone();
+                    tokio::spawn(self.clone().follow(name.clone(), running));
+                    if is_first(name) {
+                        // Nothing else may start before there are namespaces to join.
+                        let mut states = self.states.subscribe();
+                        tokio::select! {
+                            () = async { entered.wait().await; } => {}
+                            _ = states.wait_for(|it| it.by_name[name].outcome.is_some()) => {}
+                        }
+                    }
+                }
                 Err(error) => {
                     self.blame_machine(name, &error);
                     self.note_end(name, Err(error), false);

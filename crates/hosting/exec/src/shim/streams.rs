@@ -5,8 +5,9 @@ use std::os::fd::AsFd;
 
 use blake3::Hash;
 use forklog_core::{Error, Result};
-use forklog_protocol::api::{Base64, PIECE_BYTES_MAX, Piece};
+use forklog_protocol::api::{Base64, EarlierInput, PIECE_BYTES_MAX, Piece};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use sha2::{Digest, Sha256};
 
 /// An input that holds no more than this takes another piece.
 const ROOM_BELOW_BYTES: usize = 64 << 10;
@@ -68,9 +69,30 @@ pub struct Input {
     pub is_closed: bool,
     /// How much each writer that has a name has given. The one that wrote last comes first.
     pub writers: VecDeque<(Hash, u64)>,
+    pub given: Given,
+}
+
+/// What a caller who repeats the command must have for an input.
+#[derive(Default)]
+pub struct Given {
+    bytes: u64,
+    /// Most commands have no input, and each is kept for as long as its lease.
+    hash: Option<Box<Sha256>>,
+    is_whole: bool,
+    has_writers: bool,
 }
 
 impl Input {
+    pub fn so_far(&self) -> Option<EarlierInput> {
+        let Given { bytes, ref hash, is_whole: closed, has_writers } = self.given;
+        let sha256_base64 = Base64::new(&hash.clone().unwrap_or_default().finalize());
+        (!has_writers && (bytes > 0 || closed)).then_some(EarlierInput {
+            bytes,
+            sha256_base64,
+            closed,
+        })
+    }
+
     pub fn is_full(&self) -> bool {
         !self.is_closed && self.unwritten.len() > ROOM_BELOW_BYTES
     }
@@ -94,6 +116,11 @@ impl Input {
         }
         self.offset += new.len() as u64;
         self.is_closed |= closes;
+        if !self.given.is_whole && !new.is_empty() {
+            self.given.bytes = self.offset;
+            self.given.hash.get_or_insert_default().update(new);
+        }
+        self.given.is_whole |= closes;
         Ok(true)
     }
 
@@ -113,6 +140,7 @@ impl Input {
             Error::invalid(format!("the input has only {count} bytes of this writer so far"))
                 .with_hint(format!("only the last {WRITERS_MAX} writers are remembered"))
         })?;
+        self.given.has_writers = true;
         let before = self.offset;
         let has_room = self.take(before - known, data, closes)?;
         let count = count + (self.offset - before);

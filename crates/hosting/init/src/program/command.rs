@@ -5,7 +5,7 @@ use core::ffi::CStr;
 use super::confinement::confine;
 use super::supervisor::Attachment;
 use super::sys::{self, EACCES, EINVAL, ENOENT, ENOEXEC, ENOTDIR, Errno, Fd, Pages, Result};
-use super::wire::{Header, KEEP_IDS, Report, Size, Step, VERSION};
+use super::wire::{Header, KEEP_IDS, Rank, Report, Size, Step, VERSION};
 
 /// Short of memory, the kernel should kill a command before the host, an init or a supervisor.
 const OOM_SCORE_ADJ: &[u8] = b"500";
@@ -40,6 +40,11 @@ impl Command {
         self.header.arguments == 0
     }
 
+    pub fn rank(&self) -> Rank {
+        let mut firsts = [Rank::FirstOfItsOwn, Rank::FirstOfAll].into_iter();
+        firsts.find(|it| *it as u16 == self.header.rank).unwrap_or_default()
+    }
+
     pub fn mark(&self) -> u64 {
         self.header.mark
     }
@@ -64,6 +69,9 @@ impl Command {
                 let _ = sys::setsid();
                 if rows > 0 {
                     sys::take_control_of_terminal(0);
+                }
+                if self.header.makes_directory != 0 {
+                    make_directories(directory);
                 }
                 enter().and_then(|()| assume())
             }
@@ -110,6 +118,17 @@ impl Command {
             }
         }
         (Step::Exec, cause)
+    }
+}
+
+/// A failure shows when the directory is entered.
+fn make_directories(path: &CStr) {
+    let mut part = [0; 4096];
+    for (at, &byte) in path.to_bytes_with_nul().iter().enumerate().take(part.len()) {
+        if matches!(byte, b'/' | 0) {
+            let _ = sys::make_directory(CStr::from_bytes_until_nul(&part).unwrap_or_default());
+        }
+        part[at] = byte;
     }
 }
 

@@ -99,8 +99,6 @@ pub fn confine() -> Result {
 /// From now on, setting the limit that is the [mark](super::process_tree::mark_as) changes nothing. It
 /// still succeeds, since `su` would give up otherwise, and no kernel enforces that limit anyway. Only a
 /// call that also wants the old limit is refused, because a filter cannot give that.
-///
-/// A sandbox lets a process do this, but of the runtimes only gVisor does.
 pub fn keep_mark(flags: usize) -> Result {
     const FILTER: [[Instruction; 21]; 3] =
         [mark_part(&CONVENTIONS[0]), mark_part(&CONVENTIONS[1]), [step(RETURN, ALLOW); 21]];

@@ -227,9 +227,15 @@ impl Init {
             }
             sys::close(stream);
         }
-        supervise(caller, Attachment::Detached, (&self.wills.0[index], terminal), |_| {
-            (0..3).for_each(sys::close);
-        })
+        supervise(
+            caller,
+            Attachment::Detached,
+            (&self.wills.0[index], terminal),
+            self.wills.0,
+            |_| {
+                (0..3).for_each(sys::close);
+            },
+        )
     }
 
     fn note(&mut self, child: &Child) {
@@ -281,6 +287,7 @@ impl Init {
         if let Some(relay) = self.relay_of[index].take() {
             self.relays.0[relay].release();
         }
+        self.wills.0[index].is_joined.store(false, SeqCst);
         self.wills.0[index].command.store(0, SeqCst);
         self.wills.0[index].mark.store(0, SeqCst);
     }

@@ -47,11 +47,20 @@ impl Job {
         let _ = sys::lead_group(supervisor);
         let callers = sys::group_of(0);
         let is_watched = sys::foreground_of(OUTPUT).is_ok();
-let is_alone = callers == sys::parent() && is_watched;
+        let is_alone = callers == sys::parent() && is_watched;
         sys::close_all_but(kept, kept);
         let terminal = sys::open(sys::AT_FDCWD, c"/dev/tty", sys::O_RDWR_NOCTTY | sys::O_NONBLOCK);
         let terminal = terminal.unwrap_or(-1);
-        let mut job = Self { callers, commands: supervisor, terminal, is_alone, is_timed, is_watched, is_suspended: false, has_lent: false };
+        let mut job = Self {
+            callers,
+            commands: supervisor,
+            terminal,
+            is_alone,
+            is_timed,
+            is_watched,
+            is_suspended: false,
+            has_lent: false,
+        };
         if is_alone {
             job.lend();
         }
@@ -84,7 +93,9 @@ let is_alone = callers == sys::parent() && is_watched;
         match signal {
             SIGTTIN | SIGTTOU if self.lend() => sys::kill_group(self.commands, SIGCONT),
             // A shell shows a job in the background as stopped, so that its user brings it forward.
-            SIGTTIN | SIGTTOU if !self.is_timed && self.terminal >= 0 && self.callers == sys::parent() => {
+            SIGTTIN | SIGTTOU
+                if !self.is_timed && self.terminal >= 0 && self.callers == sys::parent() =>
+            {
                 sys::kill(self.callers, signal);
             }
             // Ctrl-Z has reached only the command, and the caller's shell must hear of it.

@@ -50,7 +50,7 @@ fn try_join(caller: Fd, is_timed: bool, sandbox: Option<(Fd, usize)>) -> Result 
         leave_callers_group()?;
         let let_go = |own| sys::close_all_but(caller, own);
         let will = Will { has_only_mark: sandbox.is_some().into(), ..Will::default() };
-        supervise(caller, Attachment::Attached, (&will, None), let_go);
+        supervise(caller, Attachment::Attached, (&will, None), &[], let_go);
     }
     let mut job = Job::new(supervisor, is_timed, signals.0);
     loop {

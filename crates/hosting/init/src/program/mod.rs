@@ -5,6 +5,7 @@ mod confinement;
 mod container;
 mod datagrams;
 pub mod egress;
+pub mod first_process;
 mod job;
 mod joiner;
 pub mod process_tree;
@@ -41,7 +42,7 @@ pub unsafe fn main(words: &[usize]) -> ! {
     let played = || match word(1).map(CStr::to_bytes) {
         Some(b"join") => {
             let sandbox = number(4).zip(number(5).map(|it| it as usize));
-Some(joiner::join(number(2)?, number(3)? != 0, sandbox))
+            Some(joiner::join(number(2)?, number(3)? != 0, sandbox))
         }
         Some(b"standby") => {
             let (fds, exceptions) = ([number(2)?, number(3)?, number(4)?], word(5)?.to_bytes());

@@ -10,6 +10,7 @@ use core::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 
 use super::command::Command;
 use super::confinement::{FLAG_SPEC_ALLOW, keep_mark};
+use super::first_process::Namespaces;
 use super::process_tree::{Found, Killer, Process, mark_as};
 use super::sys::{self, Change, Child, ChildSignals, Fd, Pid, Polled, Result};
 use super::terminal::Terminal;
@@ -35,6 +36,8 @@ pub struct Will {
     pub mark: AtomicU64,
     /// It is set for a command that has no cgroup to be found by.
     pub has_only_mark: AtomicBool,
+    /// It is set once later commands are to run in the command's namespaces.
+    pub is_joined: AtomicBool,
 }
 
 /// Runs the command that `caller` asks for, on this process's descriptors, and then exits.
@@ -45,6 +48,7 @@ pub fn supervise(
     caller: Fd,
     attachment: Attachment,
     (will, terminal): (&Will, Option<Terminal>),
+    all_wills: &[Will],
     let_go: impl FnOnce(Fd),
 ) -> ! {
     let told = &will.command;
@@ -65,10 +69,15 @@ pub fn supervise(
         if command.is_empty() {
             return Ok(kill_descendants(will, &signals));
         }
+        let namespaces = Namespaces::choose(command.rank(), all_wills)?;
         // The command may wait for the mount before its `exec`, and must be killable meanwhile.
         let id = sys::fork(told)?;
         if id == 0 {
-            let (step, errno) = command.exec(caller, attachment);
+            let is_in_container = attachment == Attachment::Detached;
+            let (step, errno) = match is_in_container.then(|| namespaces.enter(will)) {
+                Some(Err(errno)) => (Step::Fork, errno),
+                _ => command.exec(caller, attachment),
+            };
             Report::NotStarted { step, errno }.send(caller);
             sys::exit(126);
         }

@@ -10,6 +10,7 @@ pub type Errno = i32;
 pub type Result<T = ()> = core::result::Result<T, Errno>;
 
 pub const ENOENT: Errno = 2;
+pub const ESRCH: Errno = 3;
 const EINTR: Errno = 4;
 pub const ENOEXEC: Errno = 8;
 pub const EAGAIN: Errno = 11;
@@ -41,6 +42,7 @@ pub const PR_SET_NAME: usize = 15;
 pub const PR_SET_CHILD_SUBREAPER: usize = 36;
 
 pub const CLONE_NEWNS: usize = 0x2_0000;
+pub const CLONE_NEWPID: usize = 0x2000_0000;
 
 const SOL_SOCKET: usize = 1;
 const MSG_DONTWAIT: usize = 0x40;
@@ -109,6 +111,7 @@ numbers! {
     SYS_exit_group = 231, 94;
     SYS_waitid = 247, 95;
     SYS_openat = 257, 56;
+    SYS_mkdirat = 258, 34;
     SYS_faccessat = 269, 48;
     SYS_ppoll = 271, 73;
     SYS_unshare = 272, 97;
@@ -247,6 +250,10 @@ pub fn setsid() -> Result {
 
 pub fn chdir(path: &CStr) -> Result {
     syscall!(SYS_chdir, path.as_ptr()).map(drop)
+}
+
+pub fn make_directory(path: &CStr) -> Result {
+    syscall!(SYS_mkdirat, AT_FDCWD, path.as_ptr(), 0o755).map(drop)
 }
 
 pub fn set_ids(uid: u32, gid: u32, groups: &[u32]) -> Result {

@@ -11,7 +11,7 @@ use super::sys::{self, Change, Errno, Fd};
 
 /// A container outlives an upgrade together with its shim, so today only equal versions meet. Both
 /// sides check, so that a mistake about that is a refusal.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 
 /// The start of a request. The groups follow, and then C strings: the working directory, the paths
 /// to try, the arguments and the variables.
@@ -33,7 +33,21 @@ pub struct Header {
     /// With no rows it has no terminal.
     pub rows: u16,
     pub columns: u16,
-    pub unused: u32,
+    /// A [`Rank`].
+    pub rank: u16,
+    /// Whether a missing working directory is made.
+    pub makes_directory: u16,
+}
+
+/// Where a command stands among a container's processes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Rank {
+    #[default]
+    Ordinary,
+    /// It is process 1 to those that it starts, which end with it.
+    FirstOfItsOwn,
+    /// While it lives it is that to later commands too.
+    FirstOfAll,
 }
 
 /// Of a terminal, in characters.

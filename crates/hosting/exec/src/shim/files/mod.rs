@@ -1,6 +1,6 @@
 //! `put` and `get`. They go through the mount, so the kernel's caches and watches stay right.
 
-mod paths;
+pub(crate) mod paths;
 mod reading;
 mod writing;
 

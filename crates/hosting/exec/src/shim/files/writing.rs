@@ -20,7 +20,7 @@ use forklog_protocol::api::{
 use forklog_protocol::node::Refusal;
 use forklog_protocol::{Attempt, Attempted, Call};
 use rustix::fs::{AtFlags, FileType, Gid, Mode, OFlags, Stat, Uid};
-use rustix::fs::{chownat, fchmod, mkdirat, openat, renameat, statat, symlinkat, unlinkat};
+use rustix::fs::{chownat, fchmod, fstat, mkdirat, openat, renameat, statat, symlinkat, unlinkat};
 use rustix::io::Errno;
 use tokio::sync::{Mutex, Semaphore};
 
@@ -225,7 +225,8 @@ impl<'a> Writer<'a> {
         let (file, draft) = match entry.kind {
             PutKind::Symlink => return self.symlink(&path, data).map(|()| None),
             PutKind::Directory => {
-                return Ok(set_mode(&self.directory(&path)?.into()).map(|()| None)?);
+                let dir = self.directory(&path)?;
+                return mode.map_or(Ok(()), |mode| set_directory_mode(dir, mode)).map(|()| None);
             }
             PutKind::File if entry.offset == 0 => {
                 self.new_file(&path).map(|(file, draft)| (file, Some(draft)))?
@@ -370,10 +371,16 @@ fn kind_of(status: &Stat) -> FileType {
     FileType::from_raw_mode(status.st_mode)
 }
 
-/// Gives something new its owner, and a mode that does not depend on the host's umask.
+/// Gives a new directory its owner, and a mode that does not depend on the host's umask.
 fn adopt(new: impl AsFd, owner: Owner, mode: u32) -> io::Result<()> {
     fchown(&new, Some(owner.uid), Some(owner.gid))?;
-    Ok(fchmod(new, mode.into())?)
+    set_directory_mode(new, mode)
+}
+
+/// No call can give a set-id bit, so none takes that of a directory away. Nor does `chmod 755`.
+fn set_directory_mode(dir: impl AsFd, mode: u32) -> io::Result<()> {
+    let kept = Mode::from(fstat(&dir)?.st_mode) & (Mode::SUID | Mode::SGID);
+    Ok(fchmod(dir, Mode::from(mode) | kept)?)
 }
 
 #[cfg(test)]

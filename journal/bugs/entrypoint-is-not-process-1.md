@@ -1,0 +1,19 @@
+# An entrypoint was not process 1
+
+**Found by** the independent tests of clients, in four forms: [1](killed-idle-command-voids-score.md), [2](killed-first-service-scores-zero.md), [3](late-idle-command-voids-score.md) and [4](idle-command-differs-from-dockers.md).
+
+**How it showed.** An agent's `kill -9` ended its task's entrypoint, which Docker would have spared. The agent had no score in place of its 0, or a right solution lost its services.
+
+**Cause.** Process 1 was forklog's init. Each earlier fix guessed, from the name of the dead process, whether it would be missed.
+
+**Fix.** The call `services` can name one service as `first`. Its supervisor makes a PID namespace, and the service mounts a `/proc` for it, with the old one's masks, in a mount namespace of its own. Later supervisors find it in the page that they share, and start their commands there. The init and the supervisors stay outside, where no such command can name them. Every end of an entrypoint is now the end that Docker would have seen, so the adapters' guesses are deleted.
+
+The init needs `CAP_SYS_ADMIN` for this, and `CAP_SYS_PTRACE` to join a process of another user. Each command drops both before it does anything that its request says. The seccomp profile allows `unshare`, `setns` and `mount` only with the init's exact flags, which the kernel refuses without the capability. So no command can make a user namespace, and no second filter is needed.
+
+**Two traps.** Process 1 inherits orphans, and `sleep` reaps none. The adapters had shortened Harbor's `sh -c 'sleep infinity'` to `exec sleep infinity`, and now run its own words. And a Compose file's `init: true` had been ignored, but now decides who is process 1.
+
+**gVisor** is left as it was. With plain `runsc` of December 2022, a first process that sent itself SIGTERM died, and under plain runc it lived. So there is nothing to match. `test_gvisor_spares_its_first_process_no_signal` shows that.
+
+**Tests.** `scenarios/commands/test_first_process.py`, which also compares a command's capabilities and masks before, during and after, and `test_a_signal_to_the_idle_command_hangs_up_no_service`.
+
+**Cost.** Under an entrypoint, `cpu_seconds` leaves out orphans, and those that it never reaps count towards the limit on processes. Under gVisor or `init: true`, a SIGKILL to an idle entrypoint now takes the score away, as it would end Docker's container.
