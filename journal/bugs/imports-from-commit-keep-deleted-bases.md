@@ -1,11 +1,13 @@
-# Imports that began from a committed base keep every deleted base (open)
+# Imports that began from a committed base kept every deleted base
 
 **Found by** the independent test of imports and storage.
 
 **How it showed.** The first of five nightly imports was `--from` a committed base. Each replaced 10 MB and deleted the base before, and the store grew by 10 MB each night.
 
-**Cause.** An import pins all of the base that it shares with, until the collector narrows the pin. That gives up if any shared chunk lies in another shard, as a committed base's do, and every later base inherits such a chunk.
+**Cause.** An import pins all of the base that it shares with, until the collector narrows the pin. That gave up if any shared chunk lay in another shard, as a committed base's do, and every later base inherits such a chunk.
 
-**Fix.** None was tried. Each later base would have to pin the committed base itself before its wide pin goes, and the collector's model would first have to cover committed bases and their imports. A mistake there loses data, where this only keeps it. One import with `--no-share` ends the series.
+**Fix.** Such a base follows its wide pins to the committed bases behind them, and copies the pin on each. Only then are its other pins narrowed. Nothing is narrowed across shards. The commit that copies a pin tests that it is still wide, since a base on the way may have let its committed base go meanwhile.
 
-**Test.** `test_imports_from_a_committed_base_let_earlier_ones_go` in `scenarios/stores/test_committed_bases.py` is expected to fail.
+**Test.** `test_imports_from_a_committed_base_let_earlier_ones_go` in `scenarios/stores/test_committed_bases.py`. `crates/control/gc/tests/model/series.rs` stops the last import's pass at every point, deletes and collects all the rest, and then finishes or drops the pass.
+
+**Cost.** A series keeps the whole of each committed base behind it while it has any session's data.

@@ -4,15 +4,10 @@ import os
 from pathlib import Path
 
 from buckets import Bucket
-from harness import TRIGGER, Scene, known_issue, promise
+from harness import TRIGGER, Scene, promise
 from stores.test_check_lists import packs_of, written
 
 
-@known_issue(
-    harm="other",
-    text="A series of imports that began `--from` a committed base keeps the data of every deleted"
-    " base in the series.",
-)
 def test_imports_from_a_committed_base_let_earlier_ones_go(scene: Scene) -> None:
     cluster = scene.up(shards=2)
     first = cluster.base()
@@ -29,6 +24,12 @@ def test_imports_from_a_committed_base_let_earlier_ones_go(scene: Scene) -> None
     for base in bases[:-1]:
         cluster.call("delete", base)
     promise((stored := cluster.call("gc")["bytes_stored"]) < 4 << 20, stored)
+    for name in (session, committed, first):
+        cluster.call("delete", name)
+    cluster.call("gc")
+    cluster.call("check")
+    cluster.call("delete", bases[-1])
+    assert cluster.call("gc")["bytes_stored"] == 0
 
 
 def test_gc_fails_only_for_what_check_names(scene: Scene) -> None:

@@ -2,13 +2,17 @@
 //!
 //! An import pins all of each base that it shares with, which pins the one before it. Left
 //! so, a nightly import would keep every night's files for as long as the newest base lasts.
+//!
+//! Data in another shard is a session's, and is kept only by a base that was committed from it. No pin
+//! is narrowed across shards, so a base that has such data pins the whole of each committed one instead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_core::limits::PACK_BYTES_MAX;
-use forklog_core::{FamilyId, Reservation, Result, ShardId};
+use forklog_core::{Error, FamilyId, Reservation, Result, ShardId, UploadId};
 use forklog_ledger::pins::{self, Pin, Run, Use};
 use forklog_ledger::{Reader, Writer, begin};
+use forklog_log::View;
 
 use crate::marks::{Marker, Marks, uploads_from};
 use crate::{Claims, Collector};
@@ -22,13 +26,8 @@ impl Collector {
     pub(crate) async fn narrow_pins(&self, claims: &Claims<'_>, job: &Reservation) -> Result<()> {
         let Some(base) = &claims.base else { return Ok(()) };
         let Some((_, user)) = claims.uses.keys().next() else { return Ok(()) };
-        let mut wide = Vec::new();
-        for (owner, _) in claims.uses.keys().filter(|(owner, _)| owner.shard == self.shard.id()) {
-            // The pin of a base that `commit` made holds a session's point, and stays as it is.
-            let pin = self.shard.row::<Pin>((*owner, *user)).await?;
-            let is_wide = pin.is_some_and(|pin| pin.holds.iter().any(|hold| hold.point.is_none()));
-            wide.extend(is_wide.then_some(*owner));
-        }
+        let view = self.shard.view();
+        let mut wide = Sources::of(&view, base.id.0).await?.wide;
         if wide.is_empty() {
             return Ok(());
         }
@@ -38,12 +37,21 @@ impl Collector {
         let mut marker = Marker::new(&self.chunks, job, all.clone(), all, usize::MAX);
         marker.add_root(base.root).await?;
         let mut shared = runs_by_family(marker.finish(&[]).await?, base.id.0);
-        // A base that `commit` made has its data in any shard, and only its own pin keeps that.
         if shared.keys().any(|owner| owner.shard != self.shard.id()) {
-            return Ok(());
+            let committed = committed_bases(&view, wide.clone()).await?;
+            wide.retain(|owner, _| !committed.contains_key(owner));
+            if wide.is_empty() || committed.is_empty() {
+                return Ok(());
+            }
+            shared.retain(|owner, _| {
+                owner.shard == self.shard.id() && !committed.contains_key(owner)
+            });
+            for (owner, pin) in committed {
+                self.copy_pin(owner, pin, *user).await?;
+            }
         }
         let last =
-            Vec::from_iter(wide.into_iter().map(|it| (it, shared.remove(&it).unwrap_or_default())));
+            Vec::from_iter(wide.into_keys().map(|it| (it, shared.remove(&it).unwrap_or_default())));
 
         let mut txn = begin(&self.shard, base.id.0).await?;
         shared.keys().for_each(|owner| txn.set((*owner, *user), &Use::WhileFamilyLasts));
@@ -55,6 +63,62 @@ impl Collector {
         }
         Ok(())
     }
+
+    /// Only a pin that is still wide shows that all of its base is still there.
+    async fn copy_pin(&self, owner: FamilyId, pin: Pin, user: UploadId) -> Result<()> {
+        let mut txn = begin(&self.shard, owner).await?;
+        if txn.row::<Pin>((owner, pin.user)).await?.as_ref() != Some(&pin) {
+            return Err(Error::unavailable(format!("a pin on {owner} changed during the pass")));
+        }
+        txn.set((owner, user), &Pin { user, ..pin });
+        txn.set((owner, user), &Use::WhileFamilyLasts);
+        txn.commit().await
+    }
+}
+
+/// What a base has pinned.
+struct Sources {
+    /// Its pins on the whole of other bases.
+    wide: BTreeMap<FamilyId, Pin>,
+    /// Whether it pins a session's position.
+    is_committed: bool,
+}
+
+impl Sources {
+    async fn of(view: &View, base: FamilyId) -> Result<Self> {
+        let mut found = Self { wide: BTreeMap::new(), is_committed: false };
+        for (owner, user) in pins::uses(view, base).await? {
+            let pin = match owner.shard == base.shard {
+                true => view.row::<Pin>((owner, user)).await?,
+                false => None,
+            };
+            match pin {
+                Some(pin) if pin.holds.is_empty() => {}
+                Some(pin) if pin.holds.iter().all(|it| it.point.is_none()) => {
+                    _ = found.wide.insert(owner, pin)
+                }
+                // A pass that is narrowing has its uses before their pins.
+                None if owner.shard == base.shard => {}
+                _ => found.is_committed = true,
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// The committed bases that these wide pins lead to, through any number of others, each with a pin on it.
+async fn committed_bases(
+    view: &View,
+    mut unread: BTreeMap<FamilyId, Pin>,
+) -> Result<BTreeMap<FamilyId, Pin>> {
+    let (mut seen, mut found) = (BTreeSet::from_iter(unread.keys().copied()), BTreeMap::new());
+    while let Some((base, pin)) = unread.pop_last() {
+        match Sources::of(view, base).await? {
+            Sources { is_committed: true, .. } => _ = found.insert(base, pin),
+            Sources { wide, .. } => unread.extend(wide.into_iter().filter(|it| seen.insert(it.0))),
+        }
+    }
+    Ok(found)
 }
 
 fn runs_by_family(

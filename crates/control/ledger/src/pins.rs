@@ -176,9 +176,17 @@ pub(crate) async fn find_family(
 
 /// The families whose pins a base that is being imported has a [`Use`] for.
 pub async fn owners(from: &impl Reader, user: FamilyId) -> Result<Vec<FamilyId>> {
+    Ok(uses(from, user).await?.into_iter().map(|(owner, _)| owner).collect())
+}
+
+/// Each [`Use`] of a family, as the owner of its pin and the upload that made it.
+pub async fn uses(from: &impl Reader, user: FamilyId) -> Result<Vec<(FamilyId, UploadId)>> {
     let prefix = Key::of_family(user).tag(USE);
     let (len, uses) = (prefix.len(), from.scan_bytes(prefix.range(), usize::MAX).await?);
-    uses.iter().map(|(key, _)| Parts(&key[len..]).family()).collect()
+    let read = |mut parts: Parts| {
+        Ok((parts.family()?, UploadId { family: user, number: parts.number()? }))
+    };
+    uses.iter().map(|(key, _)| read(Parts(&key[len..]))).collect()
 }
 
 /// A page of the pins on a family.

@@ -4,6 +4,7 @@
 //! at each commit. A script's steps are put at those stops in every possible way. Afterwards all
 //! that is retained or held must be readable, and once that is deleted no pack may be left.
 
+mod series;
 mod world;
 
 use std::pin::pin;

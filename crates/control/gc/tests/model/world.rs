@@ -22,10 +22,10 @@ use forklog_protocol::node::{HostRun, RotateUpload};
 use forklog_tree::{Chunks, Extent, Ino, Key, Map, PackWriter, Reached, Tree};
 use tokio::task::yield_now;
 
-const NOW: Timestamp = Timestamp { seconds: 0, nanos: 0 };
+pub const NOW: Timestamp = Timestamp { seconds: 0, nanos: 0 };
 /// The last shard, whose number begins with the byte that marks a reference in a checkpoint.
 const SHARD: ShardId = ShardId(1023);
-const CACHE_BYTES: u64 = 1 << 20;
+pub const CACHE_BYTES: u64 = 1 << 20;
 
 /// Each is done to the newest session, and those that name a file use one and the same.
 #[derive(Clone, Copy, Debug)]
@@ -281,12 +281,12 @@ async fn lead(store: &Arc<MemoryStore>) -> Result<Shard> {
     Shard::take_over(&Backend::new(Env::real(), store.clone(), CACHE_BYTES), SHARD).await
 }
 
-fn chunks(store: Arc<dyn Store>) -> Chunks {
+pub fn chunks(store: Arc<dyn Store>) -> Chunks {
     Chunks::new(Arc::new(StorePacks::new(store)), CACHE_BYTES)
 }
 
 /// Stops its caller before each request takes effect.
-struct Stopping(Arc<MemoryStore>);
+pub struct Stopping(pub Arc<MemoryStore>);
 
 #[async_trait]
 impl Store for Stopping {
