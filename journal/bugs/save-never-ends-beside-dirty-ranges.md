@@ -8,8 +8,11 @@
 
 **Fix.** Every mount now knows its open files, and an ordinary user's host opens them by their aliases. The queue is served in order and holds at most one write of a page, so the host stops once twice as many writes have come as those files have pages.
 
-**What is left.** A sparse mapping makes that bound as large as itself. A host still repeats the `syncfs` beside a file that it may not read, and a mount that was made before an upgrade is as it was.
+**A file that the host may not read.** That at first still took the endless `syncfs`. The maker of a user namespace passes the modes of its own files in there. So a short-lived process, which shares the self-calls' descriptors, opens the file in a new one. Dropping the file's pages would also write them back, but is safe only under a lock that the waiting `fsync` may hold.
 
-**Test.** `test_a_save_ends_beside_many_dirty_ranges` in `scenarios/mounts/test_busy_mappings.py`. `test_a_save_ends_beside_dirty_ranges_of_unreadable_files` is the expected failure for the rest.
+**What is left.** A sparse mapping makes that bound as large as itself. An ordinary user can map only its own group, so a host still repeats the `syncfs` beside an unreadable file of another group, or where the machine allows no user namespace. A mount that was made before an upgrade is as it was.
+
+**Test.** `test_a_save_ends_beside_many_dirty_ranges` and `test_a_save_ends_beside_dirty_ranges_of_unreadable_files` in `scenarios/mounts/test_busy_mappings.py`. `test_a_save_ends_beside_dirty_ranges_of_another_groups_files` is the expected failure for the rest.
 
 **Cost.** [That of hearing `OPEN`](../hearing-every-open.md).
+A save that has filled the queue also starts a process for each unreadable file.

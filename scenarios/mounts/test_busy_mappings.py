@@ -9,7 +9,7 @@ import pytest
 from buckets import Bucket
 from harness import BINARY, TRIGGER, Scene, eventually, known_issue, promise, sh, within
 
-NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
+NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--groups=1"]
 # It keeps every other page of a file dirty, so that each is a request of its own.
 SCATTERER = """#include <fcntl.h>
 #include <stdlib.h>
@@ -17,7 +17,7 @@ SCATTERER = """#include <fcntl.h>
 #include <unistd.h>
 int main(int count, char **words) {
     int file = open(words[1], O_RDWR | O_CREAT, atoi(words[3])), size = atoi(words[2]) * 8192;
-    if (ftruncate(file, size)) return 1;
+    if (ftruncate(file, size) || fchown(file, -1, atoi(words[4]))) return 1;
     volatile char *bytes = mmap(0, size, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     for (int round = 0;; round++) {
         for (int at = 0; at < size; at += 8192) bytes[at]++;
@@ -26,8 +26,8 @@ int main(int count, char **words) {
 }"""
 
 
-def saves_end(scene: Scene, mode: int) -> bool:
-    """Whether they do beside three scattering programs, whose new files have `mode`."""
+def saves_end(scene: Scene, mode: int, group: int = -1) -> bool:
+    """Whether they do beside three scattering programs, whose new files have these."""
     bucket, own = Bucket(scene), Path("own").absolute()
     cluster = bucket.up("c")
     shutil.copytree(cluster.directory / "nodes/host-0/credentials", own / "credentials")
@@ -45,7 +45,7 @@ def saves_end(scene: Scene, mode: int) -> bool:
     mount, pages = cluster.call(*resume), 2048 if TRIGGER else 8
     beside = ["nsenter", "--mount", f"--target={host.pid}", *NOBODY, own / "scatter"]
     programs = [
-        scene.spawn(*beside, f"{mount['path']}/{name}", pages, mode, stdout=subprocess.PIPE)
+        scene.spawn(*beside, f"{mount['path']}/{name}", pages, mode, group, stdout=subprocess.PIPE)
         for name in "abc"
     ]
     saves = []
@@ -74,10 +74,16 @@ def test_a_save_ends_beside_many_dirty_ranges(scene: Scene) -> None:
 
 
 @pytest.mark.heavy
+def test_a_save_ends_beside_dirty_ranges_of_unreadable_files(scene: Scene) -> None:
+    promise(saves_end(scene, 0o200))
+
+
+@pytest.mark.heavy
 @known_issue(
     harm="crash or hang",
     text="Beside a mapped file that an ordinary user's host may not read, a save does not end while"
-    " programs keep more separate ranges dirty than the kernel queues, a few hundred for each GB.",
+    " programs keep hundreds of separate ranges dirty, if the file has another group or the machine"
+    " allows no user namespaces.",
 )
-def test_a_save_ends_beside_dirty_ranges_of_unreadable_files(scene: Scene) -> None:
-    promise(saves_end(scene, 0o200))
+def test_a_save_ends_beside_dirty_ranges_of_another_groups_files(scene: Scene) -> None:
+    promise(saves_end(scene, 0o200, group=1))

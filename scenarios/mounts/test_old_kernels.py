@@ -28,11 +28,11 @@ def kernel_tests() -> str:
     return program
 
 
-def loses_a_store(test: str, user: int, times: int = 1) -> bool:
+def loses_a_store(test: str, user: int, times: int = 1, under: str = "") -> bool:
     """Runs one of the mount's own tests on Debian's kernel, which is 6.1 or 6.12."""
     inside = [CLONE / "scripts/on-kernel", KERNEL] * TRIGGER
     # Another user may not be let into the clone, so the program is opened first.
-    script = f"prlimit --nice=40 setpriv --reuid={user} --regid={user} --clear-groups"
+    script = f"{under} prlimit --nice=40 setpriv --reuid={user} --regid={user} --clear-groups"
     script = f'{script} /proc/self/fd/3 "$1" --include-ignored 3<"$0"'
     script = " && ".join([script] * times)
     ran = subprocess.run(
@@ -65,6 +65,11 @@ def test_a_failed_write_undoes_no_store_to_an_unreadable_file() -> None:
     test = "a_refused_write_undoes_no_store_to_an_unreadable_file"
     # On a slow machine a background save can take the store first.
     promise(not loses_a_store(test, 65534, times=8 if TRIGGER else 1))
+
+
+def test_a_read_after_a_failed_write_waits_only_once() -> None:
+    test = "a_read_that_is_repeated_at_once_is_refused_at_once"
+    promise(not loses_a_store(test, 0, under="taskset -c 0"))
 
 
 def test_a_dead_host_fails_the_first_syncfs_and_every_fsync(scene: Scene) -> None:

@@ -39,8 +39,8 @@ use crate::fuse::{Answer, Device, answer_with, ino_of};
 use crate::git_hook::GitHook;
 use crate::mount::Mount;
 use crate::pages::{
-    AliasNames, BackgroundRequests, Evictors, MappedTimes, OpenFiles, StalePages, Truncations,
-    WriteOrder,
+    AliasNames, BackgroundRequests, BlockedWriteBacks, Evictors, MappedTimes, OpenFiles,
+    StalePages, Truncations, WriteOrder,
 };
 use crate::self_calls::SelfCalls;
 
@@ -71,6 +71,7 @@ pub struct Connection {
     has_doorbell: bool,
     pub alias_names: AliasNames,
     pub evictors: Evictors,
+    pub blocked_write_backs: BlockedWriteBacks,
     notices: Notices,
     pub removals: Removals,
     set_ids: SetIds,
@@ -113,6 +114,7 @@ impl Connection {
             has_doorbell,
             alias_names: AliasNames::default(),
             evictors: Evictors::default(),
+            blocked_write_backs: BlockedWriteBacks::default(),
             write_order: WriteOrder::default(),
             truncations: Truncations::default(),
             sizing: Arc::default(),

@@ -20,7 +20,7 @@ use crate::connection::{Connection, blank_directory};
 use crate::fuse::abi::{self, Args, InHeader, opcode};
 use crate::fuse::{Answer, answer_with, entry_out, ino_of};
 use crate::mount::{Mount, check_descriptors, failed};
-use crate::self_calls::PrivateFd;
+use crate::self_calls::{PrivateFd, open_as_owner};
 
 /// The name of the directory of aliases, in the root. It is too long for a real file.
 const ALIASES_NAME: &[u8] = &[b'-'; 256];
@@ -83,6 +83,15 @@ impl Reach<'_> {
         match opened {
             Err(Errno::STALE) => Ok(None),
             opened => opened.map(Some),
+        }
+    }
+
+    /// As [`Self::open`], but gets past the mode of a file that is the host's own, at a process's cost.
+    pub fn open_past_mode(self, node: u64) -> Result<Option<OwnedFd>, Errno> {
+        let as_owner = |alias: &str| open_as_owner(self.dir, alias, READING).ok_or(Errno::ACCESS);
+        match self.open(node, OFlags::empty()) {
+            Err(Errno::ACCESS) => self.by_alias(node, as_owner).map(Some),
+            opened => opened,
         }
     }
 

@@ -6,15 +6,14 @@
 //! cannot start if the remount, or a `syncfs` ahead of that, is waiting for this very save.
 //!
 //! In both cases we write back each file that is open for writing, one by one, which needs no lock and
-//! skips nothing. A mount with a doorbell always does. If a file's mode keeps an ordinary user's host
-//! out, it repeats the `syncfs` until the queue has stayed short.
+//! skips nothing. A mount with a doorbell always does. If an ordinary user's host cannot get past a
+//! file's mode, it repeats the `syncfs` until the queue has stayed short.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
-use rustix::fs::OFlags;
 use rustix::io::Errno;
 
 use super::aliases::Reach;
@@ -53,7 +52,7 @@ impl Mount {
         let write_each = move |reach: Reach<'_>| {
             let mut has_all = true;
             for node in nodes {
-                match reach.open(node, OFlags::empty()) {
+                match reach.open_past_mode(node) {
                     Err(Errno::ACCESS) => has_all = false,
                     opened => opened?.iter().for_each(|file| write_back_range(file, 0, 0)),
                 }

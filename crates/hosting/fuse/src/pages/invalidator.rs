@@ -21,7 +21,7 @@ use zerocopy::IntoBytes;
 use crate::attach::open_device;
 use crate::fuse::abi::{self, Args, InHeader, OutHeader, notice};
 use crate::fuse::{Device, REQUEST_BYTES_MAX, node_of};
-use crate::self_calls::{block_signals, with_own_descriptors};
+use crate::self_calls::{block_signals, succeeds, with_own_descriptors};
 
 const FUSE_DEV_IOC_CLONE: u32 = 0x8004_e500;
 const STACK_BYTES: usize = 64 << 10;
@@ -85,20 +85,6 @@ fn clone_device(device: &Device) -> io::Result<OwnedFd> {
     }
     rustix::fs::fcntl_setfl(&clone, OFlags::NONBLOCK)?;
     Ok(clone)
-}
-
-/// Waits for a child that sends no signal when it ends.
-fn succeeds(child: libc::pid_t) -> bool {
-    let mut status = 0;
-    loop {
-        // SAFETY: the call only writes `status`.
-        if unsafe { libc::waitpid(child, &mut status, libc::__WCLONE) } == child {
-            return status == 0;
-        }
-        if io::Error::last_os_error().kind() != io::ErrorKind::Interrupted {
-            return false;
-        }
-    }
 }
 
 extern "C" fn watchdog(argument: *mut c_void) -> c_int {

@@ -30,6 +30,7 @@ pub use eviction::{Evictors, evict_stale_files};
 pub use lone_stores::look_for_lone_stores;
 pub use mapped_times::MappedTimes;
 pub use open_files::OpenFiles;
+pub use reads::BlockedWriteBacks;
 pub use stale::{FrozenStalePages, StalePages};
 pub use truncations::Truncations;
 pub use write_order::WriteOrder;

@@ -8,12 +8,13 @@
 //! Linux 6.1 and 6.12 take the pages of a write that failed for unread, even dirty ones. Our answer
 //! to a read of such a page would overwrite its stores, and an error leaves it as it is.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use forklog_workspace::Workspace;
+use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
 
@@ -27,6 +28,20 @@ use crate::mount::blocking;
 /// Counting looks, and not time, keeps a pause of the whole host from passing for that.
 const LOOKS_AT_A_WAIT: u32 = 100;
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The write-backs for which a read has failed, by node and offset. Each lasts while it waits.
+#[derive(Default)]
+pub struct BlockedWriteBacks(Mutex<Vec<(Place, Weak<AtomicBool>)>>);
+
+type Place = (u64, u64);
+
+impl BlockedWriteBacks {
+    fn has(&self, place: Place) -> bool {
+        let all = &mut *self.0.lock();
+        all.retain(|(_, is_writing)| is_writing.upgrade().is_some_and(|it| it.load(SeqCst)));
+        all.iter().any(|it| it.0 == place)
+    }
+}
 
 impl Connection {
     pub async fn read(&self, header: InHeader, mut args: Args<'_>, files: &Workspace) -> Answer {
@@ -50,13 +65,20 @@ impl Connection {
     }
 
     /// Writes back the pages of `read`, which has them locked. That waits only for one that is dirty,
-    /// and none can become so meanwhile. After a failure it goes ahead, so the next read succeeds.
+    /// and none can become so meanwhile. After a failure it goes ahead, so a later read succeeds.
     async fn check_is_clean(
         &self,
         node: u64,
         read: TransferIn,
         files: &Workspace,
     ) -> Result<(), Errno> {
+        // A program that reads again at once can take the lock ahead of the write-back, many times.
+        if self.blocked_write_backs.has((node, read.offset)) {
+            tokio::time::sleep(LOOK_INTERVAL).await;
+            if self.blocked_write_backs.has((node, read.offset)) {
+                return Err(Errno::INTR);
+            }
+        }
         let mount = self.mount.wait().await.upgrade().ok_or(Errno::IO)?;
         let running = self.evictions.clone().read_owned().await;
         let is_writing = Arc::new(AtomicBool::default());
@@ -89,6 +111,10 @@ impl Connection {
                 tokio::time::sleep(LOOK_INTERVAL).await;
                 looks += u32::from(is_writing.load(SeqCst));
             }
+            self.blocked_write_backs
+                .0
+                .lock()
+                .push(((node, read.offset), Arc::downgrade(&is_writing)));
         };
         tokio::select! {
             biased;

@@ -8,6 +8,7 @@
 //! The daemon's descriptors mean nothing there. A call must not use or drop one, nor wake a Tokio
 //! task or handle a signal, both of which write to one.
 
+mod owner;
 mod reaper;
 
 use std::collections::HashSet;
@@ -21,6 +22,7 @@ use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
 use rustix::thread::gettid;
 
+pub use self::owner::open_as_owner;
 pub use self::reaper::Reaper;
 
 type Call = Box<dyn FnOnce() + Send>;
@@ -65,7 +67,7 @@ impl SelfCalls {
     }
 
     pub fn include(&self, thread: u32) -> bool {
-        self.threads.lock().contains(&thread)
+        self.threads.lock().contains(&thread) || owner::is_opener(thread)
     }
 
     pub fn are_idle(&self) -> bool {
@@ -116,6 +118,20 @@ fn start_standing_threads() -> io::Result<Sender<Call>> {
         std::thread::Builder::new().name("fuse-self-call".into()).spawn(serve)?;
     }
     Ok(calls)
+}
+
+/// Waits for a child that sends no signal when it ends.
+pub fn succeeds(child: libc::pid_t) -> bool {
+    let mut status = 0;
+    loop {
+        // SAFETY: the call only writes `status`.
+        if unsafe { libc::waitpid(child, &mut status, libc::__WCLONE) } == child {
+            return status == 0;
+        }
+        if io::Error::last_os_error().kind() != io::ErrorKind::Interrupted {
+            return false;
+        }
+    }
 }
 
 /// Leaves signals to the daemon's other threads. Those that this one starts inherit that.

@@ -1,10 +1,12 @@
 //! Races that recent kernels settle by themselves. `scenarios/mounts/test_old_kernels.py` runs them on an older one.
 
+use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Instant;
 
 use forklog_core::Snapshot;
 use forklog_fuse::MountArgs;
@@ -31,8 +33,32 @@ fn a_refused_write_undoes_no_store_to_an_unreadable_file() {
     refuse_a_write_beside_a_store(0);
 }
 
-/// The file gets `mode` once it is open.
+/// The reader has a priority by which it takes the page's lock first whenever it can.
+#[test]
+#[ignore = "it needs an old kernel, so scenarios/mounts/test_old_kernels.py runs it"]
+fn a_read_that_is_repeated_at_once_is_refused_at_once() {
+    let refusals: &AtomicU64 = shared();
+    let slow_ones: &AtomicU64 = shared();
+    refuse_a_write_and(0o644, |file| {
+        run_under(libc::SCHED_FIFO);
+        while let began = Instant::now()
+            && file.read_at(&mut [0], 0).is_err()
+        {
+            refusals.fetch_add(1, SeqCst);
+            slow_ones.fetch_add((began.elapsed().as_secs() > 0).into(), SeqCst);
+        }
+    });
+    let (all, slow) = (refusals.load(SeqCst), slow_ones.load(SeqCst));
+    println!("{slow} of {all} refusals took a second");
+    assert!(slow <= 1 || slow < all);
+}
+
 fn refuse_a_write_beside_a_store(mode: u32) {
+    refuse_a_write_and(mode, |_| {});
+}
+
+/// The file gets `mode` once it is open.
+fn refuse_a_write_and(mode: u32, before_reading: impl FnOnce(&File)) {
     let mut rig = Rig::new(&[]);
     rig.limits.quota_bytes = PAGE as u64;
     let session = mount_with_doorbell(&rig);
@@ -47,6 +73,7 @@ fn refuse_a_write_beside_a_store(mode: u32) {
         report.store(1, SeqCst);
         wait_until("the page has a store", || go.load(SeqCst) == 1);
         let _ = file.write_at(b"refused", 100);
+        before_reading(&file);
         file.read_exact_at(&mut bytes, 0).unwrap();
         report.store(2 + u64::from(&bytes != b"stored"), SeqCst);
     });
