@@ -141,3 +141,13 @@ def test_a_session_that_has_replaced_its_bases_damage_can_be_exported(scene: Sce
     cluster.call("cluster", "restart", "server-0")
     assert cluster.run("check").code == 1 and cluster.run("check", session).code == 0
     cluster.call("export", session, "tree")
+
+
+def test_check_needs_the_record_of_the_stores_address(scene: Scene) -> None:
+    bucket, key = Bucket(scene), "c/cluster/addresses"
+    cluster = bucket.up("c")
+    cluster.call("check")
+    for harm in (lambda: bucket.put(key, b"damaged"), lambda: bucket.delete(key)):
+        harm()
+        checked = cluster.run("check")
+        promise(checked.code == 1 and "init --adopt" in checked.out, checked)

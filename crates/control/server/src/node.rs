@@ -33,6 +33,7 @@ pub struct Node {
     /// The same store, as collectors reach it.
     pub(crate) collectors_store: Arc<dyn Store>,
     pub(crate) default_limits: Limits,
+    pub(crate) store_address: Option<crate::cluster::StoreAddress>,
     pub(crate) hosts: Hosts,
     pub(crate) host_links: HostLinks,
     pub(crate) vigil: Vigil,

@@ -93,6 +93,7 @@ impl Server {
             collection: config.collection,
             collectors_store: collector::bounded_store::BoundedStore::around(store.clone()),
             default_limits: config.default_limits,
+            store_address: config.store_address.clone(),
             hosts: Hosts::new(config.siblings_per_host),
             host_links: Default::default(),
             vigil: Vigil::new(),

@@ -74,6 +74,16 @@ impl Buckets<'_> {
         ))
     }
 
+    /// `Corrupt` unless a server at this address could start with no other running.
+    pub async fn require_recorded(&self) -> Result<()> {
+        let records = try_join_all(self.stores().into_iter().map(read)).await?;
+        if records.iter().all(|(known, _)| known.contains(self.address)) {
+            return Ok(());
+        }
+        Err(Error::corrupt(format!("{KEY} lacks this server's address of the store"))
+            .with_hint("`forklog init --adopt --store URL` writes it anew"))
+    }
+
     pub async fn add_address(&self) -> Result<()> {
         for store in self.stores() {
             retry(START_TIMEOUT, || add(store, self.address)).await?;

@@ -107,6 +107,14 @@ impl Cluster {
         buckets.require_vouched_for(members, net).await
     }
 
+    /// As [`Buckets::require_recorded`].
+    pub async fn require_recorded(&self, address: Option<&StoreAddress>) -> Result<()> {
+        let Some(address) = address else { return Ok(()) };
+        Buckets { address, main: &*self.store, log: self.log_bucket.as_ref() }
+            .require_recorded()
+            .await
+    }
+
     /// Makes one attempt to read the roster, and refuses a store that has lost it or the whole log.
     /// A single damaged shard is refused when it is opened, so that the others can still serve.
     pub(super) async fn inspect_store(&self) -> Result<()> {

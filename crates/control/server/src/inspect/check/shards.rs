@@ -48,7 +48,8 @@ pub async fn problems(node: &Node, shards: Vec<ShardId>, with_packs: bool) -> Re
     let problem = |at: String, Error { message, .. }| Problem { at, file: None, message };
     let opens = async {
         node.cluster.require_roster().await?;
-        node.cluster.require_paired_buckets().await
+        node.cluster.require_paired_buckets().await?;
+        node.cluster.require_recorded(node.store_address.as_ref()).await
     };
     let mut problems = match opens.await {
         Err(refusal) if matches!(refusal.kind, ErrorKind::Corrupt | ErrorKind::Invalid) => {
