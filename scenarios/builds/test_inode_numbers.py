@@ -1,9 +1,10 @@
 """No two files share an inode number, however their tree was made."""
 
 import os
+import sys
 
 from buckets import Bucket
-from harness import Cluster, Scene
+from harness import Cluster, Scene, sh
 
 from .tools import build, context
 
@@ -64,3 +65,16 @@ def test_a_session_is_checked_although_its_base_cannot_be_asked_about(scene: Sce
     cluster.start("cluster", "restart", "server-0")
     checked = cluster.run("--json", "check", mount.session).json
     assert f"{mount.session}@1" in [it["at"] for it in checked.get("problems", [])], checked
+
+
+def test_tools_that_go_by_inode_numbers_give_what_they_do_on_a_local_copy(cluster: Cluster) -> None:
+    """These are the machine's own, since busybox's do not look for loops."""
+    files = """mkdir 1 2; for n in 1 2; do
+        echo "int number() { return $n; }" | cc -shared -xc - -o $n/lib.so; done"""
+    directory = context("FROM scratch\nWORKDIR /app\nCOPY 1 1\nCOPY 2 1/2", files)
+    build(cluster, directory).ok()
+    sh("mkdir app; mv 1 app; mv 2 app/1", directory)
+    load = "import ctypes, sys; print([ctypes.CDLL(it).number() for it in sys.argv[1:]])"
+    script = f"""find app | sort; tar c app | tar t | sort; cp -a app copy; find copy | sort
+        {sys.executable} -c '{load}' app/1/lib.so app/1/2/lib.so; rm -rv app | sort"""
+    assert sh(script, cluster.resume(cluster.create("built")).path) == sh(script, directory)

@@ -53,6 +53,14 @@ FORMS = {
         "test -e /late || echo killed",
         "killed",
     ),
+    "link to a replaced file": (
+        """RUN mkdir -p /s/a /s/b; cd /s; seq 9000 > a/f; echo b > b/f; ln a/f c
+        FROM busybox
+        RUN mkdir -p /d/a; ln -s a /d/b
+        COPY --from=base /s /d""",
+        "cat /d/a/f; wc -l < /d/c",
+        "b 9000",
+    ),
     "oldest tar": ("ADD old.tar /x/", "ls /x", "file"),
     "repeated name": (
         "ARG A=1\nFROM base AS base\nENV B=2\nFROM base\nRUN echo $A$B > /x",

@@ -119,3 +119,15 @@ def test_freeing_the_cache_keeps_only_the_step_that_a_run_is_using(cluster: Clus
     build(cluster, context("FROM scratch\nENV C=3"), name="later").ok()
     assert "kept a step" in cluster.run("build-cache", "--free").ok().err
     assert stored(cluster)["steps"] == ["ENV B=2"]
+
+
+def test_damage_to_a_base_with_the_same_file_stops_no_build(scene: Scene) -> None:
+    bucket, directory = Bucket(scene), context("FROM scratch\nCOPY data /")
+    (directory / "data").write_bytes(data := os.urandom(600_000))
+    cluster = bucket.up("c")
+    cluster.call("import", directory)
+    (key,) = (key for key in bucket.keys("c/packs/") if data[:16] in bucket.get(key))
+    bucket.put(key, bucket.get(key).replace(data[:16], bytes(16)))
+    build(cluster, directory).ok()
+    with cluster.client() as client:
+        assert client.read(client.build(directory, name="built").base, "data") == data

@@ -191,7 +191,7 @@ class AsyncClient:
         if plan["context"] is None:
             return await _builds.follow(self._servers, body, on_event)
         pack = _builds.packer(plan["context"], plan["sources"])
-        context = await self._import(top, pack, {"verbatim": "true"}, None)
+        context = await self._import(top, pack, {"verbatim": "true", "no_share": "true"}, None)
         try:
             body |= {"context": context, "temporary_context": True}
             return await _builds.follow(self._servers, body, on_event)

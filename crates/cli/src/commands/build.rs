@@ -89,6 +89,8 @@ impl BuildArgs {
                     filter.sends(path, is_directory)
                         && named.as_ref().is_none_or(|it| it.sends(path))
                 })),
+                // The steps store it all again, and damage to another base must not stop them.
+                no_share: true,
                 progress: show_progress(&bar),
                 ..Import::default()
             };

@@ -4,9 +4,15 @@ use forklog_build::{ContextFilter, describe_plan};
 use forklog_core::ErrorKind;
 use forklog_protocol::api::{ContextRule, PatternPart, PlanBuild};
 use rand::prelude::*;
+use rustix::process::{Resource, Rlimit, setrlimit};
 
+/// It also caps the process, so that an input which takes too much ends the test.
 fn rounds() -> u64 {
-    std::env::var("FUZZ_ROUNDS").map_or(5000, |text| text.parse().unwrap())
+    let rounds = std::env::var("FUZZ_ROUNDS").map_or(5000, |text| text.parse().unwrap());
+    for (resource, most) in [(Resource::Data, 256 << 20), (Resource::Cpu, rounds / 40)] {
+        setrlimit(resource, Rlimit { current: Some(most), maximum: Some(most) }).unwrap();
+    }
+    rounds
 }
 
 /// Joins up to `count` of the pieces, which `|` separates.
@@ -36,6 +42,27 @@ fn any_dockerfile_is_planned_or_invalid() {
         }
     }
     assert!(planned > rounds() / 50);
+}
+
+/// Each file repeats a few lines, or a few pieces of one line, up to the size that is allowed.
+#[test]
+fn no_large_file_passes_the_caps() {
+    const STARTS: &str = "ARG A=|ARG B=|ENV A=|ENV B=|COPY |ADD ";
+    const PIECES: &str = "a|é|$A|$A|$B|${A//a/$A}|${A##*a*b}|${B:-$A}|*|/|?|[a-é]| $A=|**/";
+    for seed in 0..rounds() / 100 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let times = [1, 1, 8, 500, 20_000].choose(random).copied().unwrap();
+        let mut line =
+            |_| text(random, STARTS, 1) + &text(random, PIECES, 3).repeat(times) + " C=\n";
+        let lines = String::from_iter((0..3).map(&mut line)).repeat(330 / times + 1);
+        let dockerfile = format!("FROM a AS s\nENV A=aaa B=b\n{lines}");
+        let dockerignore = Some(lines[..lines.floor_char_boundary(64 << 10)].into());
+        if let Err(error) =
+            describe_plan(&PlanBuild { dockerfile, dockerignore, ..PlanBuild::default() })
+        {
+            assert_eq!(error.kind, ErrorKind::Invalid, "seed {seed}");
+        }
+    }
 }
 
 fn matches(parts: &[PatternPart], text: &str) -> bool {

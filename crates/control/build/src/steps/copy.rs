@@ -233,7 +233,10 @@ impl Copier<'_> {
                 dates.push((ino, inode.mtime));
                 dirs.push(ino);
                 ino
-            } else if let Some(&ino) = copies.get(&entry.ino) {
+            } else if let Some(&ino) = copies.get(&entry.ino)
+// Through a symlink, a later file may have taken the copy's only name.
+&& self.editor.tree.inode(ino).await?.is_some()
+            {
                 self.editor.link(dir, name, Entry { ino, ..entry }).await?;
                 continue;
             } else {

@@ -153,6 +153,10 @@ impl<'a> Editor<'a> {
         for ((ino, mut offset), extents) in
             places.into_iter().zip(self.draft.writer.put_data(runs).await?)
         {
+            // A later file of the same step may have replaced it.
+            if self.tree.inode(ino).await?.is_none() {
+                continue;
+            }
             for extent in extents {
                 self.set_extent(ino, offset, &extent).await?;
                 offset += extent.len();
