@@ -1,6 +1,6 @@
 """Calls that need a host which is away for a while."""
 
-from harness import PATIENCE, TRIGGER, Cluster, Scene, known_issue, promise, within
+from harness import PATIENCE, TRIGGER, Cluster, Scene, promise, within
 
 from .callers import TURN_SECONDS, Call, Team, kill_unnoticed
 
@@ -24,11 +24,6 @@ def wait_through_restarts(cluster: Cluster, call: Call) -> None:
     promise(within(PATIENCE, lambda: call.kind != "unavailable") and call.leases, call)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A call that waits for its `--host` is refused if the servers restart while that host is"
-    " down.",
-)
 def test_a_new_server_lets_a_queued_call_wait_for_its_host(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=1", hosts=2)
     red = Team(cluster)
@@ -36,11 +31,6 @@ def test_a_new_server_lets_a_queued_call_wait_for_its_host(scene: Scene) -> None
     wait_through_restarts(cluster, red.resume(host="host-1", wait={}))
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A queued spawn ends as `invalid` if the servers restart while a host that it needs is"
-    " down.",
-)
 def test_a_new_server_takes_no_queued_spawn_for_too_large(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=1", hosts=2)
     red = Team(cluster)
@@ -48,10 +38,6 @@ def test_a_new_server_takes_no_queued_spawn_for_too_large(scene: Scene) -> None:
     wait_through_restarts(cluster, red.spawn(2, wait={}))
 
 
-@known_issue(
-    harm="other",
-    text="A waiting call that has tried a dead host is never queued, and gives up after 30 s.",
-)
 def test_a_call_that_tried_a_dead_host_is_queued(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=1", hosts=2)
     red = Team(cluster)
@@ -65,11 +51,6 @@ def test_a_call_that_tried_a_dead_host_is_queued(scene: Scene) -> None:
     call.granted()
 
 
-@known_issue(
-    harm="crash or hang",
-    text="A spawn that fails because one of its hosts has just died leaves its other children"
-    " mounted for good, although it names none.",
-)
 def test_a_spawn_that_fails_on_one_host_leaves_no_child_mounted(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=1", hosts=2 if TRIGGER else 1)
     spawn = Team(cluster).spawn(2)
@@ -80,11 +61,6 @@ def test_a_spawn_that_fails_on_one_host_leaves_no_child_mounted(scene: Scene) ->
     promise(within(7 + TURN_SECONDS, lambda: not holders(cluster)), holders(cluster))
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A spawn that waits for one of its hosts for longer than its `ttl` succeeds with children"
-    " that have already expired.",
-)
 def test_a_spawn_that_waited_for_a_host_has_live_children(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=1", hosts=2)
     red = Team(cluster)

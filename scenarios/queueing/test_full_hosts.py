@@ -3,15 +3,11 @@
 import threading
 import time
 
-from harness import TRIGGER, Request, Scene, eventually, known_issue, promise, within
+from harness import TRIGGER, Request, Scene, eventually, promise, within
 
 from .callers import TURN_SECONDS, Team, host_row
 
 
-@known_issue(
-    harm="crash or hang",
-    text="In a full cluster a takeover finds no room, although it needs only its session's place.",
-)
 def test_a_takeover_keeps_its_place_in_a_full_cluster(scene: Scene) -> None:
     cluster = scene.up(f"--host-arg=--capacity={2 if TRIGGER else 4}")
     red = Team(cluster)
@@ -21,11 +17,6 @@ def test_a_takeover_keeps_its_place_in_a_full_cluster(scene: Scene) -> None:
     promise(within(TURN_SECONDS, lambda: {it.ask().kind for it in calls} == {"ok"}), calls)
 
 
-@known_issue(
-    harm="crash or hang",
-    text="Resumes that are made while the store stands still can take a host far past its"
-    " `--capacity`.",
-)
 def test_a_stalled_store_overfills_no_host(scene: Scene) -> None:
     cluster, store = scene.up_behind_proxy("--host-arg=--capacity=1")
     red, is_back = Team(cluster), threading.Event()

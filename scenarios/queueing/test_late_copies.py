@@ -3,7 +3,7 @@
 from typing import Any
 
 import forklog
-from harness import TRIGGER, Cluster, Request, Scene, eventually, known_issue, promise
+from harness import TRIGGER, Cluster, Request, Scene, eventually, promise
 
 from .callers import Team
 
@@ -20,11 +20,6 @@ def recorded_client(cluster: Cluster) -> tuple[forklog.Client, dict[str, Request
     return cluster.scene.cleanup.enter_context(client), first
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A late copy of a waiting resume can mount its session after the call was refused as"
-    " `held`.",
-)
 def test_the_refusal_of_a_waiting_resume_stops_its_late_copy(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=2", hosts=2)
     red = Team(cluster)

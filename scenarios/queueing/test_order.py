@@ -2,16 +2,11 @@
 
 import signal
 
-from harness import TRIGGER, Result, Scene, eventually, known_issue, promise, within
+from harness import TRIGGER, Result, Scene, eventually, promise, within
 
 from .callers import TURN_SECONDS, Team, host_row, overview
 
 
-@known_issue(
-    harm="other",
-    text="While another host has room, calls without `--wait` take the places that a call waits for"
-    " on its `--host`.",
-)
 def test_a_plain_resume_passes_nobody_who_waits_for_its_host(scene: Scene) -> None:
     red = Team(scene.up("--host-arg=--capacity=3", hosts=2))
     leases = red.spawn(3, hosts=["host-0"]).granted().leases
@@ -24,10 +19,6 @@ def test_a_plain_resume_passes_nobody_who_waits_for_its_host(scene: Scene) -> No
     eventually(lambda: waiting.leases)
 
 
-@known_issue(
-    harm="other",
-    text="Calls that wait for one `--host` are not let in oldest first.",
-)
 def test_calls_for_one_host_are_let_in_oldest_first(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=2", hosts=3 if TRIGGER else 1)
     red = Team(cluster)
@@ -42,11 +33,6 @@ def test_calls_for_one_host_are_let_in_oldest_first(scene: Scene) -> None:
     older.granted()
 
 
-@known_issue(
-    harm="other",
-    text="If no lease ends for 30 s, calls without `--wait` take the places that were kept for a"
-    " large spawn.",
-)
 def test_places_stay_kept_for_a_large_spawn_while_no_lease_ends(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=3")
     red, blue = Team(cluster), Team(cluster, "blue")
@@ -56,11 +42,6 @@ def test_places_stay_kept_for_a_large_spawn_while_no_lease_ends(scene: Scene) ->
     promise(plain.kind == "unavailable", plain)
 
 
-@known_issue(
-    harm="other",
-    text="In a full cluster, a spawn with bad variables, a bad `--workdir` or a position that does"
-    " not exist waits for its turn before it is refused.",
-)
 def test_a_bad_spawn_is_refused_before_it_is_queued(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=3")
     session = cluster.create()

@@ -5,15 +5,11 @@ import signal
 import time
 
 from buckets import Bucket
-from harness import TRIGGER, Scene, eventually, known_issue, promise, within
+from harness import TRIGGER, Scene, eventually, promise, within
 
 from .callers import TURN_SECONDS, Team, host_row, kill_unnoticed, leaders
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Just after a spawn, `quota` can show too few leases, if another server answers it.",
-)
 def test_quota_counts_a_spawn_that_has_returned(scene: Scene) -> None:
     cluster = scene.up(servers=2)
     red = Team(cluster, limit=100)
@@ -26,11 +22,6 @@ def test_quota_counts_a_spawn_that_has_returned(scene: Scene) -> None:
         promise(quota["used"] >= count, quota)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="While damage keeps one shard closed, each team with a limit gets `over_quota` on all the"
-    " other shards too.",
-)
 def test_a_closed_shard_stops_no_team_on_the_others(scene: Scene) -> None:
     bucket = Bucket(scene)
     cluster = bucket.up("c", shards=2)
@@ -44,11 +35,6 @@ def test_a_closed_shard_stops_no_team_on_the_others(scene: Scene) -> None:
     promise(limited.ask_for(TURN_SECONDS).kind == "ok", limited)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A server that restarts while a host is silent does not hear of that host's leases from"
-    " the other servers, so `quota` shows too few.",
-)
 def test_a_restarted_server_counts_the_leases_of_a_silent_host(scene: Scene) -> None:
     cluster = scene.up(servers=2, hosts=2, shards=2)
     red = Team(cluster, limit=2)
@@ -63,11 +49,6 @@ def test_a_restarted_server_counts_the_leases_of_a_silent_host(scene: Scene) -> 
         promise(not within(15, lambda: red.client.quota("red").used < 2))
 
 
-@known_issue(
-    harm="other",
-    text="If every server restarts while a host is cut off, a team can replace its leases there,"
-    " and is past its limit when the host returns.",
-)
 def test_a_host_that_returns_to_new_servers_takes_no_team_past_its_limit(scene: Scene) -> None:
     cluster = scene.up(hosts=2)
     red = Team(cluster, limit=1)
@@ -80,11 +61,6 @@ def test_a_host_that_returns_to_new_servers_takes_no_team_past_its_limit(scene: 
     promise(len(live) <= 1, live)
 
 
-@known_issue(
-    harm="other",
-    text="A call that has tried a dead host skips its team's limit when it is repeated, so a host's"
-    " restart can multiply a team's leases.",
-)
 def test_a_call_that_tried_a_dead_host_keeps_to_the_limit(scene: Scene) -> None:
     cluster = scene.up()
     red = Team(cluster, limit=2)
@@ -99,10 +75,6 @@ def test_a_call_that_tried_a_dead_host_keeps_to_the_limit(scene: Scene) -> None:
     promise(len(leases) == 2, leases)
 
 
-@known_issue(
-    harm="other",
-    text="Just after a failover, calls with `--wait` can take a team past its limit.",
-)
 def test_waiting_calls_keep_to_the_limit_in_a_failover(scene: Scene) -> None:
     cluster = scene.up(servers=2, hosts=2)
     red = Team(cluster, limit=3)
@@ -120,10 +92,6 @@ def test_waiting_calls_keep_to_the_limit_in_a_failover(scene: Scene) -> None:
         promise(not within(TURN_SECONDS, lambda: sum(len(it.leases) for it in calls) > 1), calls)
 
 
-@known_issue(
-    harm="other",
-    text="A resume straight after a pause passes for a move, and so skips its team's limit.",
-)
 def test_a_resume_straight_after_a_pause_keeps_to_the_limit(scene: Scene) -> None:
     cluster = scene.up()
     red = Team(cluster)

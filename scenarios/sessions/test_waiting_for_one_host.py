@@ -1,13 +1,8 @@
 """A call that waits for a full host, beside a host that is empty."""
 
-from harness import TRIGGER, Scene, eventually, known_issue, promise
+from harness import TRIGGER, Scene, eventually, promise
 
 
-@known_issue(
-    harm="other",
-    text="A call that waits for a full `--host` keeps as many places of other hosts idle as it asks"
-    " for, so other calls can get `no_room` beside an empty host.",
-)
 def test_a_call_that_waits_for_one_host_holds_up_no_other(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=2", hosts=2)
     parent, other = cluster.create(), cluster.create()

@@ -25,6 +25,7 @@ use crate::limits::Asked;
 use crate::mirrors::{Mirror, Mirrored, Proxy};
 use crate::origins::{LocalFiles, Origin, PulledName};
 use crate::pins::{Pin, Use};
+use crate::places::Placed;
 use crate::private::{Event, Owned, Pending, Private};
 use crate::quotas::QuotaRow;
 use crate::repair::Repaired;
@@ -52,6 +53,7 @@ const HOSTS: u8 = b'h';
 const HINTS: u8 = b'i';
 const DIGESTS: u8 = b'j';
 pub(crate) const SHARD_KEYS: u8 = b'k';
+pub(crate) const PLACES: u8 = b'l';
 const MACHINES: u8 = b'm';
 const NAMES: u8 = b'n';
 const ORIGINS: u8 = b'o';
@@ -242,6 +244,8 @@ rows! {
         Name::Host(name) => Key::new(HOSTS).bytes(name.as_bytes()),
         Name::Machine(name) => Key::new(MACHINES).bytes(name.as_bytes()),
     };
+    Placed: |session: SessionId|
+        Key::new(PLACES).number(session.family.number).number(session.number);
     Labelled: |(label, session): (Digest, SessionId)|
         Key::of_label(label).number(session.family.number).number(session.number);
 

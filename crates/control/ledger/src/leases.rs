@@ -8,6 +8,7 @@ use forklog_protocol::node::{Abandon, HostRun};
 use serde::{Deserialize, Serialize};
 
 use crate::history::{self, Cause, Record, SnapshotRef};
+use crate::places::Placed;
 use crate::private::{self, Event};
 use crate::sessions::Session;
 use crate::uploads::{self, Hold, Purpose, Upload};
@@ -138,6 +139,7 @@ pub async fn acquire(
 pub async fn end(txn: &mut Txn, session: &mut Session) -> Result<()> {
     if let Some(holder) = session.holder.take() {
         close_upload(txn, session.id, &holder).await?;
+        txn.unset::<Placed>(session.id);
         txn.set(session.lease(), &Lost(session.head));
         txn.set(session.id, session);
     }
@@ -150,6 +152,7 @@ pub async fn withdraw(txn: &mut Txn, session: &mut Session) -> Result<()> {
     endings::record(txn, session, endings::Cause::NeverMounted);
     if let Some(holder) = session.holder.take() {
         close_upload(txn, session.id, &holder).await?;
+        txn.unset::<Placed>(session.id);
         txn.set(session.id, session);
     }
     if txn.row::<Lost>(session.lease_before()).await?.is_some() {
@@ -201,6 +204,7 @@ pub async fn release(txn: &mut Txn, lease: LeaseId, now: Timestamp) -> Result<Po
     }
     let (session, holder) = current(txn, lease).await?;
     close_upload(txn, session.id, &holder).await?;
+    txn.unset::<Placed>(session.id);
     txn.set(session.id, &Session { holder: None, touched: now.seconds, ..session });
     txn.set(lease, &Released(session.head));
     Ok(session.head)

@@ -20,6 +20,7 @@ pub mod mirrors;
 pub mod namespaces;
 pub mod origins;
 pub mod pins;
+pub mod places;
 pub mod private;
 pub mod quotas;
 pub mod repair;

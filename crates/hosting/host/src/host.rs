@@ -42,7 +42,7 @@ pub struct Config {
     pub machine: String,
     /// Hosts share their caches only within a zone.
     pub zone: String,
-    /// The most sessions that servers place here.
+    /// The most sessions that it mounts at once.
     pub capacity: u32,
     /// Where servers and other hosts reach this one.
     pub address: Address,
@@ -407,6 +407,7 @@ impl Shared {
         if *self.draining.borrow() {
             return Err(Error::unavailable("the host is draining"));
         }
+        self.table.seat(lease, self.config.capacity)?;
         self.sandboxes.iter().try_for_each(|sandboxes| sandboxes.admit(lease, &files.given))
     }
 

@@ -325,6 +325,8 @@ impl Lease {
         let (owner, is_inherited) = (host.owner_of(files).await?, inherited.is_some());
         let (workspace, mount) = if let Some(Frozen { workspace, mount }) = inherited {
             let adopt = async {
+                // An upgrade that lowers the capacity ends no mount.
+                host.table.seat(self.id, u32::MAX)?;
                 host.sandboxes.iter().try_for_each(|it| it.admit(self.id, &files.given))?;
                 let workspace = Workspace::inherit(&host.resources, grant, owner, workspace)?;
                 // Its programs are served before it is attached.

@@ -5,11 +5,11 @@
 //! ending is forgotten only once a server has committed it. A `Mount` can arrive later still, so a
 //! grant that is as old as a forgotten one is mounted only if its leader says that it is current.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
 
-use forklog_core::{Error, LeaseId, Position, Result, ShardId};
+use forklog_core::{Error, ErrorCode, LeaseId, Position, Result, SessionId, ShardId};
 use forklog_protocol::node::Grant;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -50,6 +50,8 @@ pub struct Table {
 #[derive(Default)]
 struct Entries {
     held: BTreeMap<LeaseId, Arc<Lease>>,
+    /// The keys of `held` that count against the capacity. The others may yet be refused.
+    seated: BTreeSet<LeaseId>,
     ended: BTreeMap<LeaseId, Ending>,
     /// The keys of `ended` that servers know of, oldest first.
     ended_order: VecDeque<LeaseId>,
@@ -125,6 +127,18 @@ impl Table {
         entries.held.insert(id, lease.clone());
         self.added.notify_waiters();
         Ok(lease)
+    }
+
+    /// Counts the lease against `capacity`. For one that is not held, it only says whether it would fit.
+    pub fn seat(&self, id: LeaseId, capacity: u32) -> Result<()> {
+        let mut entries = self.entries.lock();
+        if !entries.has_room_for(id.session, capacity as usize) {
+            return Err(Error::unavailable("the host is full").with_code(ErrorCode::NoRoom));
+        }
+        if entries.held.contains_key(&id) {
+            entries.seated.insert(id);
+        }
+        Ok(())
     }
 
     pub fn check_is_open(&self) -> Result<()> {
@@ -207,12 +221,19 @@ impl Entries {
         Ok(())
     }
 
+    /// A session's leases share one place, since all but the newest are about to be revoked.
+    fn has_room_for(&self, session: SessionId, capacity: usize) -> bool {
+        let others = self.seated.iter().map(|it| it.session).filter(|it| *it != session);
+        self.seated.len() < capacity || BTreeSet::from_iter(others).len() < capacity
+    }
+
     fn knows(&self, id: LeaseId) -> bool {
         self.held.contains_key(&id) || self.ended.contains_key(&id)
     }
 
     fn end(&mut self, id: LeaseId, ending: Ending, told: Told) {
         self.held.remove(&id);
+        self.seated.remove(&id);
         self.ended.insert(id, ending);
         match told {
             Told::Yes => self.let_age(id),

@@ -3,7 +3,7 @@
 //! A seed decides everything: the cluster's shape, the weather, the faults and what clients do.
 //! `docs/testing.md` says how to run more seeds and how to look into one that fails.
 
-mod chaos;
+pub mod chaos;
 mod checker;
 pub mod fleet;
 mod history;

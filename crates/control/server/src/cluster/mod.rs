@@ -262,7 +262,7 @@ impl Cluster {
     }
 
     /// The shards that this server has found damaged, each with the cause.
-    fn damaged(&self) -> BTreeMap<ShardId, String> {
+    pub(crate) fn damaged(&self) -> BTreeMap<ShardId, String> {
         let terms = self.terms.borrow();
         let errors = terms.iter().filter_map(|(shard, term)| Some((*shard, term.as_ref().err()?)));
         let damage = errors.filter(|(_, error)| error.kind == ErrorKind::Corrupt);

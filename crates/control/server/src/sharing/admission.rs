@@ -1,46 +1,49 @@
 //! The step at which a call that wants leases is let in, queued or refused. It asks no other server.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use forklog_core::limits::LEASE_TERM;
 use forklog_core::{Error, ErrorCode, Queued, Result, SessionId};
 use forklog_ledger::Reader;
-use forklog_ledger::keys::{Digest, IdempotencyKey};
+use forklog_ledger::keys::Digest;
+use forklog_ledger::places::Role;
 use forklog_ledger::sessions::Session;
-use forklog_protocol::Wire;
-use forklog_protocol::api::{Done, LeaveQueue, Limits, Wait};
-use tokio::time::Instant;
+use forklog_protocol::api::{Done, LeaveQueue};
+use tokio::time::{Instant, timeout};
 
 use super::line::{Waiter, poll_interval};
-use super::policy::{Obstacle, Pool, Purpose, Ticket, TicketId, Verdict};
+use super::policy::{Obstacle, Purpose, Stage, Ticket, Verdict};
 use super::quotas;
+use super::tickets::{Applicant, ticket_id};
 use super::view::View;
-use crate::soft_state::Wanted;
+use crate::soft_state::HostSet;
 use crate::{Node, ShardLeader};
 
-/// A call that wants leases.
-pub struct Applicant<'a> {
-    pub call_key: &'a IdempotencyKey,
-    /// The session that it resumes or forks.
-    pub session: SessionId,
-    pub count: u32,
-    /// The session whose place it takes, if that still has one.
-    pub replaces: Option<SessionId>,
-    pub wanted: Wanted<'a>,
-    /// How its leases' limits differ from the session's.
-    pub limits: &'a Limits,
-    pub wait: Option<Wait>,
+const COUNT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The terms on which a call was let in.
+#[derive(Clone, Default)]
+pub struct Pass {
+    /// How many leases it may acquire.
+    pub count: u64,
+    pub role: Role,
+    pub is_move: bool,
+    /// The hosts whose places are for calls that come first.
+    pub barred: HostSet,
+    /// It waits for hosts of which none is up.
+    pub awaits_hosts: bool,
 }
 
 /// Holds a call's places until its leases do.
 pub struct Admission<'a> {
     leader: &'a ShardLeader,
-    /// It is `None` if nothing limits the call, and nobody waits.
+    pub pass: Pass,
+    /// It is `None` if the call acquires nothing.
     ticket: Option<Ticket>,
-    can_wait: bool,
-}
-
-fn ticket_id(session: SessionId, key: Digest) -> TicketId {
-    TicketId::from_le_bytes(Digest::of(&[&Wire::Binary.encode(&session), &key.0]).0)
+    is_promised: bool,
+    /// When it first tried the hosts in this turn.
+    tried: Instant,
 }
 
 pub fn now_ms(node: &Node) -> u64 {
@@ -49,113 +52,100 @@ pub fn now_ms(node: &Node) -> u64 {
 }
 
 pub async fn leave(leader: Arc<ShardLeader>, call: LeaveQueue) -> Result<Done> {
-    let id = ticket_id(call.session, Digest::of(&[call.key.as_bytes()]));
-    leader.node.sharing.view.lock().line.remove(id);
+    leader.leave_queue(call.session, Digest::of(&[call.key.as_bytes()]));
     Ok(Done {})
 }
 
 impl ShardLeader {
+    pub(crate) fn leave_queue(&self, session: SessionId, key: Digest) {
+        self.node.sharing.view.lock().line.remove(ticket_id(session, key));
+    }
+
     /// Hold the key's flight, and no lock.
     pub(crate) async fn admit(&self, call: Applicant<'_>) -> Result<Admission<'_>> {
-        let (node, namespace) = (&*self.node, call.session.family.namespace());
-        let unhindered = Admission { leader: self, ticket: None, can_wait: false };
-        let limit = quotas::of(node, namespace).await?.leases;
-        if call.wait.is_none() && limit.is_none() && !node.sharing.view.lock().has_queue() {
-            return Ok(unhindered);
+        let (node, can_wait) = (&*self.node, call.wait.is_some());
+        let mut tried = Instant::now();
+        if call.count == 0 {
+            self.leave_queue(call.session, call.call_key.key);
+            let pass = Pass::default();
+            return Ok(Admission { leader: self, pass, ticket: None, is_promised: false, tried });
         }
-        let ticket = match Box::pin(self.ticket_of(&call, limit)).await {
-            Ok(Some(ticket)) => ticket,
-            other => {
-                node.sharing.view.lock().line.remove(ticket_id(call.session, call.call_key.key));
-                return other.map(|_| unhindered);
-            }
+        let limit = quotas::of(node, call.session.family.namespace()).await?.leases;
+        let meets_queue = can_wait || node.sharing.view.lock().has_queue();
+        let is_hindered = meets_queue || limit.is_some();
+        if is_hindered {
+            let counted = timeout(COUNT_TIMEOUT, self.holders.places.until_complete()).await;
+            counted.map_err(|_| Error::unavailable("the shard has yet to count its leases"))?;
+        }
+        let row = self.shard.row::<Session>(call.session).await?;
+        let hosts = if meets_queue { Some(self.survey(&call).await?) } else { None };
+        let ticket = self.ticket_of(&call, row.as_ref(), hosts.as_ref()).await?;
+        let mut pass = Pass {
+            count: ticket.count,
+            role: ticket.role,
+            is_move: ticket.purpose == Purpose::Move,
+            barred: HostSet::default(),
+            awaits_hosts: can_wait && hosts.as_ref().is_some_and(|it| it.refusal.is_some()),
         };
-        let (view, can_wait) = (&mut *node.sharing.view.lock(), call.wait.is_some());
-        self.take_turn(view, ticket, can_wait)?;
-        view.line.promise(&ticket, u64::saturating_add);
-        Ok(Admission { leader: self, ticket: Some(ticket), can_wait })
+        if is_hindered {
+            let view = &mut *node.sharing.view.lock();
+            let has_waited = call.wait.is_some_and(|it| it.since_ms.is_some());
+            if !has_waited && call.given_back.is_none() && !view.line.has(ticket.id) {
+                call.check_can_fit(row.as_ref(), limit.filter(|_| !pass.is_move), hosts.as_ref())?;
+            }
+            if let Some((pool, survey)) = ticket.pool.zip(hosts) {
+                view.line.pools.insert(pool, survey.hosts);
+            }
+            (pass.barred, tried) = self.take_turn(view, ticket)?;
+            view.line.promise(&ticket, u64::saturating_add);
+        }
+        Ok(Admission { leader: self, pass, ticket: Some(ticket), is_promised: is_hindered, tried })
     }
 
-    /// `None` if the call will take no new place, since it is a repeat or is about to be refused.
-    async fn ticket_of(&self, call: &Applicant<'_>, limit: Option<u32>) -> Result<Option<Ticket>> {
-        let (view, places, session) = (self.shard.view(), &self.holders.places, call.session);
-        let Some(row) = view.row::<Session>(session).await? else { return Ok(None) };
-        if call.call_key.is_used(&view).await? {
-            return Ok(None);
-        }
-        // A new leader may not have heard of the lease yet.
-        if row.holder.is_some() && self.holders.is_live(row.lease()) {
-            places.take(row.lease());
-        }
-        let parent = Some(session).filter(|_| call.replaces.is_none() && row.holder.is_some());
-        let purpose = match call.wait {
-            _ if call.replaces.is_some_and(|it| places.has(it)) => Purpose::Move,
-            _ if places.has_family(session.family) => Purpose::Continue { parent },
-            Some(Wait { for_running_trial: true, .. }) => Purpose::Continue { parent: None },
-            Some(Wait { headroom, .. }) => Purpose::Start { headroom: headroom.into() },
-            None => Purpose::StartNow,
-        };
-        let needed = u64::from(call.count) + u64::from(parent.is_some());
-        let never = |most: String| {
-            let with = if parent.is_some() { ", with its parent's," } else { "" };
-            Error::invalid(format!("the call needs {needed} leases{with} and {most}"))
-        };
-        if let Some(limit) = limit.filter(|it| needed > u64::from(*it) && purpose != Purpose::Move)
-        {
-            return Err(never(format!("its namespace may have {limit}")).with_hint(
-                "ask for fewer, or have an admin raise the limit with `forklog quota`",
-            ));
-        }
-        let mut pool = None;
-        if call.wait.is_some() {
-            let mut recorded = forklog_ledger::limits::of(&view, session).await?;
-            let changes = crate::handlers::sessions::defaults::as_stored(call.limits)?;
-            recorded.asked = changes.or(&recorded.asked);
-            let hosts = self.node.hosts.survey(call.wanted, &recorded.into())?;
-            let needed = if hosts.is_whole_cluster { needed } else { call.count.into() };
-            if let Some(most) = hosts.capacity_max.filter(|most| needed > *most) {
-                return Err(never(format!("the hosts that could take it have {most} places"))
-                    .with_hint("ask for fewer, or add hosts"));
-            }
-            pool = (!hosts.is_whole_cluster).then_some(Pool { id: hosts.id, room: hosts.room });
-        }
-        // The caller says since when it has waited, which cannot be before its session was made.
-        let created_ms = u64::try_from(row.created).unwrap_or(0) * 1000;
-        let since_ms = call.wait.and_then(|it| it.since_ms).map(|it| it.max(created_ms));
-        Ok(Some(Ticket {
-            id: ticket_id(session, call.call_key.key),
-            since_ms: since_ms.unwrap_or_else(|| now_ms(&self.node)),
-            namespace: session.family.namespace(),
-            count: call.count.into(),
-            purpose,
-            pool,
-            has_turn: false,
-        }))
-    }
-
-    fn take_turn(&self, view: &mut View, ticket: Ticket, can_wait: bool) -> Result<()> {
-        let node = &*self.node;
+    /// Gives the hosts that the call must avoid, and when it first tried the others.
+    fn take_turn(&self, view: &mut View, ticket: Ticket) -> Result<(HostSet, Instant)> {
+        let (node, can_wait, now) = (&*self.node, ticket.can_wait, Instant::now());
         let (margin, has_queue) = (view.margin(node, &ticket, can_wait), view.has_queue());
-        let ahead = view.plan(node).lengths.get(&ticket.namespace).map_or(0, |it| it.calls);
+        let plan = view.plan(node);
+        let ahead = plan.lengths.get(&ticket.namespace).map_or(0, |it| it.calls);
+        let still_barred = plan.room.pools.barred.clone();
         // A key is not used up while its call waits, so it may come again with another request.
         let known = view.line.remove(ticket.id).filter(|it| it.ticket.count == ticket.count);
+        // A fork whose parent has been paused since its verdict would now start a trial.
+        let is_judged = known.as_ref().is_some_and(|it| it.ticket.purpose == ticket.purpose);
         let waiter = match known {
-            _ if ticket.purpose == Purpose::Move => return Ok(()),
-            Some(Waiter { verdict: Verdict::Admit, .. }) => return Ok(()),
-            Some(Waiter { verdict: Verdict::Deadlock, .. }) => return Err(deadlock(&ticket)),
+            _ if ticket.purpose == Purpose::Move => return Ok((HostSet::default(), now)),
+            Some(Waiter { verdict: Verdict::Admit(_), barred, tried, .. }) if is_judged => {
+                let barred = HostSet::new(&*barred & &*still_barred);
+                return Ok((barred, tried.unwrap_or(now)));
+            }
+            Some(Waiter { verdict: Verdict::Deadlock, .. }) if is_judged => {
+                return Err(deadlock(&ticket));
+            }
             Some(known) if can_wait => {
-                let Ticket { since_ms, has_turn, .. } = known.ticket;
-                Waiter { ticket: Ticket { since_ms, has_turn, ..ticket }, ..known }
+                let since_ms = known.ticket.since_ms.min(ticket.since_ms);
+                let ticket = Ticket { since_ms, stage: known.ticket.stage, ..ticket };
+                match is_judged {
+                    true => Waiter { ticket, ..known },
+                    false => self.waiter(ticket, Obstacle::Cluster, known.ahead),
+                }
             }
             _ => {
+                let hosts = ticket.pool.and_then(|pool| view.line.pools.get(&pool).cloned());
                 let room = &mut view.plan(node).room;
+                if let Some((pool, hosts)) = ticket.pool.zip(hosts) {
+                    room.pools.learn(pool, &hosts, || node.hosts.rooms());
+                }
                 let admitted = match can_wait || has_queue {
                     true => room.admit(&ticket, margin),
                     false => room.admit_by_quota(&ticket, margin),
                 };
-                let Err(obstacle) = admitted else {
-                    view.note_admitted(&ticket);
-                    return Ok(());
+                let obstacle = match admitted {
+                    Ok(barred) => {
+                        view.note_admitted(&ticket);
+                        return Ok((barred, now));
+                    }
+                    Err(obstacle) => obstacle,
                 };
                 if !can_wait {
                     return Err(no_room(view, &ticket, obstacle).with_hint("--wait queues for it"));
@@ -170,43 +160,68 @@ impl ShardLeader {
 
     fn waiter(&self, ticket: Ticket, obstacle: Obstacle, ahead: u64) -> Waiter {
         let (shard, verdict, now) = (self.shard.id(), Verdict::Wait(obstacle), Instant::now());
-        Waiter { ticket, shard, verdict, ahead, joined: now, due: now }
+        Waiter {
+            ticket,
+            shard,
+            verdict,
+            ahead,
+            joined: now,
+            chosen: None,
+            barred: HostSet::default(),
+            tried: None,
+            due: now,
+        }
     }
 }
 
 impl Admission<'_> {
-    /// Takes the outcome of choosing hosts. A freed place shows only in its host's next heartbeat, so
-    /// a call that has found none goes back to the front of the queue.
-    pub fn conclude<T>(mut self, placed: Result<T>) -> Result<T> {
-        let must_wait = self.can_wait && placed.as_ref().is_err_and(|it| it.is(ErrorCode::NoRoom));
-        let Some(ticket) = self.ticket.take_if(|_| must_wait) else { return placed };
-        let view = &mut *self.leader.node.sharing.view.lock();
-        view.line.promise(&ticket, u64::saturating_sub);
-        let obstacle = if ticket.pool.is_some() { Obstacle::Hosts } else { Obstacle::Cluster };
-        Err(queue(view, self.leader.waiter(Ticket { has_turn: true, ..ticket }, obstacle, 0)))
+    /// The call's leases now count in place of the promise.
+    pub fn note_placed(&mut self) {
+        if let Some(ticket) = self.ticket.filter(|_| std::mem::take(&mut self.is_promised)) {
+            self.leader.node.sharing.view.lock().line.promise(&ticket, u64::saturating_sub);
+        }
+    }
+
+    /// Takes the call's outcome. Servers hear late of a place that is freed or taken and of a host that
+    /// dies. So a waiting call that has found no room keeps its promised places until every host has
+    /// been heard or missed, and then goes back to the front of the queue.
+    pub fn conclude<T>(self, outcome: Result<T>) -> Result<T> {
+        let found_none = outcome.as_ref().is_err_and(|it| it.is(ErrorCode::NoRoom));
+        let Some(ticket) = self.ticket.filter(|it| it.can_wait && found_none) else {
+            return outcome;
+        };
+        let mut waiter =
+            self.leader.waiter(Ticket { stage: Stage::HasTurn, ..ticket }, lack_of(&ticket), 0);
+        if !self.pass.is_move && self.tried.elapsed() < LEASE_TERM {
+            waiter.verdict = Verdict::Admit(self.pass.barred.clone());
+            (waiter.barred, waiter.tried) = (self.pass.barred.clone(), Some(self.tried));
+        }
+        Err(queue(&mut self.leader.node.sharing.view.lock(), waiter))
     }
 }
 
 impl Drop for Admission<'_> {
     fn drop(&mut self) {
-        if let Some(ticket) = &self.ticket {
-            self.leader.node.sharing.view.lock().line.promise(ticket, u64::saturating_sub);
-        }
+        self.note_placed();
     }
+}
+
+fn lack_of(ticket: &Ticket) -> Obstacle {
+    if ticket.pool.is_some() { Obstacle::Hosts } else { Obstacle::Cluster }
 }
 
 /// Puts the call in line, and gives the answer that tells its caller so.
 fn queue(view: &mut View, waiter: Waiter) -> Error {
-    let (Waiter { ticket, ahead, .. }, pause) = (waiter, poll_interval(waiter.ahead));
+    let (ticket, ahead, pause) = (waiter.ticket, waiter.ahead, poll_interval(waiter.ahead));
+    let obstacle = if let Verdict::Wait(it) = waiter.verdict { it } else { lack_of(&ticket) };
     view.line.insert(Waiter { due: Instant::now() + pause, ..waiter });
-    let obstacle = if let Verdict::Wait(it) = waiter.verdict { it } else { Obstacle::Cluster };
     let queued = Queued { since_ms: ticket.since_ms, ahead, retry_ms: pause.as_millis() as u64 };
     Error { queued: Some(queued.into()), ..no_room(view, &ticket, obstacle) }
 }
 
 fn no_room(view: &View, ticket: &Ticket, obstacle: Obstacle) -> Error {
     let what = match ticket.purpose {
-        Purpose::Start { .. } => "another trial".to_owned(),
+        Purpose::Start { .. } if ticket.can_wait => "another trial".to_owned(),
         _ if ticket.count == 1 => "another lease".to_owned(),
         _ => format!("{} more leases", ticket.count),
     };

@@ -3,7 +3,7 @@
 //! A waiting call holds no connection and no task. Its caller is told when to ask again, and leases
 //! are granted only while it asks. So a caller that has died is never given one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use forklog_core::{Namespace, ShardId};
@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::places::{self, Count, Counts};
-use super::policy::{Rank, Ticket, TicketId, Verdict};
+use super::policy::{PoolId, Rank, Stage, Ticket, TicketId, Verdict};
+use crate::soft_state::HostSet;
 
 /// Only so many of a team's calls are judged at a time, and sent to the other servers.
 const HEAD_MAX: usize = 256;
@@ -32,6 +33,10 @@ pub struct Line {
     teams: BTreeMap<Namespace, TeamLine>,
     /// The places of those that have, and of the calls that are now getting their leases.
     promised: Counts,
+    /// How many of those places are in each pool.
+    promised_in: BTreeMap<PoolId, u64>,
+    /// The hosts of each pool. A call names its own again whenever it asks.
+    pub pools: BTreeMap<PoolId, HostSet>,
 }
 
 #[derive(Default)]
@@ -40,7 +45,7 @@ struct TeamLine {
     leases: u64,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Waiter {
     pub ticket: Ticket,
     pub shard: ShardId,
@@ -48,6 +53,12 @@ pub struct Waiter {
     /// How many calls of its team come first. Far back in the line it is an estimate.
     pub ahead: u64,
     pub joined: Instant,
+    /// Since when every plan has chosen it.
+    pub chosen: Option<Instant>,
+    /// The hosts that were barred to it then.
+    pub barred: HostSet,
+    /// When it first tried the hosts, if it has been let in and they had no room yet.
+    pub tried: Option<Instant>,
     /// When its caller should ask again.
     pub due: Instant,
 }
@@ -65,6 +76,15 @@ pub struct Summary {
     pub heads: Vec<Ticket>,
     pub lengths: BTreeMap<Namespace, Length>,
     pub promised: Counts,
+    pub promised_in: BTreeMap<PoolId, u64>,
+    pub pools: BTreeMap<PoolId, HostSet>,
+}
+
+impl Waiter {
+    /// Its own ticket keeps the stage to which it falls back if it is not chosen again.
+    fn as_announced(&self) -> Ticket {
+        Ticket { stage: self.chosen.map_or(self.ticket.stage, |_| Stage::Chosen), ..self.ticket }
+    }
 }
 
 pub fn poll_interval(ahead: u64) -> Duration {
@@ -76,21 +96,28 @@ impl Line {
         self.waiters.len()
     }
 
+    pub fn has(&self, id: TicketId) -> bool {
+        self.waiters.contains_key(&id)
+    }
+
     pub fn is_full_for(&self, namespace: Namespace) -> bool {
         let own = self.teams.get(&namespace).map_or(0, |team| team.order.len());
         own >= TEAM_CALLS_MAX || own >= HEAD_MAX && self.waiters.len() >= CALLS_MAX
     }
 
     pub fn promise(&mut self, ticket: &Ticket, by: fn(u64, u64) -> u64) {
-        let trials = u64::from(!ticket.is_for_running_trial());
-        let count = Count { placed: ticket.count, trials, silent: 0 };
+        let count = Count::of(ticket.count, ticket.role);
         places::change(&mut self.promised, ticket.namespace, count, by);
+        if let Some(pool) = ticket.pool {
+            let left = by(self.promised_in.remove(&pool).unwrap_or(0), ticket.count);
+            self.promised_in.extend((left > 0).then_some((pool, left)));
+        }
     }
 
     pub fn insert(&mut self, waiter: Waiter) {
         let ticket = waiter.ticket;
         self.remove(ticket.id);
-        if waiter.verdict == Verdict::Admit {
+        if waiter.verdict.admits() {
             self.promise(&ticket, u64::saturating_add);
         } else {
             let team = self.teams.entry(ticket.namespace).or_default();
@@ -102,7 +129,7 @@ impl Line {
 
     pub fn remove(&mut self, id: TicketId) -> Option<Waiter> {
         let waiter @ Waiter { ticket, .. } = self.waiters.remove(&id)?;
-        if waiter.verdict == Verdict::Admit {
+        if waiter.verdict.admits() {
             self.promise(&ticket, u64::saturating_sub);
         } else if let Some(team) = self.teams.get_mut(&ticket.namespace) {
             team.order.remove(&ticket.rank());
@@ -115,13 +142,18 @@ impl Line {
     }
 
     pub fn summary(&self) -> Summary {
-        let mut summary = Summary { promised: self.promised.clone(), ..Summary::default() };
+        let (promised, promised_in) = (self.promised.clone(), self.promised_in.clone());
+        let mut summary = Summary { promised, promised_in, ..Summary::default() };
         for (namespace, TeamLine { order, leases }) in &self.teams {
-            let head = order.values().take(HEAD_MAX).map(|id| self.waiters[id].ticket);
+            let head = order.values().take(HEAD_MAX).map(|id| self.waiters[id].as_announced());
             let since_ms = head.clone().map(|ticket| ticket.since_ms).min().unwrap_or(u64::MAX);
             let length = Length { calls: order.len() as u64, leases: *leases, since_ms };
             summary.lengths.insert(*namespace, length);
             summary.heads.extend(head);
+        }
+        let named = summary.heads.iter().filter_map(|ticket| ticket.pool);
+        for pool in BTreeSet::from_iter(named.chain(self.promised_in.keys().copied())) {
+            summary.pools.extend(self.pools.get(&pool).map(|hosts| (pool, hosts.clone())));
         }
         summary
     }

@@ -3,8 +3,8 @@
 //! No server is in charge. Each leader counts the `places` of its own shard, and keeps the `line` of
 //! calls that wait for one there. Servers send both to each other in `reports`. So each can put
 //! together a `view` of the whole cluster, and run the same `policy` on it. It then lets in those of
-//! the chosen calls that are its own, through `admission`. All of that is soft state, and only the
-//! `quotas` are stored. A waiting caller remembers its own place, so a server's death loses none.
+//! the chosen calls that are its own, through `admission`. Only the `quotas` and an index of
+//! the places are stored. A waiting caller remembers its own place, so a server's death loses none.
 
 mod admission;
 mod endings;
@@ -14,14 +14,16 @@ mod places;
 mod policy;
 mod quotas;
 mod reports;
+mod tickets;
 mod upkeep;
 mod view;
 
 use std::sync::Arc;
 
-pub use admission::Applicant;
+pub use admission::{Admission, Pass};
 use parking_lot::Mutex;
 pub use places::Places;
+pub use tickets::Applicant;
 pub use upkeep::keep_places;
 
 use crate::{Node, Routes};
@@ -34,7 +36,7 @@ pub struct Sharing {
 
 pub fn register(routes: &mut Routes) {
     quotas::register(routes);
-    routes.on_leader(admission::leave).on_any(reports::receive);
+    routes.on_leader(admission::leave).on_any(reports::receive).on_any(reports::count);
     routes.on_any(overview::show).on_any(endings::list);
 }
 

@@ -42,7 +42,7 @@ impl Usage {
         view.refresh(node);
         Self {
             lengths: view.plan(node).lengths.clone(),
-            counts: view.counts(),
+            counts: view.counts(node),
             now_ms: now_ms(node),
         }
     }

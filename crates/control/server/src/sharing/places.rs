@@ -7,10 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use forklog_core::{Epoch, FamilyId, LeaseId, Namespace, SessionId};
+use forklog_core::{Epoch, LeaseId, Namespace, SessionId};
+use forklog_ledger::places::Role;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 
 /// A caller that has been told of a lost lease moves it well within this.
@@ -24,48 +25,72 @@ const ENDING_MAX: Duration = Duration::from_secs(2);
 pub struct Count {
     /// The places that take up the capacity of live hosts.
     pub placed: u64,
-    /// How many families have those.
-    pub trials: u64,
+    /// Those of them that start trials, and of these, those that are a [`Role::WideStart`].
+    pub starts: u64,
+    pub wide_starts: u64,
     /// The leases of silent hosts, which count only against their team's limit.
     pub silent: u64,
 }
 
 pub type Counts = BTreeMap<Namespace, Count>;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ShardCounts {
-    /// A new leader learns of its leases from heartbeats, and counts too few until it has had them all.
-    pub is_complete: bool,
-    pub counts: Counts,
-}
-
 #[derive(Default)]
 pub struct Places {
     state: Mutex<State>,
     has_endings: Notify,
+    /// Set once a new leader has found the leases that it inherits.
+    complete: SetOnce<()>,
+}
+
+/// Until it is dropped, the sessions keep their places although a host gives their leases back.
+pub struct Delivery<'a> {
+    places: &'a Places,
+    sessions: Vec<SessionId>,
+}
+
+#[derive(Clone, Copy)]
+struct Place {
+    epoch: Epoch,
+    role: Role,
+    /// A move took it, so it is kept if the new lease is never mounted.
+    is_moved: bool,
+    standing: Standing,
+}
+
+#[derive(Clone, Copy)]
+enum Standing {
+    Running,
+    Silent(Instant),
+    /// Its lease is over. The session last had or asked for one at this time.
+    Kept(Instant),
 }
 
 #[derive(Default)]
 struct State {
-    placed: BTreeMap<SessionId, Epoch>,
-    silent: BTreeMap<SessionId, (Epoch, Instant)>,
-    /// Those of `placed` whose lease is over, and since when.
-    kept: BTreeMap<SessionId, Instant>,
+    places: BTreeMap<SessionId, Place>,
+    in_delivery: BTreeSet<SessionId>,
     /// The leases that a transaction has begun to end, and when.
     ending: BTreeMap<LeaseId, Instant>,
     /// Those of `ending` that a forced delete took from their hosts.
     deleted: BTreeSet<LeaseId>,
-    totals: ShardCounts,
+    totals: Counts,
 }
 
 impl Count {
+    pub fn of(placed: u64, role: Role) -> Self {
+        let starts = if role == Role::Continuation { 0 } else { placed };
+        let wide_starts = if role == Role::WideStart { placed } else { 0 };
+        Self { placed, starts, wide_starts, silent: 0 }
+    }
+
     pub fn leases(self) -> u64 {
         self.placed + self.silent
     }
 
     pub fn combine(&mut self, other: Self, by: fn(u64, u64) -> u64) {
         self.placed = by(self.placed, other.placed);
-        self.trials = by(self.trials, other.trials);
+        self.starts = by(self.starts, other.starts);
+        self.wide_starts = by(self.wide_starts, other.wide_starts);
         self.silent = by(self.silent, other.silent);
     }
 }
@@ -79,32 +104,65 @@ pub fn change(counts: &mut Counts, namespace: Namespace, count: Count, by: fn(u6
     }
 }
 
+pub fn sum<'a>(parts: impl Iterator<Item = &'a Counts>) -> Counts {
+    let mut all = Counts::new();
+    for (namespace, count) in parts.flatten() {
+        change(&mut all, *namespace, *count, u64::saturating_add);
+    }
+    all
+}
+
 impl Places {
-    pub fn counts(&self) -> ShardCounts {
-        self.state.lock().totals.clone()
+    /// `None` while they would be too low.
+    pub fn counts(&self) -> Option<Counts> {
+        self.complete.get().map(|()| self.state.lock().totals.clone())
     }
 
-    pub fn has(&self, session: SessionId) -> bool {
-        self.state.lock().epoch_of(session).is_some()
+    /// `None` if the session has no place.
+    pub fn role_of(&self, session: SessionId) -> Option<Role> {
+        self.state.lock().places.get(&session).map(|place| place.role)
     }
 
-    pub fn has_family(&self, family: FamilyId) -> bool {
-        self.state.lock().has_family(family)
+    pub(super) fn is_moved(&self, session: SessionId) -> bool {
+        self.state.lock().places.get(&session).is_some_and(|place| place.is_moved)
     }
 
-    /// The lease has been granted, or found to be current.
-    pub fn take(&self, lease: LeaseId) {
+    /// The lease is being granted, or the ledger says what it was granted for.
+    pub fn grant(&self, LeaseId { session, epoch }: LeaseId, role: Role, is_moved: bool) {
         let mut state = self.state.lock();
-        if state.epoch_of(lease.session) < Some(lease.epoch) {
-            state.place(lease);
+        if state.places.get(&session).is_none_or(|place| place.epoch <= epoch) {
+            state.insert(session, Place { epoch, role, is_moved, standing: Standing::Running });
+        }
+    }
+
+    /// The lease has been found to be current. If its session is unknown, it counts as a start.
+    pub fn take(&self, LeaseId { session, epoch }: LeaseId) {
+        let mut state = self.state.lock();
+        let known = state.places.get(&session).copied();
+        if known.is_none_or(|place| place.epoch < epoch) {
+            let (role, standing) = (known.map_or(Role::Start, |it| it.role), Standing::Running);
+            state.insert(session, Place { epoch, role, is_moved: false, standing });
         }
     }
 
     /// As [`Self::take`], but only while the last leader's counts stand, which still have the lease.
     pub fn inherit(&self, lease: LeaseId) {
-        if !self.state.lock().totals.is_complete {
+        if !self.complete.initialized() {
             self.take(lease);
         }
+    }
+
+    /// The session is asking to move, so a place that is kept for it stays so.
+    pub(super) fn keep_longer(&self, session: SessionId) {
+        let places = &mut self.state.lock().places;
+        if let Some(Place { standing: Standing::Kept(since), .. }) = places.get_mut(&session) {
+            *since = Instant::now();
+        }
+    }
+
+    pub fn deliver(&self, sessions: Vec<SessionId>) -> Delivery<'_> {
+        self.state.lock().in_delivery.extend(&sessions);
+        Delivery { places: self, sessions }
     }
 
     /// A transaction is ending the lease. Its place stays until the ledger shows how that went.
@@ -135,7 +193,8 @@ impl Places {
     }
 
     pub(super) fn endings(&self) -> Vec<LeaseId> {
-        self.state.lock().ending.keys().copied().collect()
+        let state = self.state.lock();
+        state.ending.keys().filter(|it| !state.in_delivery.contains(&it.session)).copied().collect()
     }
 
     /// The ledger does not show the end of the lease yet.
@@ -152,88 +211,100 @@ impl Places {
         let mut state = self.state.lock();
         state.ending.remove(&lease);
         match (state.is_running(lease), may_move) {
-            (true, true) => {
-                state.place(lease);
-                state.kept.insert(lease.session, Instant::now());
-            }
+            (true, true) => state.set(lease.session, Standing::Kept(Instant::now())),
             (true, false) => state.remove(lease.session),
             (false, _) => {}
         }
         state.deleted.remove(&lease)
     }
 
-    /// Frees the places that have been kept long enough. Gives the other leases, each with whether
-    /// it is taken to be silent.
-    pub(super) fn expire(&self) -> Vec<(LeaseId, bool)> {
-        let state = &mut *self.state.lock();
-        let unclaimed = state.kept.iter().filter(|(_, since)| since.elapsed() > KEPT_FOR);
-        let forgotten = state.silent.iter().filter(|(_, (_, since))| since.elapsed() > SILENCE_MAX);
-        for session in Vec::from_iter(unclaimed.map(|it| *it.0).chain(forgotten.map(|it| *it.0))) {
-            state.remove(session);
+    /// Frees the places that have been kept or silent for long enough, and gives the silent ones.
+    pub(super) fn expire(&self) -> Vec<LeaseId> {
+        let (state, mut forgotten) = (&mut *self.state.lock(), Vec::new());
+        for (session, Place { epoch, standing, .. }) in state.places.clone() {
+            match standing {
+                Standing::Kept(since) if since.elapsed() > KEPT_FOR => state.remove(session),
+                Standing::Silent(since) if since.elapsed() > SILENCE_MAX => {
+                    state.remove(session);
+                    forgotten.push(LeaseId { session, epoch });
+                }
+                _ => {}
+            }
         }
-        let placed = state.placed.iter().filter(|(session, _)| !state.kept.contains_key(session));
-        let placed = placed.map(|(&session, &epoch)| (LeaseId { session, epoch }, false));
-        let silent = state.silent.iter();
-        placed
-            .chain(silent.map(|(&session, &(epoch, _))| (LeaseId { session, epoch }, true)))
-            .collect()
+        forgotten
+    }
+
+    /// The leases that have not ended, each with whether it is taken to be silent.
+    pub(super) fn leases(&self) -> Vec<(LeaseId, bool)> {
+        let describe =
+            |(&session, &Place { epoch, standing, .. }): (&SessionId, &Place)| match standing {
+                Standing::Running => Some((LeaseId { session, epoch }, false)),
+                Standing::Silent(_) => Some((LeaseId { session, epoch }, true)),
+                Standing::Kept(_) => None,
+            };
+        self.state.lock().places.iter().filter_map(describe).collect()
     }
 
     pub(super) fn set_silent(&self, lease: LeaseId, is_silent: bool) {
         let mut state = self.state.lock();
-        match (state.is_running(lease), is_silent) {
-            (true, true) => {
-                state.remove(lease.session);
-                state.silent.insert(lease.session, (lease.epoch, Instant::now()));
-                state.count(lease.session, SILENT, u64::saturating_add);
-            }
-            (true, false) => state.place(lease),
-            (false, _) => {}
+        if state.is_running(lease) {
+            let standing =
+                if is_silent { Standing::Silent(Instant::now()) } else { Standing::Running };
+            state.set(lease.session, standing);
         }
     }
 
     pub(super) fn note_complete(&self) {
-        self.state.lock().totals.is_complete = true;
+        let _ = self.complete.set(());
+    }
+
+    pub(super) async fn until_complete(&self) {
+        self.complete.wait().await;
     }
 }
 
-const SILENT: Count = Count { placed: 0, trials: 0, silent: 1 };
+impl Drop for Delivery<'_> {
+    fn drop(&mut self) {
+        let mut state = self.places.state.lock();
+        for session in &self.sessions {
+            state.in_delivery.remove(session);
+        }
+    }
+}
+
+impl Place {
+    fn count(self) -> Count {
+        match self.standing {
+            Standing::Silent(_) => Count { silent: 1, ..Count::default() },
+            Standing::Running | Standing::Kept(_) => Count::of(1, self.role),
+        }
+    }
+}
 
 impl State {
-    fn epoch_of(&self, session: SessionId) -> Option<Epoch> {
-        self.placed.get(&session).or_else(|| self.silent.get(&session).map(|it| &it.0)).copied()
-    }
-
     fn is_running(&self, lease: LeaseId) -> bool {
-        self.epoch_of(lease.session) == Some(lease.epoch) && !self.kept.contains_key(&lease.session)
+        let place = self.places.get(&lease.session);
+        place.is_some_and(|it| it.epoch == lease.epoch && !matches!(it.standing, Standing::Kept(_)))
     }
 
-    fn has_family(&self, family: FamilyId) -> bool {
-        let first = self.placed.range(SessionId { family, number: 0 }..).next();
-        first.is_some_and(|(session, _)| session.family == family)
+    fn set(&mut self, session: SessionId, standing: Standing) {
+        self.insert(session, Place { standing, ..self.places[&session] });
     }
 
-    /// What a place of this session adds to the counts, given that it has none.
-    fn worth_of(&self, session: SessionId) -> Count {
-        Count { placed: 1, trials: u64::from(!self.has_family(session.family)), silent: 0 }
-    }
-
-    fn count(&mut self, session: SessionId, count: Count, by: fn(u64, u64) -> u64) {
-        change(&mut self.totals.counts, session.family.namespace(), count, by);
-    }
-
-    fn place(&mut self, LeaseId { session, epoch }: LeaseId) {
+    fn insert(&mut self, session: SessionId, place: Place) {
         self.remove(session);
-        self.count(session, self.worth_of(session), u64::saturating_add);
-        self.placed.insert(session, epoch);
+        change(&mut self.totals, session.family.namespace(), place.count(), u64::saturating_add);
+        self.places.insert(session, place);
     }
 
     fn remove(&mut self, session: SessionId) {
-        self.kept.remove(&session);
-        if self.placed.remove(&session).is_some() {
-            self.count(session, self.worth_of(session), u64::saturating_sub);
-        } else if self.silent.remove(&session).is_some() {
-            self.count(session, SILENT, u64::saturating_sub);
+        if let Some(place) = self.places.remove(&session) {
+            change(
+                &mut self.totals,
+                session.family.namespace(),
+                place.count(),
+                u64::saturating_sub,
+            );
         }
     }
 }

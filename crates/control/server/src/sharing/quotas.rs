@@ -13,7 +13,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::overview;
+use super::{overview, reports};
 use crate::handlers::NO_FAMILY_LOCK;
 use crate::{Node, Routes, ShardLeader};
 
@@ -56,7 +56,7 @@ pub async fn of(node: &Node, namespace: Namespace) -> Result<Quota> {
 pub async fn keep_fresh(node: &Node) {
     let has_teams = || {
         let view = node.sharing.view.lock();
-        view.quotas.is_some() || view.counts().keys().any(|it| *it != Namespace::ROOT)
+        view.quotas.is_some() || view.counts(node).keys().any(|it| *it != Namespace::ROOT)
     };
     loop {
         sleep(REFRESH_INTERVAL).await;
@@ -117,7 +117,8 @@ async fn show(node: Arc<Node>, ShowQuota { namespace: name }: ShowQuota) -> Resu
     if caller != Namespace::ROOT && caller != team {
         return Err(Error::denied(format!("{name} is not this token's namespace")));
     }
-    Ok(overview::of_team(&node, team, name, quota))
+    let used = reports::fresh_counts(&node).await?.get(&team).map_or(0, |count| count.leases());
+    Ok(api::Quota { used, ..overview::of_team(&node, team, name, quota) })
 }
 
 async fn set(leader: Arc<ShardLeader>, call: SetQuota, attempt: Attempt) -> Result<api::Quota> {

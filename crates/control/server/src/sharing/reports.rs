@@ -6,28 +6,35 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::{Result, ShardId};
+use forklog_core::{Error, Result, ShardId};
 use forklog_protocol::{Address, call};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::line::Summary;
-use super::places::ShardCounts;
+use super::places::{self, Counts};
 use crate::Node;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// A report that says nothing new is sent this often, and none is waited for longer.
 const REPEAT_AFTER: Duration = Duration::from_secs(2);
+const ASK_TIMEOUT: Duration = Duration::from_millis(700);
 const TICKS_PER_SWEEP: u64 = 10;
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     server: String,
-    shards: Vec<(ShardId, ShardCounts)>,
+    shards: Vec<(ShardId, Counts)>,
     line: Summary,
 }
 call!(Report => (), "server/places", Binary, Admin);
+
+/// Asks for the counts that a server's next report would have.
+#[derive(Serialize, Deserialize)]
+pub struct CountPlaces;
+call!(CountPlaces => Vec<(ShardId, Counts)>, "server/count-places", Binary, Admin);
 
 /// The last report that was sent to one server.
 struct Sent {
@@ -46,11 +53,31 @@ pub async fn receive(node: Arc<Node>, Report { server, shards, line }: Report) -
     let (roster, mut view) = (node.cluster.roster(), node.sharing.view.lock());
     for (shard, counts) in shards {
         if roster.leader_name(shard).is_some_and(|leader| *leader == server) {
-            view.hear_counts(shard, counts);
+            view.shards.insert(shard, counts);
         }
     }
     view.hear_line(server, line);
     Ok(())
+}
+
+pub async fn count(node: Arc<Node>, _: CountPlaces) -> Result<Vec<(ShardId, Counts)>> {
+    Ok(node.sharing.view.lock().refresh(&node))
+}
+
+/// Counts that miss no call which has returned. A silent server's last report stands for it.
+pub async fn fresh_counts(node: &Node) -> Result<Counts> {
+    let peers = node.peers();
+    let asks = peers.iter().map(|peer| timeout(ASK_TIMEOUT, node.net.call(peer, &CountPlaces)));
+    let answers = join_all(asks).await;
+    let mut view = node.sharing.view.lock();
+    let (own, mut shards) = (view.refresh(node), view.shards.clone());
+    shards.extend(answers.into_iter().flatten().flatten().flatten().chain(own));
+    match node.shards().into_iter().find(|shard| !shards.contains_key(shard)) {
+        Some(shard) => {
+            Err(Error::unavailable(format!("shard {shard} has yet to count its leases")))
+        }
+        None => Ok(places::sum(shards.values())),
+    }
 }
 
 pub async fn send(node: &Node) {
@@ -85,5 +112,7 @@ fn advance(node: &Node, tick: u64) -> Report {
             view.line.sweep(&led, |team| lengths.get(&team).map_or(0, |length| length.calls));
         }
     }
-    Report { server: node.name().to_owned(), shards, line: view.line.summary() }
+    let line = view.line.summary();
+    view.line.pools.clone_from(&line.pools);
+    Report { server: node.name().to_owned(), shards, line }
 }

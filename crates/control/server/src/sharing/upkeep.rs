@@ -3,12 +3,14 @@
 //! A transaction that grants or ends a lease may fail. So a place is freed, and an ending is told of,
 //! only once the ledger shows it. A lease that no heartbeat lists any more is looked up too.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
+use forklog_core::limits::LEASE_TERM;
+use forklog_core::retry::{FOREVER, retry};
 use forklog_core::{EndCause, ErrorKind, LeaseId, Result};
-use forklog_ledger::{endings, leases};
+use forklog_ledger::{endings, leases, places as index};
 use futures::future::{join, join_all};
 use tokio::task::yield_now;
 use tokio::time::sleep;
@@ -20,7 +22,44 @@ const AUDIT_INTERVAL: Duration = Duration::from_secs(5);
 const READS_AT_ONCE: usize = 128;
 
 pub async fn keep_places(leader: Arc<ShardLeader>) {
+    count_inherited(&leader).await;
     join(follow_endings(&leader), audit(&leader)).await;
+}
+
+async fn count_inherited(leader: &ShardLeader) {
+    let (places, shard) = (&leader.holders.places, leader.shard.id());
+    let read = || async {
+        let read = retry(FOREVER, || index::all(&leader.shard)).await;
+        read.inspect_err(|error| tracing::warn!(%error, "could not read the index of leases"))
+            .unwrap_or_default()
+    };
+    let mut indexed = BTreeSet::new();
+    for placed in read().await {
+        places.grant(placed.lease, placed.role, false);
+        indexed.insert(placed.lease);
+    }
+    let mut others = leader.node.hosts.listed_leases(|it| it == shard);
+    others.retain(|lease| !indexed.contains(lease));
+    for_each(others, |lease| async move {
+        if is_current(leader, lease).await != Ok(false) {
+            places.take(lease);
+        }
+    })
+    .await;
+    // Nothing has noted the end of a lease that had no place yet.
+    for placed in read().await {
+        indexed.remove(&placed.lease);
+    }
+    indexed.into_iter().for_each(|lease| places.note_ending(lease));
+    places.note_complete();
+}
+
+/// Whether a lease has ended in a way that lets its session move.
+pub(super) async fn may_move(leader: &ShardLeader, lease: LeaseId) -> Result<bool> {
+    let (cause, _) = endings::of(&leader.shard, lease).await?;
+    Ok(matches!(cause, Some(EndCause::HostLost | EndCause::Drained))
+        || leader.holders.places.is_moved(lease.session)
+            && endings::was_never_mounted(&leader.shard, lease).await?)
 }
 
 async fn follow_endings(leader: &ShardLeader) {
@@ -42,7 +81,7 @@ async fn conclude(leader: &ShardLeader, lease: LeaseId) -> Result<bool> {
     let (places, view) = (&leader.holders.places, leader.shard.view());
     match endings::as_recorded(&view, lease).await? {
         Some((cause, host)) => {
-            let may_move = matches!(cause, EndCause::HostLost | EndCause::Drained);
+            let may_move = may_move(leader, lease).await?;
             let is_deleted = places.note_ended(lease, may_move) && cause == EndCause::Failed;
             leader.node.note_ending(
                 lease,
@@ -58,19 +97,15 @@ async fn conclude(leader: &ShardLeader, lease: LeaseId) -> Result<bool> {
 
 async fn audit(leader: &ShardLeader) {
     let places = &leader.holders.places;
-    // By now every live host has claimed its leases, so only those of silent ones are missing.
-    sleep(2 * HEARTBEAT_INTERVAL).await;
-    for_each(leader.node.hosts.leases_of_silent_hosts(leader.shard.id()), |lease| async move {
-        if is_current(leader, lease).await != Ok(false) {
-            places.take(lease);
-        }
-    })
-    .await;
-    places.note_complete();
     loop {
         sleep(AUDIT_INTERVAL).await;
+        for_each(places.expire(), |lease| async move {
+            // If this fails, the next leader counts the lease for as long again, and then tries too.
+            let _ = forget(leader, lease).await;
+        })
+        .await;
         let mut fallen_silent = Vec::new();
-        for (lease, was_silent) in places.expire() {
+        for (lease, was_silent) in places.leases() {
             match (was_silent, leader.holders.last_heard(lease).elapsed() > 2 * LEASE_TERM) {
                 (false, true) => fallen_silent.push(lease),
                 (true, false) => places.set_silent(lease, false),
@@ -85,6 +120,12 @@ async fn audit(leader: &ShardLeader) {
         })
         .await;
     }
+}
+
+async fn forget(leader: &ShardLeader, lease: LeaseId) -> Result<()> {
+    let mut txn = leader.begin_on(lease.session).await?;
+    index::forget(&mut txn, lease).await?;
+    txn.commit().await
 }
 
 async fn is_current(leader: &ShardLeader, lease: LeaseId) -> Result<bool> {

@@ -4,17 +4,18 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use forklog_core::{Namespace, ShardId};
+use forklog_ledger::places::Role;
 use forklog_ledger::quotas::{Quota, Quotas};
 use tokio::time::Instant;
 
 use super::line::{Length, Line, Summary};
-use super::places::{self, Count, Counts, ShardCounts};
-use super::policy::{Margin, Obstacle, Room, Scope, Team, Ticket, Verdict};
+use super::places::{self, Count, Counts};
+use super::policy::{Margin, Obstacle, Room, Scope, Stage, Team, Ticket, Verdict};
 use crate::Node;
 
 /// Calls that arrive within this time are judged by one plan, so a storm costs few.
 const PLAN_LASTS: Duration = Duration::from_millis(50);
-/// By then the other servers have heard of a new waiter, and this one of all that are older.
+/// By then the other servers have heard of a new or chosen waiter, and this one of all its rivals.
 const NEWS_TAKES: Duration = Duration::from_millis(300);
 /// For this long, the others may have let in as much as this server has, without its knowing.
 const RECENT: Duration = Duration::from_millis(500);
@@ -27,7 +28,8 @@ pub struct View {
     /// It is `None` until a team has been seen.
     pub quotas: Option<Quotas>,
     pub line: Line,
-    shards: BTreeMap<ShardId, ShardCounts>,
+    /// Until a new leader has counted its leases, its predecessor's counts stand.
+    pub shards: BTreeMap<ShardId, Counts>,
     peers: BTreeMap<String, (Instant, Summary)>,
     plan: Option<Plan>,
     recent: Recent,
@@ -67,39 +69,30 @@ impl View {
         self.peers.insert(server, (Instant::now(), line));
     }
 
-    /// While a new leader is still finding its leases, its predecessor's counts stand.
-    pub fn hear_counts(&mut self, shard: ShardId, new: ShardCounts) {
-        let known = self.shards.entry(shard).or_default();
-        if new.is_complete || !known.is_complete {
-            *known = new;
-            return;
-        }
-        for (namespace, count) in new.counts {
-            places::change(&mut known.counts, namespace, count, u64::max);
-        }
-    }
-
-    /// Reads the counts of the shards that this server leads, and gives them.
-    pub fn refresh(&mut self, node: &Node) -> Vec<(ShardId, ShardCounts)> {
+    /// Reads the counts of the shards that this server leads or has found closed, and gives them.
+    pub fn refresh(&mut self, node: &Node) -> Vec<(ShardId, Counts)> {
         self.peers.retain(|_, (heard, _)| heard.elapsed() < PEER_LASTS);
         let leaders = node.leaders();
-        let own =
-            Vec::from_iter(leaders.iter().map(|it| (it.shard.id(), it.holders.places.counts())));
-        for (shard, counts) in &own {
-            self.hear_counts(*shard, counts.clone());
-        }
+        let led =
+            leaders.iter().filter_map(|it| Some((it.shard.id(), it.holders.places.counts()?)));
+        let closed = node.cluster.damaged().into_keys();
+        let closed = closed.map(|shard| (shard, as_hosts_list(node, |it| it == shard)));
+        let own = Vec::from_iter(closed.chain(led));
+        self.shards.extend(own.iter().cloned());
         if !self.has_queue() {
             self.unchanged.clear();
         }
         own
     }
 
-    pub fn counts(&self) -> Counts {
-        let mut all = Counts::new();
-        for (namespace, count) in self.shards.values().flat_map(|shard| &shard.counts) {
-            places::change(&mut all, *namespace, *count, u64::saturating_add);
-        }
-        all
+    pub fn counts(&self, node: &Node) -> Counts {
+        let is_uncounted = |shard| !self.shards.contains_key(&shard);
+        let rest = (!self.are_all_counted(node)).then(|| as_hosts_list(node, is_uncounted));
+        places::sum(self.shards.values().chain(&rest))
+    }
+
+    fn are_all_counted(&self, node: &Node) -> bool {
+        node.shards().iter().all(|shard| self.shards.contains_key(shard))
     }
 
     /// A call that can wait also allows for a call like itself at each other server.
@@ -138,7 +131,7 @@ impl View {
 
     fn make_plan(&mut self, node: &Node) -> Plan {
         self.refresh(node);
-        let (own, mut counts) = (self.line.summary(), self.counts());
+        let (own, mut counts) = (self.line.summary(), self.counts(node));
         let (mut tickets, mut lengths) = (BTreeMap::new(), BTreeMap::<_, Length>::new());
         // A call whose shard has moved may be in two lines, and this server's is then the newer.
         for line in self.peers.values().map(|(_, line)| line).chain([&own]) {
@@ -155,6 +148,12 @@ impl View {
         }
         self.unchanged.retain(|team, _| team.is_none_or(|it| lengths.contains_key(&it)));
         let mut room = self.room(node, counts);
+        for line in self.peers.values().map(|(_, line)| line).chain([&own]) {
+            for (pool, hosts) in &line.pools {
+                room.pools.learn(*pool, hosts, || node.hosts.rooms());
+            }
+            line.promised_in.iter().for_each(|(pool, count)| room.pools.take(*pool, *count));
+        }
         let verdicts = room.serve(tickets.into_values().collect());
         self.apply(verdicts, node.cluster.roster().members.len() > 1);
         Plan { made: Instant::now(), room, lengths }
@@ -164,8 +163,8 @@ impl View {
         for namespace in self.quotas.iter().flat_map(|quotas| quotas.by_namespace.keys()) {
             counts.entry(*namespace).or_default();
         }
-        let is_counted = |shard| self.shards.get(shard).is_some_and(|it| it.is_complete);
-        let are_all_counted = node.shards().iter().all(is_counted);
+        // Only their hosts tell of the leases that an earlier release granted.
+        let are_all_counted = self.are_all_counted(node) && node.hosts.has_heard_all();
         let (mut all, mut teams) = (Count::default(), BTreeMap::new());
         for (namespace, count) in counts {
             all.combine(count, u64::saturating_add);
@@ -173,13 +172,14 @@ impl View {
             // After every server has restarted, a team could otherwise take its whole limit again.
             let limit = leases.map(|limit| if are_all_counted { limit.into() } else { 0 });
             let is_stalled = self.is_stalled(Some(namespace), count.leases());
-            let scope = Scope::new(limit, count.leases(), count.trials + count.silent, is_stalled);
+            let scope = Scope::new(limit, count.leases(), count.starts + count.silent, is_stalled);
             teams.insert(namespace, Team { scope, weight });
         }
         let is_stalled = self.is_stalled(None, all.placed);
         Room::new(
-            Scope::new(Some(node.hosts.capacity()), all.placed, all.trials, is_stalled),
+            Scope::new(Some(node.hosts.capacity()), all.placed, all.starts, is_stalled),
             teams,
+            all.wide_starts > 0,
         )
     }
 
@@ -191,22 +191,56 @@ impl View {
         last.1.elapsed() > STALLED_AFTER
     }
 
+    /// Servers see a change at different times, and so may choose different calls for one place. A call
+    /// is therefore let in only if it is still chosen once they have all heard of that.
     fn apply(&mut self, verdicts: Vec<(Ticket, Verdict)>, has_peers: bool) {
+        let news_takes = if has_peers { NEWS_TAKES } else { Duration::ZERO };
         let mut waiting = BTreeMap::<Namespace, u64>::new();
+        // The most that a chosen call asks for which has yet to be let in.
+        let mut headroom = 0;
         for (ticket, verdict) in verdicts {
-            let ahead = waiting.entry(ticket.namespace).or_default();
+            let (ahead, mut is_pending) =
+                (waiting.entry(ticket.namespace).or_default(), verdict.admits());
             if let Some(mut waiter) = self.line.remove(ticket.id) {
-                let is_too_new = has_peers && waiter.joined.elapsed() < NEWS_TAKES;
-                if waiter.verdict != Verdict::Admit && !(verdict == Verdict::Admit && is_too_new) {
-                    waiter.verdict = verdict;
+                let is_too_new = waiter.joined.elapsed() < news_takes;
+                match &verdict {
+                    _ if waiter.verdict.admits() => {}
+                    Verdict::Admit(barred) => {
+                        if waiter.chosen.is_none() {
+                            waiter.barred = barred.clone();
+                        }
+                        // A start that wants more headroom might not fit after this one.
+                        let yields = !ticket.is_for_running_trial() && ticket.headroom() < headroom;
+                        let since = waiter.chosen.get_or_insert_with(Instant::now);
+                        if since.elapsed() >= news_takes * (1 + u32::from(yields)) {
+                            waiter.verdict = verdict.clone();
+                        }
+                    }
+                    _ => (waiter.verdict, waiter.chosen) = (verdict.clone(), None),
                 }
-                waiter.ticket.has_turn |= verdict == Verdict::Gather && !is_too_new;
-                // Its team's limit has been lowered, and its turn must not outlast that wait.
-                waiter.ticket.has_turn &= verdict != Verdict::Wait(Obstacle::Quota);
+                match verdict {
+                    Verdict::Gather if !is_too_new => waiter.ticket.stage = Stage::HasTurn,
+                    // No room gathers during these waits, so a turn must not outlast them.
+                    Verdict::Wait(Obstacle::Quota | Obstacle::Headroom) => {
+                        waiter.ticket.stage = Stage::InLine;
+                    }
+                    _ => {}
+                }
+                is_pending &= !waiter.verdict.admits();
                 waiter.ahead = *ahead;
                 self.line.insert(waiter);
             }
-            *ahead += u64::from(verdict != Verdict::Admit);
+            headroom = headroom.max(if is_pending { ticket.headroom() } else { 0 });
+            *ahead += u64::from(!verdict.admits());
         }
     }
+}
+
+/// Counts the leases of shards whose ledgers cannot be asked.
+fn as_hosts_list(node: &Node, is_wanted: impl Fn(ShardId) -> bool) -> Counts {
+    let (mut counts, one) = (Counts::new(), Count::of(1, Role::Start));
+    for lease in node.hosts.listed_leases(is_wanted) {
+        places::change(&mut counts, lease.session.family.namespace(), one, u64::saturating_add);
+    }
+    counts
 }

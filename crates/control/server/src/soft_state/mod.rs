@@ -11,7 +11,9 @@ mod waiting_forks;
 mod workers;
 
 pub use holders::Holders;
-pub use hosts::{ANY_HOST, Demand, GRANT_IN_TRANSIT, Granted, Hosts, Need, Wanted};
+pub use hosts::{
+    ANY_HOST, Demand, GRANT_IN_TRANSIT, Granted, HostRoom, HostSet, Hosts, Need, Survey, Wanted,
+};
 pub use in_flight::{InFlightCalls, InFlightKey};
 pub use merge_reads::MergeReads;
 pub use mounts::Mounts;

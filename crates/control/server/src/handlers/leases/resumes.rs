@@ -3,49 +3,75 @@
 use std::sync::Arc;
 
 use forklog_core::limits::FORK_COUNT_MAX;
-use forklog_core::{Error, Result};
+use forklog_core::{Error, Result, SessionId};
 use forklog_ledger::endings::{self, Cause};
 use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_ledger::leases::{self, Terms};
 use forklog_ledger::{history, sessions};
 use forklog_log::Txn;
 use forklog_protocol::Attempt;
-use forklog_protocol::api::{Resume, Resumed, Spawn, Spawned};
+use forklog_protocol::api::{Resume, Resumed, Spawn, Spawned, Wait};
 
 use super::mounting::{Plan, Request};
+use crate::handlers::attempts::unless_key_refused;
 use crate::handlers::limits;
-use crate::sharing::Applicant;
+use crate::handlers::sessions::forks::Inheritance;
 use crate::soft_state::Wanted;
 use crate::{Routes, ShardLeader};
 
 pub fn register(routes: &mut Routes) {
-    routes.on_keyed(|it: &Resume| Scope::Session(it.session), |it| &it.key, resume);
-    routes.on_keyed(|it: &Spawn| Scope::Session(it.from.session), |it| &it.key, spawn);
+    routes.on_attempt(
+        |it: &Resume| Scope::Session(it.session),
+        |leader, mut call, attempt| async move {
+            let (wait, session) = (call.wait.take(), call.session);
+            let key = IdempotencyKey::new(Scope::Session(session), &call.key, &call)?;
+            let answer = Box::pin(resume(&leader, call, key, wait, attempt));
+            unless_refused(&leader, session, key, attempt, answer).await
+        },
+    );
+    routes.on_attempt(
+        |it: &Spawn| Scope::Session(it.from.session),
+        |leader, mut call, attempt| async move {
+            let (wait, parent) = (call.wait.take(), call.from.session);
+            let key = IdempotencyKey::new(Scope::Session(parent), &call.key, &call)?;
+            let answer = Box::pin(spawn(&leader, call, key, wait, attempt));
+            unless_refused(&leader, parent, key, attempt, answer).await
+        },
+    );
 }
 
-async fn resume(leader: Arc<ShardLeader>, mut call: Resume, attempt: Attempt) -> Result<Resumed> {
-    let wait = call.wait.take();
+/// The copies of one call differ in their `wait`, so `call_key` must have been made without it.
+async fn unless_refused<T>(
+    leader: &ShardLeader,
+    session: SessionId,
+    call_key: IdempotencyKey,
+    attempt: Attempt,
+    answer: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let answer = unless_key_refused(leader, call_key, attempt, answer).await;
+    if answer.as_ref().is_err_and(Error::is_final) {
+        leader.leave_queue(session, call_key.key);
+    }
+    answer
+}
+
+async fn resume(
+    leader: &Arc<ShardLeader>,
+    call: Resume,
+    call_key: IdempotencyKey,
+    wait: Option<Wait>,
+    attempt: Attempt,
+) -> Result<Resumed> {
     limits::check_ttl(call.ttl_ms)?;
-    let call_key = IdempotencyKey::new(Scope::Session(call.session), &call.key, &call)?;
     let wanted = match (&call.host, &call.machine) {
         (Some(host), _) => Wanted::hosts(std::slice::from_ref(host)),
         (None, Some(machine)) => Wanted::Machine(machine),
         (None, None) => Wanted::Anywhere,
     };
     let terms = Terms { ttl_ms: call.ttl_ms, owner: call.owner };
-    let request = Request::new(&leader, call_key, attempt, wanted, terms, call.fsync).await;
+    let mut request = Request::new(leader, call_key, attempt, wanted, terms, call.fsync).await;
     let _flight = leader.in_flight.enter(&call_key).await?;
-    let (session, limits) = (call.session, &Default::default());
-    let applicant = Applicant {
-        call_key: &call_key,
-        session,
-        count: 1,
-        replaces: Some(session),
-        wanted,
-        limits,
-        wait,
-    };
-    let admission = leader.admit(applicant).await?;
+    let admission = Box::pin(request.admit(call.session, None, wait)).await?;
     let _admitted = leader.node.mounts.admit(1).await?;
 
     let mut txn = leader.begin_on(call.session).await?;
@@ -53,13 +79,12 @@ async fn resume(leader: Arc<ShardLeader>, mut call: Resume, attempt: Attempt) ->
         Some(repeat) => repeat,
         None => acquire(&request, &mut txn, &call).await,
     };
-    let (_, mut mounts) = request.carry_out(txn, admission.conclude(plan)).await?;
+    let (_, mut mounts) = request.carry_out(txn, plan, admission).await?;
     Ok(mounts.remove(0))
 }
 
 async fn acquire(request: &Request<'_>, txn: &mut Txn, call: &Resume) -> Result<Plan> {
     let session = sessions::get(txn, call.session).await?;
-    request.check_owner(txn, session.id).await?;
     if !call.takeover {
         request
             .leader
@@ -72,33 +97,32 @@ async fn acquire(request: &Request<'_>, txn: &mut Txn, call: &Resume) -> Result<
     request.acquire(txn, session.at_head(), vec![session]).await
 }
 
-async fn spawn(leader: Arc<ShardLeader>, mut call: Spawn, attempt: Attempt) -> Result<Spawned> {
-    let wait = call.wait.take();
+async fn spawn(
+    leader: &Arc<ShardLeader>,
+    call: Spawn,
+    call_key: IdempotencyKey,
+    wait: Option<Wait>,
+    attempt: Attempt,
+) -> Result<Spawned> {
     limits::check_fork(call.count, &call.labels)?;
     limits::check_ttl(call.ttl_ms)?;
     if call.hosts.len() > FORK_COUNT_MAX as usize {
         return Err(Error::invalid(format!("a spawn names at most {FORK_COUNT_MAX} hosts")));
     }
     let parent = call.from.session;
-    let call_key = IdempotencyKey::new(Scope::Session(parent), &call.key, &call)?;
     let wanted = Wanted::hosts(&call.hosts);
     let owner = call.owner.or(leases::terms(&leader.shard, parent).await?.owner);
     let terms = Terms { ttl_ms: call.ttl_ms, owner };
-    let mut request = Request::new(&leader, call_key, attempt, wanted, terms, call.fsync).await;
+    let mut request = Request::new(leader, call_key, attempt, wanted, terms, call.fsync).await;
     let _flight = leader.in_flight.enter(&call_key).await?;
     // The parent may have been resumed with another since the first copy.
     request.recall_owner().await?;
-    let (count, limits) = (call.count, &call.limits);
-    let applicant = Applicant {
-        call_key: &call_key,
-        session: parent,
-        count,
-        replaces: None,
-        wanted,
-        limits,
-        wait,
-    };
-    let admission = leader.admit(applicant).await?;
+    let Spawn { from, count, labels, limits, startup, .. } = &call;
+    // A mistake must not wait its turn.
+    if !call_key.is_used(&leader.shard).await? {
+        Inheritance::of(&leader.shard.view(), *from, *count, labels, limits, startup).await?;
+    }
+    let admission = Box::pin(request.admit(parent, Some((*count, limits)), wait)).await?;
     let servers = leader.node.cluster.roster().members.len();
     let awaited = matches!(wanted, Wanted::Anywhere)
         .then(|| leader.node.hosts.await_sessions(call.count as usize, servers));
@@ -114,14 +138,13 @@ async fn spawn(leader: Arc<ShardLeader>, mut call: Spawn, attempt: Attempt) -> R
         // Read into the cache now, since the fork takes the whole family's lock.
         let at = sessions::get(&txn, parent).await?.resolve(call.from.when)?;
         history::snapshot(&txn, at).await?;
-        request.check_owner(&txn, parent).await?;
         let (from, children) = leader
             .fork(&mut txn, call.from, call.count, &call.labels, &call.limits, &call.startup)
             .await?;
         request.acquire(&mut txn, from, children).await
     }
     .await;
-    match request.carry_out(txn, admission.conclude(plan)).await {
+    match request.carry_out(txn, plan, admission).await {
         Ok((position, children)) => {
             Ok(Spawned { parent, position, children, owner: request.owner() })
         }

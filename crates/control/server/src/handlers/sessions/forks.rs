@@ -30,6 +30,35 @@ struct ForkResult {
     first: u64,
 }
 
+/// What the children of a valid fork start with.
+pub(crate) struct Inheritance {
+    parent: Session,
+    from: Point,
+    labels: Labels,
+    changes: Limits,
+    startup: Startup,
+}
+
+impl Inheritance {
+    pub(crate) async fn of(
+        reader: &impl Reader,
+        from: At,
+        count: u32,
+        labels: &Labels,
+        changes: &Limits,
+        startup: &Startup,
+    ) -> Result<Self> {
+        let parent = sessions::get(reader, from.session).await?;
+        let from = parent.resolve(from.when)?;
+        let labels = Labels::from_iter(parent.labels.clone().into_iter().chain(labels.clone()));
+        limits::check_fork(count, &labels)?;
+        let changes = super::defaults::as_stored(changes)?;
+        let inherited = forklog_ledger::startup::of(reader, parent.id).await?;
+        let startup = super::startup::derive(inherited, startup, count)?;
+        Ok(Self { parent, from, labels, changes, startup })
+    }
+}
+
 async fn fork(leader: Arc<ShardLeader>, call: Fork) -> Result<Forked> {
     limits::check_fork(call.count, &call.labels)?;
     let parent = call.from.session;
@@ -119,13 +148,9 @@ impl ShardLeader {
         changes: &Limits,
         startup: &Startup,
     ) -> Result<(Point, Vec<Session>)> {
-        let mut parent = sessions::get(txn, from.session).await?;
-        let (from, now) = (parent.resolve(from.when)?, self.node.env.now());
-        let labels = Labels::from_iter(parent.labels.clone().into_iter().chain(labels.clone()));
-        limits::check_fork(count, &labels)?;
-        let changes = super::defaults::as_stored(changes)?;
-        let inherited = forklog_ledger::startup::of(txn, parent.id).await?;
-        let startup = super::startup::derive(inherited, startup, count)?;
+        let Inheritance { mut parent, from, labels, changes, startup } =
+            Inheritance::of(txn, from, count, labels, changes, startup).await?;
+        let now = self.node.env.now();
         let children = sessions::fork(txn, &mut parent, from, count, &labels, now).await?;
         let asked = changes.or(&forklog_ledger::limits::of(txn, parent.id).await?.asked);
         let ids = Vec::from_iter(children.iter().map(|child| child.id));

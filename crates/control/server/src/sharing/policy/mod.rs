@@ -6,18 +6,24 @@
 //! its team's limit, and the cluster. One that does not fit closes that scope to the calls behind it,
 //! so that room gathers for it however large it is.
 //!
-//! A *trial* is a family that has a lease. If trials filled a scope and then all forked, each would
-//! wait for the others for ever. So a scope takes fewer trials than it has places, and is left open to
-//! running trials whenever closing it could keep them from finishing.
+//! If the leases that start trials filled a scope, and all then forked, each would wait for the others
+//! for ever. So starts leave some places, and those are never closed to running trials. A call holds
+//! back only what it can use: one that waits for some hosts closes only those `pools`, and one that
+//! waits for its own headroom stops only its own team's starts.
 
+mod pools;
 #[cfg(test)]
 mod tests;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
 
 use forklog_core::{Namespace, SessionId};
+use forklog_ledger::places::Role;
+pub use pools::{PoolId, Pools};
 use serde::{Deserialize, Serialize};
+
+use crate::soft_state::HostSet;
 
 /// A call that wants leases.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,10 +33,22 @@ pub struct Ticket {
     pub namespace: Namespace,
     pub count: u64,
     pub purpose: Purpose,
+    pub role: Role,
+    /// A caller that does not wait can take part in no deadlock.
+    pub can_wait: bool,
     /// It is `None` if any host will do.
-    pub pool: Option<Pool>,
-    /// Room has begun to gather for it, so it stays first although the teams' shares change.
-    pub has_turn: bool,
+    pub pool: Option<PoolId>,
+    pub stage: Stage,
+}
+
+/// A call at a later stage comes first, although the teams' shares change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stage {
+    InLine,
+    /// Room has begun to gather for it.
+    HasTurn,
+    /// Its server is about to let it in, and has said so in case another has chosen otherwise.
+    Chosen,
 }
 
 pub type TicketId = u128;
@@ -43,20 +61,12 @@ pub enum Purpose {
     Continue { parent: Option<SessionId> },
     /// It starts a trial, and leaves at least `headroom` places for what trials need later.
     Start { headroom: u64 },
-    /// It starts a trial, for a caller that does not wait and so can take part in no deadlock.
-    StartNow,
 }
 
-/// Some of the hosts, which alone can take a call.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pool {
-    pub id: u64,
-    pub room: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
-    Admit,
+    /// It may go to any but these hosts.
+    Admit(HostSet),
     /// The free places are being kept for it.
     Gather,
     Wait(Obstacle),
@@ -68,6 +78,8 @@ pub enum Verdict {
 pub enum Obstacle {
     Quota,
     Cluster,
+    /// The cluster has room for the call, but not for the headroom that it names.
+    Headroom,
     Hosts,
 }
 
@@ -76,7 +88,8 @@ pub enum Obstacle {
 pub struct Scope {
     size: u64,
     used: u64,
-    trials: u64,
+    /// Those of `used` that were granted to starts.
+    starts: u64,
     /// The places of the parents of waiting forks, which no waiting will free.
     parents: u64,
     gate: Gate,
@@ -88,6 +101,8 @@ pub struct Scope {
 enum Gate {
     Open,
     RunningTrialsOnly,
+    WaitingTrialsOnly,
+    /// Only [`Scope::lets_pass`] opens it.
     Closed,
 }
 
@@ -109,8 +124,10 @@ pub struct Margin {
 pub struct Room {
     cluster: Scope,
     teams: BTreeMap<Namespace, Team>,
-    /// The room that is left in each pool, or `None` once a call waits for it.
-    pools: BTreeMap<u64, Option<u64>>,
+    pub pools: Pools,
+    has_wide_start: bool,
+    /// The teams whose next start waits for its headroom.
+    held_back: BTreeSet<Namespace>,
 }
 
 /// How many of `size` places are kept for running trials. It is enough for a usual fork of 16,
@@ -120,15 +137,29 @@ pub fn kept(size: u64) -> u64 {
 }
 
 /// Where a ticket stands in its team's line.
-pub type Rank = (Reverse<bool>, Reverse<bool>, u64, TicketId);
+pub type Rank = (Reverse<Stage>, Reverse<bool>, u64, TicketId);
+
+impl Verdict {
+    pub fn admits(&self) -> bool {
+        matches!(self, Self::Admit(_))
+    }
+}
 
 impl Ticket {
     pub fn rank(&self) -> Rank {
-        (Reverse(self.has_turn), Reverse(self.is_for_running_trial()), self.since_ms, self.id)
+        (Reverse(self.stage), Reverse(self.is_for_running_trial()), self.since_ms, self.id)
     }
 
     pub fn is_for_running_trial(&self) -> bool {
         matches!(self.purpose, Purpose::Move | Purpose::Continue { .. })
+    }
+
+    fn is_waiting_trial(&self) -> bool {
+        self.can_wait && self.is_for_running_trial()
+    }
+
+    pub fn headroom(&self) -> u64 {
+        if let Purpose::Start { headroom } = self.purpose { headroom } else { 0 }
     }
 
     fn parent(&self) -> Option<SessionId> {
@@ -140,47 +171,63 @@ impl Scope {
     /// It is so large that it never fills, and so small that no sum overflows.
     const UNLIMITED: u64 = 1 << 60;
 
-    pub fn new(size: Option<u64>, used: u64, trials: u64, is_stalled: bool) -> Self {
+    pub fn new(size: Option<u64>, used: u64, starts: u64, is_stalled: bool) -> Self {
         let size = size.unwrap_or(Self::UNLIMITED);
-        Self { size, used, trials, parents: 0, gate: Gate::Open, is_stalled }
+        Self { size, used, starts, parents: 0, gate: Gate::Open, is_stalled }
     }
 
     fn is_open_to(&self, ticket: &Ticket) -> bool {
-        self.gate == Gate::Open
-            || self.gate == Gate::RunningTrialsOnly && ticket.is_for_running_trial()
+        match self.gate {
+            Gate::Open => true,
+            Gate::RunningTrialsOnly => ticket.is_for_running_trial(),
+            Gate::WaitingTrialsOnly => ticket.is_waiting_trial(),
+            Gate::Closed => self.lets_pass(ticket),
+        }
     }
 
-    fn lacks_places_for(&self, ticket: &Ticket) -> bool {
-        self.used + ticket.count > self.size
+    /// Whether it may have places that gather for another call, which may be waiting for its trial.
+    fn lets_pass(&self, ticket: &Ticket) -> bool {
+        let is_kept_for = self.used.saturating_sub(self.starts) + ticket.count <= kept(self.size);
+        ticket.is_waiting_trial() && (is_kept_for || self.is_stalled)
     }
 
-    fn fits(&self, ticket: &Ticket, margin: u64) -> bool {
-        let leaves_headroom = match ticket.purpose {
-            Purpose::Start { headroom } => {
-                let trials_max = self.size.saturating_sub(kept(self.size).max(headroom)).max(1);
-                self.trials + margin < trials_max
-            }
-            _ => true,
-        };
-        self.is_open_to(ticket) && self.used + ticket.count + margin <= self.size && leaves_headroom
+    /// Whether the starts would still leave the kept places, and `headroom`. A lone one need not.
+    fn leaves(&self, headroom: u64, ticket: &Ticket, margin: u64) -> bool {
+        let others = self.starts + margin;
+        ticket.is_for_running_trial()
+            || !ticket.can_wait
+            || others == 0
+            || others + ticket.count + kept(self.size).max(headroom) <= self.size
+    }
+
+    fn has_places_for(&self, ticket: &Ticket, taken: u64) -> bool {
+        self.used + taken + ticket.count <= self.size
     }
 
     fn take(&mut self, ticket: &Ticket) {
         self.used += ticket.count;
-        self.trials += u64::from(!ticket.is_for_running_trial());
+        self.starts += if ticket.role == Role::Continuation { 0 } else { ticket.count };
     }
 
-    /// Keeps later calls from passing one that does not fit. Says whether that leaves places idle.
-    fn hold_for(&mut self, ticket: &Ticket) -> bool {
+    /// Keeps later calls from passing one that does not fit, beside `idle` places that are another's.
+    /// Says whether room has begun to gather for it.
+    fn hold_for(&mut self, ticket: &Ticket, headroom: u64, idle: u64) -> bool {
         // A call that is too large for the hosts that are up must not stop everyone until more are.
-        if !self.is_open_to(ticket) || ticket.count > self.size {
+        let is_too_large = ticket.count + u64::from(ticket.parent().is_some()) > self.size;
+        if is_too_large || self.gate == Gate::Closed || !self.is_open_to(ticket) {
             return false;
         }
-        let will_gather = self.lacks_places_for(ticket)
-            && self.parents + ticket.count <= self.size
-            && !self.is_stalled;
-        self.gate = if will_gather { Gate::Closed } else { Gate::RunningTrialsOnly };
-        self.lacks_places_for(ticket) && self.used < self.size
+        let awaits_trials = !self.leaves(headroom, ticket, 0);
+        self.gate = self.gate.max(match self.has_places_for(ticket, idle) {
+            true => Gate::RunningTrialsOnly,
+            // Free places are of no use to it until some trials have finished.
+            _ if awaits_trials || self.parents + ticket.count > self.size => {
+                Gate::WaitingTrialsOnly
+            }
+            false => Gate::Closed,
+        });
+        let is_any_free = self.used + idle < self.size;
+        is_any_free && (!awaits_trials || self.starts + kept(self.size) < self.size)
     }
 
     /// The youngest of `forks` that must fail, if none fits beside the parents of them all.
@@ -213,14 +260,24 @@ impl Default for Team {
 }
 
 impl Room {
-    pub fn new(cluster: Scope, teams: BTreeMap<Namespace, Team>) -> Self {
-        Self { cluster, teams, pools: BTreeMap::new() }
+    pub fn new(cluster: Scope, teams: BTreeMap<Namespace, Team>, has_wide_start: bool) -> Self {
+        let (pools, held_back) = Default::default();
+        Self { cluster, teams, pools, has_wide_start, held_back }
     }
 
     /// Judges every waiting call, and gives them in the order in which it did.
     pub fn serve(&mut self, mut tickets: Vec<Ticket>) -> Vec<(Ticket, Verdict)> {
         let doomed = self.note_forks(&tickets);
         let mut lines = BTreeMap::<Namespace, Vec<Ticket>>::new();
+        // A stage puts a call ahead of other teams, and never ahead of an older one like itself.
+        tickets.sort_unstable_by_key(|it| Reverse((it.since_ms, it.id)));
+        let mut stages = HashMap::new();
+        for ticket in &mut tickets {
+            let kind = (ticket.namespace, std::mem::discriminant(&ticket.purpose));
+            let latest = stages.entry(kind).or_insert(ticket.stage);
+            ticket.stage = ticket.stage.max(*latest);
+            *latest = ticket.stage;
+        }
         tickets.sort_unstable_by_key(|it| Reverse(it.rank()));
         for ticket in tickets {
             lines.entry(ticket.namespace).or_default().push(ticket);
@@ -240,31 +297,66 @@ impl Room {
         verdicts
     }
 
-    /// Lets in a call that has not waited, if it fits behind all those that have.
-    pub fn admit(&mut self, ticket: &Ticket, margin: Margin) -> Result<(), Obstacle> {
+    /// Lets in a call if it fits behind all that have been judged. Gives the hosts that it must avoid.
+    pub fn admit(&mut self, ticket: &Ticket, margin: Margin) -> Result<HostSet, Obstacle> {
         self.check_quota(ticket, margin)?;
-        if !self.cluster.fits(ticket, margin.cluster) {
-            return Err(Obstacle::Cluster);
-        }
-        if let Some(Pool { id, room }) = ticket.pool {
-            let left = self.pools.entry(id).or_insert(Some(room));
-            *left = Some(left.and_then(|it| it.checked_sub(ticket.count)).ok_or(Obstacle::Hosts)?);
+        // The cluster's counts say nothing of whether the trials on a few hosts are stuck.
+        let may_pass =
+            self.cluster.lets_pass(ticket) || ticket.is_waiting_trial() && ticket.pool.is_some();
+        let barred = match self.check_room(ticket, margin.cluster, false) {
+            Ok(()) => self.pools.barred.clone(),
+            Err(obstacle) if !may_pass => return Err(obstacle),
+            Err(_) => self.check_room(ticket, margin.cluster, true).map(|()| HostSet::default())?,
+        };
+        if let Some(pool) = ticket.pool {
+            self.pools.take(pool, ticket.count);
         }
         self.take(ticket);
-        Ok(())
+        Ok(barred)
     }
 
     /// As [`Self::admit`], but leaves it to placement to find out whether the hosts have room.
-    pub fn admit_by_quota(&mut self, ticket: &Ticket, margin: Margin) -> Result<(), Obstacle> {
-        self.check_quota(ticket, margin).map(|()| self.take(ticket))
+    pub fn admit_by_quota(&mut self, ticket: &Ticket, margin: Margin) -> Result<HostSet, Obstacle> {
+        self.check_quota(ticket, margin)?;
+        self.take(ticket);
+        Ok(HostSet::default())
     }
 
     fn check_quota(&mut self, ticket: &Ticket, margin: Margin) -> Result<(), Obstacle> {
-        let fits = ticket.purpose == Purpose::Move || self.team(ticket).fits(ticket, margin.team);
-        if fits { Ok(()) } else { Err(Obstacle::Quota) }
+        let team = self.team(ticket);
+        let fits = team.is_open_to(ticket)
+            && team.has_places_for(ticket, margin.team)
+            && team.leaves(ticket.headroom(), ticket, margin.team);
+        if fits || ticket.purpose == Purpose::Move { Ok(()) } else { Err(Obstacle::Quota) }
+    }
+
+    /// A call that `passes` may also have the places of hosts that others wait for.
+    fn check_room(&mut self, ticket: &Ticket, margin: u64, passes: bool) -> Result<(), Obstacle> {
+        let (cluster, idle) = (self.cluster, if passes { 0 } else { self.pools.idle });
+        let sum = ticket.pool.map(|pool| self.pools.sum(pool));
+        // Other teams do not leave it its headroom, so it could wait for ever. Their trials need only
+        // the kept places to finish, and room then gathers for its forks.
+        let is_lone = self.team(ticket).starts + margin == 0 && !self.has_wide_start;
+        if !ticket.is_for_running_trial() && self.held_back.contains(&ticket.namespace) {
+            Err(Obstacle::Headroom)
+        } else if sum
+            .is_some_and(|it| ticket.count > if passes { it.free } else { it.free_unbarred })
+        {
+            Err(Obstacle::Hosts)
+        } else if !cluster.is_open_to(ticket)
+            || !cluster.has_places_for(ticket, margin + idle)
+            || !cluster.leaves(0, ticket, margin)
+        {
+            Err(Obstacle::Cluster)
+        } else if !is_lone && !cluster.leaves(ticket.headroom(), ticket, margin) {
+            Err(Obstacle::Headroom)
+        } else {
+            Ok(())
+        }
     }
 
     fn take(&mut self, ticket: &Ticket) {
+        self.has_wide_start |= ticket.role == Role::WideStart;
         self.cluster.take(ticket);
         if ticket.purpose != Purpose::Move {
             self.team(ticket).take(ticket);
@@ -280,21 +372,29 @@ impl Room {
         let first = line.last()?;
         let team = self.teams.get(&first.namespace).copied().unwrap_or_default();
         let share = (team.scope.used << 20) / u64::from(team.weight.max(1));
-        Some(Reverse(((Reverse(first.has_turn), share, first.rank()), first.namespace)))
+        // Servers may see different shares, and must all put the chosen calls in one order.
+        let share = if first.stage == Stage::Chosen { 0 } else { share };
+        Some(Reverse(((Reverse(first.stage), share, first.rank()), first.namespace)))
     }
 
     fn judge(&mut self, ticket: &Ticket) -> Verdict {
-        let Err(obstacle) = self.admit(ticket, Margin::default()) else { return Verdict::Admit };
-        match (obstacle, ticket.pool) {
-            (Obstacle::Quota, _) => _ = self.team(ticket).hold_for(ticket),
-            (Obstacle::Cluster, _) if self.cluster.hold_for(ticket) => return Verdict::Gather,
-            // Calls that take any host would otherwise take each place of the pool as it is freed.
-            (Obstacle::Hosts, Some(pool)) if self.pools.insert(pool.id, None) != Some(None) => {
-                self.cluster.used += ticket.count;
+        let obstacle = match self.admit(ticket, Margin::default()) {
+            Ok(barred) => return Verdict::Admit(barred),
+            Err(obstacle) => obstacle,
+        };
+        let gathers = match obstacle {
+            Obstacle::Cluster => self.cluster.hold_for(ticket, 0, self.pools.idle),
+            Obstacle::Hosts => ticket.pool.is_some_and(|it| self.pools.hold(it, ticket.count)),
+            Obstacle::Quota => {
+                self.team(ticket).hold_for(ticket, ticket.headroom(), 0);
+                false
             }
-            _ => {}
-        }
-        Verdict::Wait(obstacle)
+            Obstacle::Headroom => {
+                self.held_back.insert(ticket.namespace);
+                false
+            }
+        };
+        if gathers { Verdict::Gather } else { Verdict::Wait(obstacle) }
     }
 
     /// Counts the parents of the waiting forks in each scope, and gives the forks that must fail.

@@ -2,10 +2,10 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::limits::HEARTBEAT_INTERVAL;
-use forklog_core::{LeaseId, Result, ShardId};
+use forklog_core::{Error, LeaseId, ShardId};
 use forklog_ledger::keys::Digest;
 use forklog_protocol::Wire;
 use forklog_protocol::api::{HostCondition, HostLoad, HostSummary};
@@ -17,15 +17,28 @@ use super::{Demand, Host, Hosts, State, Wanted};
 const SURVEY_LASTS: Duration = Duration::from_millis(200);
 const LISTED_MAX: usize = 100;
 
+/// Some hosts, by the hashes of their names.
+pub type HostSet = Arc<BTreeSet<u64>>;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HostRoom {
+    /// How many sessions it would take if it were idle.
+    pub places: u64,
+    pub free: u64,
+}
+
 /// The hosts that could take a call.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Survey {
     /// It is the same for the same hosts, on every server.
     pub id: u64,
+    pub hosts: HostSet,
     pub is_whole_cluster: bool,
-    pub room: u64,
     /// Their capacity if all were up. It is `None` while some may not have been heard yet.
     pub capacity_max: Option<u64>,
+    pub cluster_capacity: u64,
+    /// What placement would say, if none of them is up.
+    pub refusal: Option<Error>,
 }
 
 #[derive(Default)]
@@ -61,8 +74,14 @@ impl Hosts {
         self.state.lock().by_name.values().map(Host::places).sum()
     }
 
-    /// It fails as placement would if no host that is up could take the session, even when idle.
-    pub fn survey(&self, wanted: Wanted<'_>, demand: &Demand) -> Result<Survey> {
+    /// The room of each host that is up and not draining, by the hash of its name.
+    pub fn rooms(&self) -> BTreeMap<u64, HostRoom> {
+        let state = self.state.lock();
+        let open = state.by_name.values().filter(|host| host.is_live() && !host.beat.draining);
+        open.map(|it| (it.hash, HostRoom { places: it.places(), free: it.room() as u64 })).collect()
+    }
+
+    pub fn survey(&self, wanted: Wanted<'_>, demand: &Demand) -> Survey {
         let place = match wanted {
             Wanted::Anywhere => (None, &[][..]),
             Wanted::Machine(machine) => (Some(machine), &[][..]),
@@ -74,19 +93,21 @@ impl Hosts {
             state.surveys = Surveys { by_need: BTreeMap::new(), since: Some(Instant::now()) };
         }
         if let Some(survey) = state.surveys.by_need.get(&need) {
-            return Ok(*survey);
+            return survey.clone();
         }
-        let survey = state.survey(wanted, demand)?;
-        state.surveys.by_need.insert(need, survey);
-        Ok(survey)
+        let survey = state.survey(wanted, demand);
+        // A host that has just joined must not be refused from memory.
+        if survey.refusal.is_none() {
+            state.surveys.by_need.insert(need, survey.clone());
+        }
+        survey
     }
 
-    /// The leases of `shard` that were last listed by a host whose heartbeat is overdue.
-    pub fn leases_of_silent_hosts(&self, shard: ShardId) -> Vec<LeaseId> {
+    /// The leases of some shards that hosts listed in their last heartbeats.
+    pub fn listed_leases(&self, is_wanted: impl Fn(ShardId) -> bool) -> Vec<LeaseId> {
         let state = self.state.lock();
-        let is_silent = |host: &&Host| host.heard.elapsed() > HEARTBEAT_INTERVAL * 3 / 2;
-        let leases = state.by_name.values().filter(is_silent).flat_map(|host| &host.beat.leases);
-        leases.filter(|lease| lease.session.shard() == shard).copied().collect()
+        let leases = state.by_name.values().flat_map(|host| &host.beat.leases);
+        leases.filter(|lease| is_wanted(lease.session.shard())).copied().collect()
     }
 
     pub fn summary(&self) -> HostSummary {
@@ -110,7 +131,7 @@ impl Hosts {
 }
 
 impl State {
-    fn survey(&self, wanted: Wanted<'_>, demand: &Demand) -> Result<Survey> {
+    fn survey(&self, wanted: Wanted<'_>, demand: &Demand) -> Survey {
         let names = match wanted {
             Wanted::Named(names) => BTreeSet::from_iter(names),
             _ => BTreeSet::new(),
@@ -120,21 +141,19 @@ impl State {
             Wanted::Machine(machine) => host.beat.machine == machine,
             Wanted::Named(_) => names.contains(&host.beat.host.name),
         };
-        let mut survey = Survey { id: 0, is_whole_cluster: true, room: 0, capacity_max: None };
-        let (mut capacity, mut is_any_up) = (0, false);
-        for host in self.by_name.values() {
-            if is_wanted(host) && self.satisfies(host, wanted, demand) {
-                survey.id = survey.id.wrapping_add(host.hash);
-                survey.room += if host.takes_sessions() { host.room() as u64 } else { 0 };
-                capacity += u64::from(host.beat.capacity);
-                is_any_up |= host.is_live();
-            } else if host.is_live() {
-                survey.is_whole_cluster = false;
-            }
-        }
-        match is_any_up {
-            true => Ok(Survey { capacity_max: self.has_heard_all().then_some(capacity), ..survey }),
-            false => Err(self.refusal(wanted, demand)),
+        let (able, others): (Vec<_>, Vec<_>) = self
+            .by_name
+            .values()
+            .partition(|it| is_wanted(it) && self.satisfies(it, wanted, demand));
+        let is_any_up = able.iter().any(|host| host.is_live());
+        let capacity = able.iter().map(|host| u64::from(host.beat.capacity)).sum();
+        Survey {
+            id: able.iter().fold(0, |id, host| id.wrapping_add(host.hash)),
+            hosts: Arc::new(able.iter().map(|host| host.hash).collect()),
+            is_whole_cluster: is_any_up && !others.iter().any(|host| host.is_live()),
+            capacity_max: (self.has_heard_all() && !able.is_empty()).then_some(capacity),
+            cluster_capacity: self.by_name.values().map(Host::places).sum(),
+            refusal: (!is_any_up).then(|| self.refusal(wanted, demand)),
         }
     }
 }

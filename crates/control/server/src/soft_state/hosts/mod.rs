@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use capacity::{HostRoom, HostSet, Survey};
 use cells::Cell;
 use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
 use forklog_core::{Error, Result};
@@ -153,6 +154,10 @@ impl Hosts {
 
     pub fn has_other_run(&self, host: &HostRun) -> bool {
         self.state.lock().by_name.get(host.name.as_str()).is_some_and(|it| it.beat.host != *host)
+    }
+
+    pub fn has_heard_all(&self) -> bool {
+        self.state.lock().has_heard_all()
     }
 
     pub fn has_address(&self, address: &Address) -> bool {

@@ -61,11 +61,7 @@ impl Host {
 impl State {
     /// The refusal of a session that none of the wanted hosts could take, even if it were idle.
     pub(super) fn unsatisfied(&self, wanted: Wanted<'_>, demand: &Demand) -> Option<Error> {
-        let hosts = Vec::from_iter(self.by_name.values().filter(|host| match wanted {
-            Wanted::Anywhere => true,
-            Wanted::Machine(machine) => host.beat.machine == machine,
-            Wanted::Named(names) => names.contains(&host.beat.host.name),
-        }));
+        let hosts = Vec::from_iter(self.by_name.values().filter(|host| host.is_among(wanted)));
         if hosts.is_empty() || hosts.iter().any(|host| self.satisfies(host, wanted, demand)) {
             return None;
         }

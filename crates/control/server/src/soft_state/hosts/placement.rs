@@ -18,7 +18,7 @@ use forklog_protocol::node::{BaseHint, HostRun};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::{Demand, Host, Hosts, State};
+use super::{Demand, Host, HostSet, Hosts, State};
 
 /// The name that lets the cluster choose.
 pub const ANY_HOST: &str = "any";
@@ -56,6 +56,10 @@ pub struct Need<'a> {
     pub writer: Option<&'a Address>,
     /// Hosts that have just failed these sessions.
     pub except: &'a [HostRun],
+    /// Hosts whose free places are for calls that come before this one.
+    pub barred: Option<&'a HostSet>,
+    /// The host of the lease that the session leaves. It has a place for it even if it is full.
+    pub holder: Option<&'a HostRun>,
     pub demand: &'a Demand,
 }
 
@@ -129,6 +133,14 @@ impl Host {
         Some(Rank { tie_break: 0, ..rank }) <= other.rank
     }
 
+    pub(super) fn is_among(&self, wanted: Wanted<'_>) -> bool {
+        match wanted {
+            Wanted::Anywhere => true,
+            Wanted::Machine(machine) => self.beat.machine == machine,
+            Wanted::Named(names) => names.contains(&self.beat.host.name),
+        }
+    }
+
     pub(super) fn takes_sessions(&self) -> bool {
         self.is_live() && !self.beat.draining && self.room() > 0
     }
@@ -173,7 +185,9 @@ impl Hosts {
                 for (name, share) in shares {
                     state.change(&name, |host| host.grants.truncate(host.grants.len() - share));
                 }
-                return Err(state.refusal(need.wanted, need.demand));
+                let holder = need.holder.filter(|it| state.may_keep(it, need));
+                let refusal = || state.refusal(need.wanted, need.demand);
+                return holder.map(|it| vec![it.clone()]).ok_or_else(refusal);
             };
             let (name, share) = (host.name.clone(), shares.entry(host.name.clone()).or_default());
             let count = group.min(half.saturating_sub(*share).max(1));
@@ -270,7 +284,19 @@ impl State {
     fn is_usable(&self, host: &Host, need: Need<'_>) -> bool {
         host.takes_sessions()
             && !need.except.contains(&host.beat.host)
+            && need.barred.is_none_or(|barred| !barred.contains(&host.hash))
             && self.satisfies(host, need.wanted, need.demand)
+    }
+
+    fn may_keep(&self, holder: &HostRun, need: Need<'_>) -> bool {
+        self.by_name.get(holder.name.as_str()).is_some_and(|host| {
+            host.beat.host == *holder
+                && host.is_live()
+                && !host.beat.draining
+                && host.is_among(need.wanted)
+                && !need.except.contains(holder)
+                && self.satisfies(host, need.wanted, need.demand)
+        })
     }
 
     /// The host that wrote the data, unless it has a whole group more than the emptiest. A lone

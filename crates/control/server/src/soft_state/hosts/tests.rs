@@ -51,6 +51,8 @@ fn place_near(
 ) -> Result<BTreeMap<String, usize>> {
     let writer = writer.map(|name| Address(name.into()));
     let need = Need {
+        barred: None,
+        holder: None,
         wanted: Wanted::Anywhere,
         base,
         writer: writer.as_ref(),
@@ -165,6 +167,8 @@ async fn a_full_host_is_passed_over_and_a_refusal_takes_no_room() {
     assert!(place(&hosts, base(0), 7).unwrap_err().is_retryable());
     assert_eq!(sizes(place(&hosts, base(0), 6)), [1, 5]);
     let need = Need {
+        barred: None,
+        holder: None,
         wanted: Wanted::Named(&["a".into()]),
         base: base(0),
         writer: None,
@@ -243,7 +247,15 @@ async fn large_sessions_spread_by_memory_and_reserve_none() {
         with_memory("c", 60, 120, 0),
     ]);
     let demand = &Demand { asked_memory_mib: 100 << 10, ..Demand::default() };
-    let need = Need { wanted: Wanted::Anywhere, base: base(0), writer: None, except: &[], demand };
+    let need = Need {
+        barred: None,
+        holder: None,
+        wanted: Wanted::Anywhere,
+        base: base(0),
+        writer: None,
+        except: &[],
+        demand,
+    };
     let names = |count| {
         let chosen = hosts.choose(need, &Vec::from_iter(0..count)).unwrap();
         String::from_iter(chosen.into_iter().map(|host| host.name))

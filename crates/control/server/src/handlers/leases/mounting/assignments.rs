@@ -6,6 +6,7 @@ use forklog_ledger::leases::{Holder, Terms};
 use forklog_protocol::api::Resumed;
 use forklog_protocol::node::{Files, Grant, HostRun, Mount};
 
+use super::stranded::Stranded;
 use crate::Node;
 
 const CALL_TAIL_BYTES_MAX: usize = MESSAGE_BYTES_MAX / 4;
@@ -23,6 +24,10 @@ impl Assignment {
     pub fn new(lease: LeaseId, Holder { host, upload, acquired }: Holder, files: Files) -> Self {
         let grant = Grant { lease, upload, position: acquired, files };
         Self { host, grant, tries: 1, former_terms: None }
+    }
+
+    pub fn stranded(&self) -> Stranded {
+        (self.grant.lease, self.former_terms)
     }
 
     pub fn mounted(self, path: String) -> Resumed {

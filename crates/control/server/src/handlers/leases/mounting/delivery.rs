@@ -15,9 +15,11 @@ use tokio::time::timeout;
 
 use super::assignments::{Assignment, by_host, mount};
 use super::placement::{DisclosedTo, Moving, Place, Placement};
+use super::stranded::Stranded;
 use super::{Plan, Request, TRIES_MAX, failure_to_mount, session_of, withdraw};
 use crate::handlers::leases::liveness::revoke;
 use crate::handlers::sessions::startup;
+use crate::sharing::Admission;
 use crate::soft_state::Wanted;
 
 /// A late hint is of no use, and hints would otherwise pile up behind a slow link.
@@ -29,24 +31,46 @@ impl Request<'_> {
         &self,
         txn: Txn,
         plan: Result<Plan>,
+        mut admission: Admission<'_>,
     ) -> Result<(Position, Vec<Resumed>)> {
-        let Plan { mut placement, assignments, revoked, ended, moving } = match plan {
-            Ok(plan) => plan,
-            Err(refusal) => return finish(txn, Err(refusal)).await,
+        let outcome = match plan {
+            Ok(plan) => {
+                admission.note_placed();
+                self.deliver(txn, plan).await
+            }
+            Err(refusal) => finish(txn, Err(refusal)).await,
         };
+        admission.conclude(outcome)
+    }
+
+    async fn deliver(&self, txn: Txn, plan: Plan) -> Result<(Position, Vec<Resumed>)> {
+        let Plan { mut placement, assignments, revoked, ended, moving } = plan;
         let staged = txn.stage()?;
+        let all = Vec::from_iter(assignments.iter().map(Assignment::stranded));
+        let holders = &self.leader.holders;
+        let _delivery = holders.places.deliver(all.iter().map(|it| it.0.session).collect());
         let groups = by_host(assignments);
         for group in groups.iter().filter(|_| !self.leader.node.mounts.is_heavy()) {
             let mut files = group[0].grant.files.clone();
             files.snapshot.tail.clear();
             self.tell(&group[0].host.address, Prepare { files, mounts: group.len() as u32 });
         }
-        staged.durable().await.inspect_err(|_| self.strand(groups.iter().flatten()))?;
+        staged.durable().await.inspect_err(|_| self.strand(all))?;
         for (address, lease) in revoked {
             tokio::spawn(revoke(self.leader.clone(), lease, address));
         }
 
-        let mut mounts = match self.mount_all(&mut placement, groups, moving).await {
+        let mut offered = Vec::new();
+        let outcome = self.mount_all(&mut placement, groups, moving, &mut offered).await;
+        if outcome.is_err() && moving == Moving::Allowed {
+            self.give_back(offered.into_iter().map(|(lease, _)| lease).collect()).await;
+        } else {
+            // Only now do their terms begin, so none runs out while a sibling is being mounted.
+            offered
+                .into_iter()
+                .for_each(|((lease, _), is_mounted)| holders.offered(lease, is_mounted));
+        }
+        let mut mounts = match outcome {
             // The end of that lease is committed by now, so a repeat gives its siblings' mounts.
             Err(error) if error.kind == ErrorKind::Fenced && placement.places.len() > 1 => {
                 return Err(Error::unavailable(format!("a child's lease has just ended: {error}")));
@@ -55,28 +79,23 @@ impl Request<'_> {
         };
         mounts.extend(ended.into_iter().map(|it| Resumed::ended(it, placement.from.position)));
         mounts.sort_unstable_by_key(|mount| mount.session);
-        // Only a repeat can widen it.
-        let disclosed_to = placement.disclosed_to.with(self.attempt);
-        if std::mem::replace(&mut placement.disclosed_to, disclosed_to) != disclosed_to {
-            self.commit(self.leader.begin_on(placement.from.session).await?, &placement).await?;
-        }
         Ok((placement.from.position, mounts))
     }
 
+    /// Adds each lease that a host was sent to `offered`, with whether the host mounted it.
     async fn mount_all(
         &self,
         placement: &mut Placement,
         groups: Vec<Vec<Assignment>>,
         moving: Moving,
+        offered: &mut Vec<(Stranded, bool)>,
     ) -> Result<Vec<Resumed>> {
         let is_fixed = moving == Moving::Never || matches!(self.wanted, Wanted::Named([_]));
         let start = |group| mount(&self.leader.node, group, is_fixed);
         let mut calls: FuturesUnordered<_> = groups.into_iter().map(start).collect();
         let (mut mounts, mut failed, mut first_error) = (Vec::new(), Vec::new(), None);
         while let Some((group, answer)) = calls.next().await {
-            for assignment in &group {
-                self.leader.holders.offered(assignment.grant.lease, answer.is_ok());
-            }
+            offered.extend(group.iter().map(|it| (it.stranded(), answer.is_ok())));
             let cause = match answer {
                 Ok(paths) => {
                     self.start_containers(&group).await;
@@ -111,7 +130,13 @@ impl Request<'_> {
             };
             first_error.get_or_insert(error);
         }
-        first_error.map_or(Ok(mounts), Err)
+        first_error.map_or(Ok(()), Err)?;
+        // Only a repeat can widen it.
+        let disclosed_to = placement.disclosed_to.with(self.attempt);
+        if std::mem::replace(&mut placement.disclosed_to, disclosed_to) != disclosed_to {
+            self.commit(self.leader.begin_on(placement.from.session).await?, placement).await?;
+        }
+        Ok(mounts)
     }
 
     /// Commits the end of the leases that their host no longer has, so that `Fenced` stays true.
@@ -141,7 +166,7 @@ impl Request<'_> {
         group.sort_by_key(|assignment| assignment.grant.lease);
         let host = &group[0].host;
         tracing::warn!(host = host.name, %cause, "could not mount");
-        self.leader.node.hosts.suspect(host);
+        self.blame(host, &cause);
         let indexes =
             Vec::from_iter(group.iter().map(|assignment| placement.index(assignment.grant.lease)));
         let may_try = cause.kind != ErrorKind::Corrupt
@@ -155,7 +180,7 @@ impl Request<'_> {
                 break;
             }
         }
-        let choose = |demand| self.choose(&demand, base, None, &indexes, failed).ok();
+        let choose = |demand| self.choose(&demand, base, None, None, &indexes, failed).ok();
         let hosts = demand.filter(|_| may_try).and_then(choose);
         drop(view);
 
@@ -181,7 +206,9 @@ impl Request<'_> {
             // This copy now fails, so any repeat may move the other leases too.
             changed.disclosed_to = DisclosedTo::Nobody;
         }
-        self.commit(txn, &changed).await?;
+        let strand =
+            |_: &Error| self.strand(assignments.iter().map(Assignment::stranded).collect());
+        self.commit(txn, &changed).await.inspect_err(strand)?;
         *placement = changed;
         for assignment in &group {
             self.tell(&host.address, Revoke { lease: assignment.grant.lease });

@@ -12,20 +12,21 @@ mod stranded;
 
 use std::sync::Arc;
 
-use forklog_core::{ChunkRef, Error, ErrorKind, LeaseId, Result, SessionId, Snapshot};
+use forklog_core::{ChunkRef, Error, ErrorCode, ErrorKind, LeaseId, Result, SessionId, Snapshot};
 use forklog_ledger::history::{self, SnapshotRef};
 use forklog_ledger::keys::IdempotencyKey;
 use forklog_ledger::leases::Terms;
 use forklog_ledger::sessions::Session;
-use forklog_ledger::{Reader, endings, families, leases, limits, uploads};
+use forklog_ledger::{Reader, families, leases, limits, places, sessions, uploads};
 use forklog_log::Txn;
-use forklog_protocol::api::{Fsync, Owner, Point};
+use forklog_protocol::api::{Fsync, Limits, Owner, Point, Wait};
 use forklog_protocol::node::{BaseHint, Files, HostRun, Rehearse};
 use forklog_protocol::{Address, Attempt};
 use forklog_tree::Tree;
 
 use crate::ShardLeader;
 use crate::handlers::hosts::heartbeats::may_exist;
+use crate::sharing::{Admission, Applicant, Pass};
 use crate::soft_state::{Demand, Need, Wanted};
 use assignments::Assignment;
 use placement::{DisclosedTo, Moving, Place, Placement};
@@ -43,11 +44,11 @@ pub struct Request<'a> {
     fsync: Fsync,
     /// This server has not heard the wanted hosts, but they may well exist.
     are_away: bool,
+    pass: Pass,
 }
 
 pub struct Plan {
     placement: Placement,
-    /// In the order of the places.
     assignments: Vec<Assignment>,
     /// Leases that the commit takes from their hosts.
     revoked: Vec<(Address, LeaseId)>,
@@ -69,7 +70,7 @@ impl<'a> Request<'a> {
             Some(names) => may_exist(&leader.node, names).await,
             None => false,
         };
-        Self { leader, call_key, attempt, wanted, terms, fsync, are_away }
+        Self { leader, call_key, attempt, wanted, terms, fsync, are_away, pass: Pass::default() }
     }
 
     pub fn owner(&self) -> Option<Owner> {
@@ -92,13 +93,64 @@ impl<'a> Request<'a> {
         Ok(())
     }
 
+    /// Takes the call's turn for the leases that it will acquire. For a repeat, those are the ones that
+    /// were given back. `fork` has a spawn's count and limits. Hold the key's flight, and no lock.
+    pub async fn admit(
+        &mut self,
+        session: SessionId,
+        fork: Option<(u32, &Limits)>,
+        wait: Option<Wait>,
+    ) -> Result<Admission<'a>> {
+        let (leader, view) = (self.leader, self.leader.shard.view());
+        let (mut given_back, mut undisclosed) = (Vec::new(), Vec::new());
+        let count = match self.call_key.lookup::<Placement>(&view).await? {
+            Some(placement) => {
+                let mut is_disclosed =
+                    placement.disclosed_to.moving(self.attempt) != Moving::Allowed;
+                for index in 0..placement.places.len() {
+                    let lease = placement.lease(index);
+                    match view.row::<Session>(lease.session).await?.filter(|it| it.lease() == lease)
+                    {
+                        Some(it) if placement.is_given_up(&view, &it).await? => {
+                            given_back.push(it.id)
+                        }
+                        Some(Session { holder: Some(holder), head, .. }) => {
+                            is_disclosed |= head > holder.acquired;
+                            undisclosed.push((lease, None));
+                        }
+                        _ => {}
+                    }
+                }
+                undisclosed.retain(|_| !is_disclosed);
+                given_back.len() as u32
+            }
+            None => {
+                sessions::get(&view, session).await?;
+                self.check_owner(session).await?;
+                fork.map_or(1, |(count, _)| count)
+            }
+        };
+        drop(view);
+        let Self { call_key, wanted, are_away, .. } = *self;
+        let (fork, given_back) = (fork.map(|(_, limits)| limits), given_back.pop());
+        let call = Applicant { call_key, session, fork, count, given_back, wanted, are_away, wait };
+        let admission = leader.admit(call).await;
+        match &admission {
+            Ok(admission) => self.pass = admission.pass.clone(),
+            // Spawns that waited with a part of their places could wait for each other.
+            Err(_) => self.give_back(undisclosed).await,
+        }
+        admission
+    }
+
     /// Every host would refuse an owner for an image, but only once the call had used its key. The
     /// base tells, and is more often cached than the session's own files.
-    pub async fn check_owner(&self, txn: &Txn, session: SessionId) -> Result<()> {
+    async fn check_owner(&self, session: SessionId) -> Result<()> {
         if self.terms.owner.is_none() {
             return Ok(());
         }
-        let base = Snapshot::of_root(families::get(txn.shard(), session.family).await?.base_root);
+        let base =
+            Snapshot::of_root(families::get(&self.leader.shard, session.family).await?.base_root);
         match Tree::open(self.leader.node.chunks.clone(), &base).image().await {
             Ok(Some(_)) => Err(Owner::refusal_for_an_image()),
             Err(error) if error.is_retryable() => Err(error),
@@ -114,11 +166,11 @@ impl<'a> Request<'a> {
         let demand = self.leader.settle_limits(txn, all[0].id).await?;
         let hosts = match &all[..] {
             [held] if held.holder.is_some() => {
-                vec![self.choose_successor(held.id, &demand, &files).await?]
+                vec![self.choose_successor(held, &demand, &files).await?]
             }
             _ => {
                 let (writer, indexes) = (files.written_on.as_ref(), Vec::from_iter(0..all.len()));
-                self.choose(&demand, &files.base, writer, &indexes, &[])?
+                self.choose(&demand, &files.base, writer, None, &indexes, &[])?
             }
         };
         // Recorded with the leases, so that answering takes no second commit.
@@ -149,38 +201,33 @@ impl<'a> Request<'a> {
         let Some(mut placement) = self.call_key.lookup::<Placement>(txn).await? else {
             return Ok(None);
         };
-        let (mut assignments, mut ended) = (Vec::new(), Vec::new());
+        let (mut assignments, mut ended, mut given_back) = (Vec::new(), Vec::new(), Vec::new());
         for index in 0..placement.places.len() {
             let lease = placement.lease(index);
-            let session = session_of(txn, lease).await?;
-            // A host gives a lease back in a commit of its own, and the leader may have died then.
-            let is_given_up = placement.places[index].given_up
-                || session.as_ref().is_some_and(|it| it.holder.is_none())
-                    && endings::was_never_mounted(txn, lease).await?;
-            let Some(mut session) = session.filter(|it| it.holder.is_some() || is_given_up) else {
-                ended.push(lease);
-                continue;
-            };
-            assignments.push(match session.holder.clone() {
-                Some(holder) => {
+            match session_of(txn, lease).await? {
+                Some(ref session @ Session { holder: Some(ref holder), .. }) => {
                     let holds = uploads::opened(txn, holder.upload).await?.holds;
                     if session.head > holder.acquired {
                         placement.disclosed_to = DisclosedTo::Anyone;
                     }
-                    Assignment::new(
-                        lease,
-                        holder,
-                        self.files(txn, &session, &holds[0].snapshot_ref).await?,
-                    )
+                    let files = self.files(txn, session, &holds[0].snapshot_ref).await?;
+                    assignments.push(Assignment::new(lease, holder.clone(), files));
                 }
-                None => {
-                    let base = families::base(txn, session.id.family).await?.1;
-                    let demand = Demand::from(limits::of(txn, session.id).await?);
-                    let host = self.choose(&demand, &base, None, &[index], &[])?.remove(0);
-                    self.reassign(txn, &mut session, host).await?
-                }
-            });
-            placement.places[index] = Place { epoch: session.epoch, given_up: false };
+                Some(it) if placement.is_given_up(txn, &it).await? => given_back.push(it),
+                _ => ended.push(lease),
+            }
+        }
+        if given_back.len() as u64 > self.pass.count {
+            return Err(Error::unavailable("a host has just given back a lease of this call"));
+        } else if let Some(first) = given_back.first() {
+            let base = families::base(txn, first.id.family).await?.1;
+            let demand = Demand::from(limits::of(txn, first.id).await?);
+            let indexes = Vec::from_iter(given_back.iter().map(|it| placement.index(it.lease())));
+            let hosts = self.choose(&demand, &base, None, None, &indexes, &[])?;
+            for ((mut session, host), index) in given_back.into_iter().zip(hosts).zip(indexes) {
+                assignments.push(self.reassign(txn, &mut session, host).await?);
+                placement.places[index] = Place { epoch: session.epoch, given_up: false };
+            }
         }
         if assignments.is_empty() {
             return Err(leases::fenced(ended[0]));
@@ -202,12 +249,16 @@ impl<'a> Request<'a> {
         demand: &Demand,
         base: &ChunkRef,
         writer: Option<&Address>,
+        holder: Option<&HostRun>,
         indexes: &[usize],
         except: &[HostRun],
     ) -> Result<Vec<HostRun>> {
-        let need = Need { wanted: self.wanted, base: BaseHint::of(base), writer, except, demand };
+        let (wanted, base, barred) = (self.wanted, BaseHint::of(base), Some(&self.pass.barred));
+        let need = Need { wanted, base, writer, except, barred, holder, demand };
+        let away = || Error::unavailable("the host that was asked for is out of reach");
         self.leader.node.hosts.choose(need, indexes).map_err(|error| match self.are_away {
-            true => Error::unavailable("the host that was asked for is out of reach"),
+            _ if self.pass.awaits_hosts => away().with_code(ErrorCode::NoRoom),
+            true => away(),
             false => error,
         })
     }
@@ -216,26 +267,33 @@ impl<'a> Request<'a> {
     /// whatever can be known to stop the new mount is found out first.
     async fn choose_successor(
         &self,
-        session: SessionId,
+        held: &Session,
         demand: &Demand,
         files: &Files,
     ) -> Result<HostRun> {
-        let node = &self.leader.node;
+        let (node, session, writer) = (&self.leader.node, held.id, files.written_on.as_ref());
+        let holder = held.holder.as_ref().map(|it| &it.host);
         let choose = |failed: &[HostRun]| {
-            let hosts = self.choose(demand, &files.base, files.written_on.as_ref(), &[0], failed);
+            let hosts = self.choose(demand, &files.base, writer, holder, &[0], failed);
             hosts.map(|mut hosts| hosts.remove(0))
         };
         let (mut host, mut failed) = (choose(&[])?, Vec::new());
         let is_fixed = matches!(self.wanted, Wanted::Named([_]));
         let call = |host: &HostRun| Rehearse { host: host.clone(), session, files: files.clone() };
         while let Err(cause) = node.mounts.rehearse(node, call(&host), is_fixed).await {
-            node.hosts.suspect(&host);
-            let error = failure_to_mount(&host, cause);
-            failed.push(host);
+            self.blame(&host, &cause);
+            failed.push(host.clone());
             let next = (failed.len() < TRIES_MAX as usize).then(|| choose(&failed).ok());
-            host = next.flatten().ok_or(error)?;
+            host = next.flatten().ok_or_else(|| failure_to_mount(&host, cause))?;
         }
         Ok(host)
+    }
+
+    /// A host that is only full has not failed.
+    fn blame(&self, host: &HostRun, cause: &Error) {
+        if !cause.is(ErrorCode::NoRoom) {
+            self.leader.node.hosts.suspect(host);
+        }
     }
 
     async fn reassign(
@@ -261,7 +319,14 @@ impl<'a> Request<'a> {
             leases::acquire(txn, session, snapshot_ref, host, self.leader.node.env.now()).await?;
         let former_terms = Some(leases::terms(txn, session.id).await?);
         leases::set_terms(txn, session.id, self.terms).await?;
+        let Pass { role, is_move, count, .. } = self.pass;
+        let counted = &self.leader.holders.places;
+        // A repeat that has no ticket only takes its leases to other hosts.
+        let role = counted.role_of(session.id).filter(|_| count == 0).unwrap_or(role);
+        places::record(txn, session.lease(), role);
+        // This notes the end of the earlier lease, which must still have the place then.
         self.leader.holders.granted(session.lease(), self.terms.ttl_ms);
+        counted.grant(session.lease(), role, is_move);
         Ok(Assignment { former_terms, ..Assignment::new(session.lease(), holder, files) })
     }
 
@@ -301,5 +366,7 @@ fn failure_to_mount(host: &HostRun, cause: Error) -> Error {
     let is_passing = cause.kind == ErrorKind::Fenced;
     let kind = if is_passing { ErrorKind::Unavailable } else { cause.kind };
     let message = format!("{} could not mount the session: {cause}", host.name);
-    Error { kind, message, hint: cause.hint.filter(|_| !is_passing), ..cause }
+    // A dead host has no room, as placement will say once it has missed the heartbeats.
+    let code = if cause.is(ErrorCode::NotListening) { Some(ErrorCode::NoRoom) } else { cause.code };
+    Error { kind, message, code, hint: cause.hint.filter(|_| !is_passing), ..cause }
 }

@@ -1,6 +1,8 @@
 //! What is stored under the key of a `resume` or a `spawn`, and when its leases may still move.
 
-use forklog_core::{Epoch, LeaseId, SessionId};
+use forklog_core::{Epoch, LeaseId, Result, SessionId};
+use forklog_ledger::sessions::Session;
+use forklog_ledger::{Reader, endings};
 use forklog_protocol::Attempt;
 use forklog_protocol::api::Point;
 use serde::{Deserialize, Serialize};
@@ -51,6 +53,15 @@ impl Placement {
 
     pub fn index(&self, lease: LeaseId) -> usize {
         (lease.session.number - self.first) as usize
+    }
+
+    /// Whether a repeat acquires the session again. Its last lease must be one of this call's.
+    pub async fn is_given_up(&self, from: &impl Reader, session: &Session) -> Result<bool> {
+        let lease = session.lease();
+        // A host gives a lease back in a commit of its own, and the leader may have died then.
+        Ok(session.holder.is_none()
+            && (self.places[self.index(lease)].given_up
+                || endings::was_never_mounted(from, lease).await?))
     }
 
     /// Its sessions, as a message names them.

@@ -1,6 +1,7 @@
-//! Gives back the leases of a call whose commit outlasted its wait, unless the call is repeated.
+//! Gives back the leases of a call that has failed, which no answer has disclosed.
 //!
-//! No host has heard of them, so no heartbeat keeps their term running and nothing else would end them.
+//! Nobody else would end them. If the store is failing too, they are *stranded* until it is back, and
+//! a repeat of the call may still take them up.
 
 use std::sync::Arc;
 
@@ -9,25 +10,30 @@ use forklog_core::retry::{FOREVER, retry};
 use forklog_core::{LeaseId, Result};
 use forklog_ledger::keys::IdempotencyKey;
 use forklog_ledger::leases::Terms;
+use forklog_protocol::Address;
 use tokio::time::sleep;
 
-use super::assignments::Assignment;
 use super::placement::{DisclosedTo, Placement};
 use super::{Request, session_of, withdraw};
 use crate::ShardLeader;
+use crate::handlers::leases::liveness::revoke;
 
 /// A lease, with the terms that its session had before it.
-type Stranded = (LeaseId, Option<Terms>);
+pub(super) type Stranded = (LeaseId, Option<Terms>);
 
 impl Request<'_> {
-    pub(super) fn strand<'a>(&self, assignments: impl Iterator<Item = &'a Assignment>) {
-        let all = assignments.map(|it| (it.grant.lease, it.former_terms));
-        let mut stranded =
-            Vec::from_iter(all.filter(|(lease, _)| self.leader.holders.strand(*lease)));
+    /// Hold the key's flight.
+    pub(super) async fn give_back(&self, all: Vec<Stranded>) {
+        if withdraw_all(self.leader, self.call_key, all.clone()).await.is_err() {
+            self.strand(all);
+        }
+    }
+
+    pub(super) fn strand(&self, mut stranded: Vec<Stranded>) {
+        stranded.retain(|(lease, _)| self.leader.holders.strand(*lease));
         if stranded.is_empty() {
             return;
         }
-        stranded.sort_by_key(|(lease, _)| *lease);
         let (leader, call_key) = (self.leader.clone(), self.call_key);
         self.leader.shard.spawn(async move {
             let _ = retry(FOREVER, || leader.shard.settled()).await;
@@ -41,31 +47,53 @@ impl Request<'_> {
     }
 }
 
-/// A later repeat of the call acquires them again.
 async fn give_back(
     leader: &Arc<ShardLeader>,
     call_key: IdempotencyKey,
     all: &[Stranded],
 ) -> Result<()> {
     let _flight = leader.in_flight.enter(&call_key).await?;
-    let all = Vec::from_iter(all.iter().filter(|(lease, _)| leader.holders.is_stranded(*lease)));
+    let left = all.iter().filter(|(lease, _)| leader.holders.is_stranded(*lease));
+    withdraw_all(leader, call_key, left.copied().collect()).await
+}
+
+/// A later repeat of the call acquires them again.
+async fn withdraw_all(
+    leader: &Arc<ShardLeader>,
+    call_key: IdempotencyKey,
+    mut all: Vec<Stranded>,
+) -> Result<()> {
+    all.sort_by_key(|(lease, _)| *lease);
     let Some((first, _)) = all.first() else { return Ok(()) };
     let mut txn = leader.begin_on(first.session).await?;
     // The key may have gone with its session.
     let mut placement = call_key.lookup::<Placement>(&txn).await?;
-    for (lease, former_terms) in &all {
-        let session = session_of(&mut txn, *lease).await?;
-        if let Some(mut session) = session.filter(|it| it.holder.is_some()) {
-            withdraw(&mut txn, &mut session, *former_terms).await?;
-            if let Some(placement) = &mut placement {
-                let index = placement.index(*lease);
-                placement.places[index].given_up = true;
-                placement.disclosed_to = DisclosedTo::Nobody;
-            }
+    let mut withdrawn = Vec::<(LeaseId, Address)>::new();
+    for (lease, former_terms) in all {
+        let Some(mut session) = session_of(&mut txn, lease).await? else { continue };
+        let Some(holder) = session.holder.clone() else { continue };
+        if session.head > holder.acquired {
+            // Somebody has found the mount, and writes in it.
+            leader.holders.offered(lease, true);
+            continue;
         }
+        withdraw(&mut txn, &mut session, former_terms).await?;
+        withdrawn.push((lease, holder.host.address));
+        if let Some(placement) = &mut placement {
+            let index = placement.index(lease);
+            placement.places[index].given_up = true;
+            placement.disclosed_to = DisclosedTo::Nobody;
+        }
+    }
+    if withdrawn.is_empty() {
+        return Ok(());
     }
     placement.inspect(|placement| call_key.record(&mut txn, placement));
     let staged = txn.stage()?;
-    all.iter().for_each(|(lease, _)| leader.holders.forget(*lease));
-    staged.durable().await
+    withdrawn.iter().for_each(|(lease, _)| leader.holders.forget(*lease));
+    staged.durable().await?;
+    for (lease, host) in withdrawn {
+        tokio::spawn(revoke(leader.clone(), lease, host));
+    }
+    Ok(())
 }

@@ -1,7 +1,10 @@
 //! Teams that share a full cluster. Times here are simulated, and so exact.
 
+mod faults;
+
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,7 +40,12 @@ struct Team {
 
 /// Runs `scenario` on a cluster with this many places, and checks that no host ever has too many.
 fn with_places(places: usize, scenario: impl AsyncFn(&Rig)) {
-    for seed in 0..3 {
+    with_seeds(0..3, places, scenario);
+}
+
+fn with_seeds(seeds: Range<u64>, places: usize, scenario: impl AsyncFn(&Rig)) {
+    for seed in seeds {
+        println!("seed {seed}");
         World::run(seed, async |world| {
             let shape = Shape { servers: SERVERS, hosts: HOSTS, shards: 6, cache_bytes: 8 << 20 };
             let fleet = Fleet::with_capacity(&world, shape, (places / HOSTS) as u32);
@@ -77,13 +85,12 @@ impl Rig {
     async fn watch_hosts(&self) {
         loop {
             sleep(SECOND / 4).await;
-            let mut loads = BTreeMap::<_, usize>::new();
-            self.fleet
-                .mounts()
-                .into_iter()
-                .for_each(|(_, host)| *loads.entry(host).or_default() += 1);
-            // Servers that place at the same instant may each take a host's last place.
-            assert!(loads.values().all(|load| *load < self.host_capacity + SERVERS), "{loads:?}");
+            let mut loads = BTreeMap::<_, BTreeSet<_>>::new();
+            for (lease, host) in self.fleet.mounts() {
+                loads.entry(host).or_default().insert(lease.session);
+            }
+            let most = loads.values().map(BTreeSet::len).max();
+            assert!(most <= Some(self.host_capacity), "a host has passed its capacity: {most:?}");
         }
     }
 }
