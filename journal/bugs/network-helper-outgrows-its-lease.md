@@ -6,16 +6,18 @@
 
 **Cause.** The helper is in the host's cgroup, with the host's limit on descriptors.
 
-**Fix for memory.** libslirp gives each connection two buffers of 128 KiB. So a container's helper may have one descriptor for each 256 KiB of its session's memory. Past that, a connection fails at once with "network is unreachable".
+**Fix for memory.** libslirp gives each connection two buffers of 128 KiB. So the guard refuses a new one once the helper has one open for each 256 KiB of its session's memory, or has that much memory in use.
 
-**Fix for ports.** A limit on descriptors does not serve here. The usual 4 GiB allows 16,384, over half of Linux's ephemeral ports. And libslirp keeps a UDP socket for 4 minutes, so a small limit would refuse honest programs. But the guard already holds each `sendto`, and `connect` with `AF_UNSPEC` makes a socket that was never bound give up its port. So only the latest senders keep theirs, a thirty-second of the machine's range. Nothing is refused, and a socket that sends again gets a new port, as behind a router.
+**A fix that made a new bug.** The first fix was a plain limit on the helper's descriptors. The independent test of it lost its network in a container that never had two sockets open, since libslirp keeps a closed connection for 10 s and a UDP socket for 4 minutes. An earlier note here had warned of just that. Closed sockets now count only by the memory that they really hold.
+
+**Fix for ports.** The guard already holds each `sendto`, and `connect` with `AF_UNSPEC` makes a socket that was never bound give up its port. So only the latest senders keep theirs, a thirty-second of the machine's range. Nothing is refused, and a socket that sends again gets a new port, as behind a router.
 
 **What went wrong first.** The guard read the range once, and the test narrows it after the container has started. It is now read for each datagram. A sandbox's guard runs under the filter that it answers, so its own `connect` would have waited for itself. The filter now passes an address that is too short to name anything.
 
 **What was rejected.** In the container's cgroup, the helper could be the one that is killed for memory, which voids a score. A fixed share of 256 ports could have lost answers for a resolver that asks hundreds of questions at once.
 
-**What is left.** The helper's CPU time is still outside the limits, and its memory comes on top of the container's. Thirty-two leases that all flood can still use up the ports. A container's helper still runs as root, under its own seccomp filter and the guard. Its `--enable-sandbox` was not tried.
+**What is left.** The helper's CPU time is still outside the limits, and its memory comes on top of the container's, twice over at worst. Thirty-two leases that all flood can still use up the ports. A container's helper still runs as root, under its own seccomp filter and the guard. Its `--enable-sandbox` was not tried.
 
-**Test.** The first two in `scenarios/confinement/test_helper_bounds.py`.
+**Test.** The first three in `scenarios/confinement/test_helper_bounds.py`.
 
 **Cost.** About a dozen more system calls for each datagram. An answer is lost if 882 other sockets of the lease have sent since its question, with Linux's usual range.

@@ -30,6 +30,23 @@ int main(void) {{
         recv(own, data, sizeof data, MSG_WAITALL);
     }}
 }}"""
+CLOSER = f"""import socket
+server = socket.create_server(("{NEAR}", 7001))
+print(flush=True)
+while True:
+    server.accept()[0].close()"""
+REPEATER = f"""#include <arpa/inet.h>
+#include <unistd.h>
+int main(void) {{
+    struct sockaddr_in to = {{AF_INET, htons(7001), {{inet_addr("{NEAR}")}}}};
+    for (int count = 0, byte; count < 300; count++) {{
+        int own = socket(AF_INET, SOCK_DGRAM, 0);
+        sendto(own, "?", 1, 0, (void *)&to, sizeof to);
+        close(own);
+        own = socket(AF_INET, SOCK_STREAM, 0);
+        if (connect(own, (void *)&to, sizeof to) || read(own, &byte, 1) || close(own)) return 1;
+    }}
+}}"""
 # It tells the sibling the asker's port, and answers the asker after the sibling has sent.
 INTRODUCER = f"""import socket
 asked, told = (socket.socket(type=socket.SOCK_DGRAM) for _ in range(2))
@@ -64,6 +81,12 @@ def test_connections_take_no_memory_past_the_sessions_limit(apart: Cluster) -> N
     status = Path(f"/proc/{child_of(listening_shim(mount), 'slirp4netns')}/status").read_text()
     kibibytes = int(status.partition("VmHWM:")[2].split()[0])
     promise(kibibytes < 32 << 10, kibibytes)
+
+
+def test_closed_sockets_cost_a_small_container_no_connection(apart: Cluster) -> None:  # noqa: F811
+    start_beside(apart, CLOSER)
+    mount = apart.container(compiled(REPEATER), f"--network=out,{NEAR}", "--memory=32m")
+    promise(apart.exec(mount, "/program").code == 0)
 
 
 def test_one_leases_datagrams_leave_ports_for_another(apart: Cluster) -> None:  # noqa: F811

@@ -13,7 +13,7 @@ use forklog_protocol::api::{Memory, Network};
 use ipnet::Ipv4Net;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::mount::{UnmountFlags, mount_bind, unmount};
-use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, getrlimit, pidfd_open, prlimit};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use rustix::thread::{UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
 use super::reach::{Reach, is_metadata};
@@ -45,12 +45,11 @@ impl ContainerNetwork {
         let (lifeline, held) = io::pipe()?;
         let interface = OsStr::from_bytes(INTERFACE.to_bytes());
         let target = ["--netns-type=path".as_ref(), path.as_os_str(), interface];
-        let become_guarded = guard::start(network)?;
+        let become_guarded = guard::start(network, memory)?;
         let helper = in_new_thread(|| {
             become_guarded()?;
             start_helper(&target, lifeline).map_err(io::Error::other)
         })?;
-        limit_sockets(helper, memory)?;
         filter::attach(helper, &reach)?;
         let arrivals =
             (!reach.is_open()).then(|| filter_arrivals(path, &reach.allowed)).transpose()?;
@@ -90,16 +89,6 @@ impl ContainerNetwork {
             false => String::new(),
         })
     }
-}
-
-/// The helper is outside the container's cgroup, so its buffers are held to the same `memory` by count.
-fn limit_sockets(helper: Pid, memory: Memory) -> io::Result<()> {
-    /// These are libslirp's `TCP_SNDSPACE` and `TCP_RCVSPACE`.
-    const BYTES_PER_SOCKET: u64 = 256 << 10;
-    let inherited = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let most = Some(inherited.min(memory.bytes / BYTES_PER_SOCKET));
-    prlimit(Some(helper), Resource::Nofile, Rlimit { current: most, maximum: most })?;
-    Ok(())
 }
 
 fn make_namespace(path: &Path) -> io::Result<Routes> {

@@ -7,10 +7,11 @@ use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::sync::mpsc;
 
 use forklog_init::egress::{self, DNS_PORT, Exception, Guard, name_server_in};
-use forklog_protocol::api::Network;
+use forklog_protocol::api::{Memory, Network};
 use ipnet::Ipv4Net;
 
 use super::RESOLVER_SETTINGS;
+use super::budget::Budget;
 use super::reach::{METADATA, NEVER};
 
 /// Opens the port of the machine's resolver, closes what no list may open, and then opens the machine's
@@ -48,11 +49,16 @@ pub fn hold_calls() -> io::Result<OwnedFd> {
 
 /// Starts a thread, which guards whatever thread calls the result, and all that this starts. It ends
 /// with the last of those.
-pub fn start(network: &Network) -> io::Result<impl FnOnce() -> io::Result<()> + use<>> {
+pub fn start(
+    network: &Network,
+    memory: Memory,
+) -> io::Result<impl FnOnce() -> io::Result<()> + use<>> {
     let (exceptions, (give, take)) = (exceptions(network), mpsc::channel::<OwnedFd>());
     std::thread::Builder::new().name("network-guard".into()).spawn(move || {
         if let Ok(calls) = take.recv() {
-            Guard::new(calls.as_raw_fd(), exceptions.as_bytes()).answer([-1; 2], None);
+            let mut budget = Budget::of(memory);
+            let admit = &mut |helper, is_connection| budget.admit(helper, is_connection);
+            Guard::new(calls.as_raw_fd(), exceptions.as_bytes(), admit).answer([-1; 2], None);
         }
     })?;
     Ok(move || give.send(hold_calls()?).map_err(io::Error::other))

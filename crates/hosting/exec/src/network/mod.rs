@@ -5,6 +5,7 @@
 //! machine's own addresses can change, so a [`guard`] checks each destination for those.
 
 mod arrivals;
+mod budget;
 mod container;
 mod departures;
 mod filter;
@@ -12,6 +13,7 @@ mod guard;
 mod reach;
 mod routes;
 mod sandbox;
+mod sockets;
 
 use std::ffi::OsStr;
 use std::io::{self, PipeReader, Read};

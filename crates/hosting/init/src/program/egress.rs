@@ -74,15 +74,19 @@ pub fn hold_calls() -> Result<Fd> {
     sys::add_call_filter(&filter, FLAG_NEW_LISTENER | FLAG_SPEC_ALLOW)
 }
 
+/// Is given the helper's id, and whether its call makes a connection. It says if there is room for that.
+type Admit<'a> = &'a mut dyn FnMut(sys::Pid, bool) -> bool;
+
 pub struct Guard<'a> {
     calls: Fd,
     exceptions: &'a [u8],
+    admit: Admit<'a>,
     ports: Ports,
 }
 
 impl<'a> Guard<'a> {
-    pub fn new(calls: Fd, exceptions: &'a [u8]) -> Self {
-        Self { calls, exceptions, ports: Ports::new() }
+    pub fn new(calls: Fd, exceptions: &'a [u8], admit: Admit<'a>) -> Self {
+        Self { calls, exceptions, admit, ports: Ports::new() }
     }
 
     /// Answers the held calls until one of `ends` is ready, no call has come for so many `milliseconds`,
@@ -117,6 +121,7 @@ impl<'a> Guard<'a> {
         let (port, is_away) = (u16::from_be_bytes([high, low]), leads_away(address)?);
         let is_allowed = exception_for(address, port, self.exceptions).unwrap_or(is_away)
             || (port == DNS_PORT && is_resolver_now(address));
+        let is_allowed = is_allowed && (self.admit)(call.thread, !call.is_sendto());
         if is_allowed && call.is_sendto() {
             let (helper, socket) = (sys::pidfd_of(call.thread)?, call.arguments[0] as Fd);
             let prepared = self.ports.prepare(helper, socket, !is_away, self.exceptions);

@@ -47,7 +47,9 @@ pub unsafe fn stand_by(
         return Err(unsafe { sys::execve(helper, words, &[0]) });
     }
     let pidfd = sys::pidfd_of(id)?;
-    let mut guard = Guard::new(calls, exceptions);
+    // A sandbox has no limit on its memory.
+    let admit = &mut |_, _| true;
+    let mut guard = Guard::new(calls, exceptions, admit);
     guard.answer([pidfd, lifeline], None);
     let deadline = sys::milliseconds() + LINGER_MAX_MS;
     loop {
