@@ -14,4 +14,4 @@ Each figure is the median of five rounds, with development builds on Linux 7.3. 
 
 An `open` also waits while its host is frozen. Root's hosts before Linux 6.18 paid all this already.
 
-The host's own `open` breaks a program's write lease on that file, as their saves always did. Other hosts now do so too, in a save if they are not root's, and otherwise as they drop or check pages. `test_a_save_breaks_no_file_lease` is the expected failure. No cure was tried. A pause at first also waited 45 s for such a program, which an independent review found. That `open` now does not block, and the pages go by a notice if it fails. `test_a_pause_waits_for_no_file_lease` shows it.
+The host's own `open` breaks a program's write lease on that file, as their saves always did. Other hosts now do so too, in a save if they are not root's, and otherwise as they drop or check pages. `test_a_save_breaks_no_file_lease` is the expected failure. [The cures that were tried](bugs/save-breaks-file-lease.md) fall short. A pause at first also waited 45 s for such a program, which an independent review found. That `open` now does not block, and the pages go by a notice if it fails. `test_a_pause_waits_for_no_file_lease` shows it.

@@ -12,6 +12,8 @@
 
 **What is left.** A stranger's `chown(-1, -1)` succeeds, where ext4 refuses it, and drops only a set-group-id bit that a write of theirs would. Root's keeps the bits of a file that has capabilities. A caller that the host cannot see is taken to be in the group. An outsider's `fallocate` was not compared.
 
+**Why the requests cannot settle it.** Take a set-user-id file that anyone may write. A stranger's `chown(-1, -1)` and the start of that stranger's `write` both arrive as a `SETATTR` with no field, from the same thread, with nothing before it. ext4 refuses the first and allows the second, and the answer is due before any `WRITE` comes. One answer must be wrong, and we spare the write. Root's two calls on a file with capabilities are alike in the same way. Only `/proc` could tell more, and only of a caller that the host may trace. `test_a_strangers_empty_chown_is_refused` is the expected failure.
+
 **Test.** `scenarios/mounts/test_set_id_bits.py` has all three, and compares `chown`, `truncate` and `write` by five kinds of caller with the local disk.
 
 **Cost.** One more look at the inode, in memory, for a `chown` or an ordinary user's truncation. It was not timed.

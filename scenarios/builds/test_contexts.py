@@ -107,3 +107,11 @@ def test_only_an_image_that_is_pulled_needs_its_login(
     build(cluster, context("FROM scratch"), name="empty").ok()
     assert built_by_both(cluster, context("FROM empty")) == []
     assert "logins" in build(cluster, context("FROM absent")).json["error"]["message"]
+
+
+def test_lines_that_end_in_cr_alone_are_refused(scene: Scene) -> None:
+    cluster = scene.up()
+    for name, text in {"Dockerfile": "FROM scratch\rCOPY . /", ".dockerignore": "a\rb\r"}.items():
+        directory = context("FROM scratch\nCOPY . /")
+        (directory / name).write_text(text)
+        assert f"{name} end in CR" in build(cluster, directory).out

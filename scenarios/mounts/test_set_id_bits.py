@@ -6,7 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from harness import TRIGGER, Cluster, Mount, promise, sh
+from harness import TRIGGER, Cluster, Mount, known_issue, promise, sh
 
 
 def as_user(mount: Mount, script: str) -> str:
@@ -78,3 +78,15 @@ def test_a_user_lists_no_trusted_attributes(cluster: Cluster) -> None:
     names = as_user(mount, "getfattr --match=- file").split()
     assert "user.a" in names
     promise("trusted.a" not in names, names)
+
+
+@known_issue(
+    harm="other",
+    text="A stranger's `chown(-1, -1)` of a set-user-id file succeeds and changes nothing, where"
+    " ext4 refuses it.",
+)
+def test_a_strangers_empty_chown_is_refused(cluster: Cluster) -> None:
+    mount = cluster.resume(None, "--owner=1000:1000")
+    sh("chown 0 file; chmod 4777 file", mount.path)
+    call = f"perl -e 'print chown {-1 if TRIGGER else 0}, -1, \"file\"'"
+    promise(as_user(mount, call) == "0")

@@ -43,3 +43,11 @@ fn check_text(line: &str) -> Result<()> {
         false => Ok(()),
     }
 }
+
+/// Such a file would pass for one line, so that an ignore file would silently ignore nothing.
+fn check_line_ends(name: &str, text: &str) -> Result<()> {
+    match !text.contains('\n') && text.trim_end().contains('\r') {
+        true => Err(Error::invalid(format!("the lines of the {name} end in CR; save it with LF"))),
+        false => Ok(()),
+    }
+}

@@ -56,7 +56,8 @@ impl HereDocument {
             check_text(line)?;
             self.body.extend([line, "\n"]);
         }
-        Err(Error::invalid(format!("no line ends the here-document {:?}", self.name)))
+        Err(Error::invalid(format!("no line ends the here-document {:?}", self.name))
+            .with_hint("that line has only the name, with no space after it"))
     }
 }
 

@@ -104,6 +104,7 @@ impl Dockerfile {
         if text.len() > TEXT_BYTES_MAX {
             return Err(Error::invalid(format!("a Dockerfile has at most {TEXT_BYTES_MAX} bytes")));
         }
+        crate::check_line_ends("Dockerfile", text)?;
         let (escape, lines) = lines::read(text)?;
         if lines.len() > INSTRUCTIONS_MAX {
             return Err(Error::invalid(format!(

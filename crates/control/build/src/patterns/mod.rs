@@ -21,6 +21,7 @@ const CHARACTERS_END: u32 = char::MAX as u32 + 1;
 
 /// The rules that the text of a `.dockerignore` stands for.
 pub fn ignore_rules(text: &str) -> Result<Vec<ContextRule>> {
+    crate::check_line_ends(".dockerignore", text)?;
     let (mut rules, mut room) = (Vec::new(), PATTERN_BYTES_MAX);
     for (number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
         let in_line = |error| Error::invalid(format!(".dockerignore line {number}: {error}"));
