@@ -12,7 +12,7 @@ def test_imports_from_a_committed_base_let_earlier_ones_go(scene: Scene) -> None
     cluster = scene.up(shards=2)
     first = cluster.base()
     while (session := cluster.create(first)).startswith("s-0-"):
-        pass
+        cluster.call("delete", session)
     written(cluster, session, "head -c 200K /dev/urandom > tool")
     committed = cluster.call("commit", session, "--name=tools")["base"]
     cluster.call("export", committed, "tree")
