@@ -1,11 +1,19 @@
-# A name that was pulled before 0.6 is any token's to take
+# A name that was pulled before 0.6 was any token's to take
 
-**Found by** the independent test of the operator's tools. It is open.
+**Found by** the independent test of the operator's tools.
 
-**How it shows.** One client pulls an image under 0.5, and the cluster is upgraded. Another client then imports its own files under that name. The import succeeds where it should be `denied`, and new sessions of the name have those files.
+**How it showed.** One client pulled an image under 0.5, and the cluster was upgraded. Another client then imported its own files under that name. The import succeeded, and new sessions of the name had those files.
 
-**Cause.** `check_name` in the ledger's `origins.rs` guards only names that have a `PulledName` row. Pulls have written that row since 0.6, and an upgrade makes none for older ones. By reading, pulling the image again under that name writes it.
+**Cause.** `check_name` in the ledger's `origins.rs` guarded only names that have a `PulledName` row. Pulls have written that row since 0.6, and an upgrade makes none for older ones.
 
-**Not tried.** For a name with no row, the check could ask whether a pull made the base that has it.
+**Fix.** Before an import or a pull takes a live base's name, and before a base is deleted, the server looks whether it is an image from before format 4 that was neither committed nor imported `--from` another. If so it writes one row that keeps all the base's names. A client may then give such a name only to the image of that very name. A pull that finds the base which has the name already succeeds, and changes nothing.
 
-**Test.** `scenarios/transfers/test_old_pulled_names.py` is an expected failure, on a store that the old program wrote.
+**A wrong guess.** We had meant to ask whether a pull made the base. Only the hash of its key says so, and the key has the image's id, which is stored nowhere.
+
+**What was rejected.** Recording the reference of a pull that finds the same base would hand the name to anyone who can push a copy of the image.
+
+**What is left.** A name whose base was deleted before the upgrade is free.
+
+**Tests.** `scenarios/transfers/test_old_pulled_names.py`, on a store that the old program wrote.
+
+**Cost.** An admin must make the first move of an old name that is not its image's reference. That includes the names of images that were imported with `--oci` before 0.6.

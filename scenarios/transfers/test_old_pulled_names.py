@@ -8,7 +8,7 @@ import tarfile
 from pathlib import Path
 
 from buckets import Bucket
-from harness import TRIGGER, Cluster, Scene, known_issue, promise, sh
+from harness import TRIGGER, Cluster, Scene, promise, sh
 from harness.loads import tar_of
 from harness.paced_registry import PacedRegistry
 
@@ -26,18 +26,14 @@ def pulled(scene: Scene, bucket: Bucket) -> Cluster:
     return cluster
 
 
-def upgraded(bucket: Bucket) -> Cluster:
+def upgraded(bucket: Bucket, *flags: str) -> Cluster:
     with tarfile.open(Path(__file__).with_name("old-pulled-name.tar.gz")) as objects:
         for member in objects:
             if file := objects.extractfile(member):
                 bucket.put(member.name, file.read())
-    return bucket.up("old", "--adopt")
+    return bucket.up("old", "--adopt", *flags)
 
 
-@known_issue(
-    harm="security",
-    text="Any client's token can give its own files a name that was last pulled before 0.6.",
-)
 def test_a_name_that_an_old_release_pulled_is_kept(scene: Scene) -> None:
     bucket = Bucket(scene)
     cluster = upgraded(bucket) if TRIGGER else pulled(scene, bucket)
@@ -47,3 +43,23 @@ def test_a_name_that_an_old_release_pulled_is_kept(scene: Scene) -> None:
     taken = cluster.run(*words, env=as_new_client(cluster))
     assert taken.kind in ("ok", "denied"), taken
     promise(cluster.cli("cat", "task", "file") == "pulled", taken)
+
+
+def test_only_an_admin_gives_such_a_name_to_another_image_even_once_it_is_deleted(
+    scene: Scene,
+) -> None:
+    registry = scene.cleanup.enter_context(PacedRegistry(scene.directory / "registry"))
+    cluster = upgraded(Bucket(scene), f"--allow-registry=http://{registry.address}")
+    client = as_new_client(cluster)
+
+    def pull(text: bytes, env: dict[str, str]) -> str:
+        Path("layer.tar").write_bytes(tar_of({"file": text}))
+        image = registry.add(text.decode(), Path("layer.tar"))
+        return cluster.run("--json", "pull", image, "--name=task", env=env).kind
+
+    promise(pull(b"pulled", client) == "ok")
+    promise(pull(b"other", client) == "denied")
+    cluster.run("delete", "task", env=client).ok()
+    Path("empty").mkdir()
+    promise(cluster.run("--json", "import", "empty", "--name=task", env=client).kind == "denied")
+    promise(pull(b"newer", cluster.environment) == "ok")

@@ -5,8 +5,12 @@ use forklog_log::Txn;
 use forklog_protocol::{Archive, Author};
 use serde::{Deserialize, Serialize};
 
-use crate::bases::{qualified, shortest};
-use crate::{Reader, Writer};
+use crate::bases::{self, Base, Spelling, qualified, shortest};
+use crate::builds::Built;
+use crate::families::Family;
+use crate::{Reader, Writer, pins};
+
+const MOVE_HINT: &str = "choose another name, or have an admin move it";
 
 /// Who imported a base. A committed base has no such row, and nor has one from before format 4.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +81,60 @@ pub(crate) struct PulledName {
     only_puller: Option<[u8; 16]>,
 }
 
+/// Whether no row tells the base from one that a pull made before format 4.
+pub async fn may_be_old_pull(from: &impl Reader, base: &Base) -> Result<bool> {
+    let id = base.id;
+    if base.import.from.is_some()
+        || from.row::<Origin>(id).await?.is_some()
+        || from.row::<Built>(id).await?.is_some()
+    {
+        return Ok(false);
+    }
+    // A committed base uses the data of a session.
+    for owner in pins::owners(from, id.0).await? {
+        if owner.shard != id.0.shard || from.row::<Family>(owner).await?.is_some() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// No name is stored under this, since only a namespace's number goes before a space.
+fn all_names_of(base: BaseId) -> String {
+    format!("base {base}")
+}
+
+/// Keeps every name that such a base has.
+pub fn keep_old_names(txn: &mut Txn, base: BaseId) {
+    txn.set(all_names_of(base), &PulledName { pulled: String::new(), only_puller: None });
+}
+
+/// The base for which `name` is kept from `author` by [`keep_old_names`]. Nothing says which image
+/// that was pulled as, so only the image of that very name may take it.
+pub async fn old_keeper(
+    from: &impl Reader,
+    (namespace, name): (Namespace, &str),
+    reference: Option<&str>,
+    author: Author,
+) -> Result<Option<BaseId>> {
+    if author.token.is_none()
+        || reference.map(shortest) == Some(shortest(name))
+        || from.row::<PulledName>(qualified(namespace, shortest(name))).await?.is_some()
+    {
+        return Ok(None);
+    }
+    match bases::identify(from, &Spelling::new(namespace, name)?).await {
+        Ok(base) => Ok(from.row::<PulledName>(all_names_of(base)).await?.map(|_| base)),
+        Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+pub fn kept_since_upgrade(name: &str) -> Error {
+    Error::denied(format!("the name {name:?} is kept, since it may have been pulled before 0.6"))
+        .with_hint(MOVE_HINT)
+}
+
 /// `Denied` if a pull has had the name, unless `author` pulls the same `reference`, is an admin, or
 /// is the only one who has pulled it.
 pub async fn check_name(
@@ -88,6 +146,10 @@ pub async fn check_name(
     if author.token.is_none() {
         return Ok(());
     }
+    // A pull may find the very base that has the name, and so asks only once it knows.
+    if reference.is_none() && old_keeper(from, (namespace, name), None, author).await?.is_some() {
+        return Err(kept_since_upgrade(name));
+    }
     let (name, reference) = (shortest(name), reference.map(shortest));
     match from.row(qualified(namespace, name)).await? {
         // An image may always take its own name, whatever was pulled under that before.
@@ -96,7 +158,7 @@ pub async fn check_name(
                 && reference.is_none_or(|it| it != pulled && it != name) =>
         {
             Err(Error::denied(format!("the name {name:?} is kept for pulls of {pulled}"))
-                .with_hint("choose another name, or have an admin move it"))
+                .with_hint(MOVE_HINT))
         }
         _ => Ok(()),
     }

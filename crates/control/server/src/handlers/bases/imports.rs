@@ -44,6 +44,9 @@ async fn begin_import(leader: Arc<ShardLeader>, call: BeginImport) -> Result<Imp
     if let Some(first) = first_base(&leader, &call_key).await.transpose() {
         return leader.confirmed(first.map(|base| ImportBegun::Done(Imported { base }))).await;
     }
+    if let Some(name) = &call.name {
+        leader.keep_old_name(namespace()?, name).await?;
+    }
     if let Err(refusal) = check_name(&leader.shard, call.name.as_deref()).await {
         return leader.confirmed(Err(refusal)).await;
     }

@@ -6,6 +6,7 @@ pub(crate) mod catalog;
 pub(crate) mod commits;
 pub(crate) mod imports;
 pub(crate) mod mirrors;
+mod old_pulls;
 pub(crate) mod pins;
 pub(crate) mod pulls;
 pub(crate) mod repairs;

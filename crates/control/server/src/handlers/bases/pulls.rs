@@ -33,6 +33,7 @@ async fn pull(leader: Arc<ShardLeader>, mut call: Pull, attempt: Attempt) -> Res
         return leader.confirmed(Ok(first)).await;
     }
     let reference = call.reference.clone();
+    leader.keep_old_name(namespace, &name).await?;
     let may_name =
         origins::check_name(&leader.shard, (namespace, &name), Some(&reference), author()?);
     if let Err(refusal) = may_name.await {
@@ -112,8 +113,10 @@ impl Naming<'_> {
         if let Err(refusal) = may_name {
             return finish(txn, Err(refusal)).await;
         }
-        if !was_overtaken {
-            origins::keep_name(&mut txn, (*namespace, name), reference, author()?).await?;
+        match origins::old_keeper(&txn, (*namespace, name), Some(reference), author()?).await? {
+            keeper if was_overtaken || keeper == Some(id) => {}
+            Some(_) => return finish(txn, Err(origins::kept_since_upgrade(name))).await,
+            None => origins::keep_name(&mut txn, (*namespace, name), reference, author()?).await?,
         }
         if self.is_afresh {
             bases::take_key(&mut txn, id, call_key).await?;
