@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use forklog_client::Client;
 use forklog_cluster::{LocalCluster, Options};
-use forklog_core::{Result, compute};
+use forklog_core::{ErrorKind, Result, compute};
 use forklog_store::StoreArgs;
 
 use tokio::signal::unix::{SignalKind, signal};
@@ -23,7 +23,8 @@ pub struct Rig {
 }
 
 impl Rig {
-    /// Runs `benchmark`, and removes the cluster however that ends.
+    /// Runs `benchmark`, and stops the cluster however that ends. Its logs and its store are removed
+    /// too, unless it has failed by itself, which it may never do again.
     pub async fn run<T>(
         common: &Common,
         options: Options,
@@ -43,7 +44,15 @@ impl Rig {
         let cluster = LocalCluster::up(&scratch.path().join("cluster"), &options).await?;
         let rig = Self { client: cluster.client()?, cluster, scratch: scratch.path().to_owned() };
         let outcome = tokio::select! {
-            outcome = benchmark(&rig) => outcome,
+            outcome = benchmark(&rig) => match outcome {
+                Err(error) if error.kind != ErrorKind::Invalid => {
+                    let _ = rig.cluster.down(false).await;
+                    let kept = scratch.keep();
+                    let hint = format!("its logs and its store are kept in {}", kept.display());
+                    return Err(error.with_hint(hint));
+                }
+                outcome => outcome,
+            },
             _ = terminated.recv() => Err("terminated").doing("running the benchmark"),
             _ = tokio::signal::ctrl_c() => Err("interrupted").doing("running the benchmark"),
         };

@@ -2,6 +2,8 @@
 //! store and connections to the servers, and keeps its workspaces in a table instead of mounting them.
 
 use std::collections::HashMap;
+use std::fs::File;
+use std::path::Path;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -15,6 +17,7 @@ use forklog_protocol::{Address, Net, Router, Servers};
 use forklog_tree::Chunks;
 use forklog_workspace::{Mounted, Mounter, Workspace};
 use parking_lot::Mutex;
+use tracing_subscriber::filter::LevelFilter;
 
 use super::commands::Shims;
 use super::health::{Health, Switch};
@@ -105,6 +108,13 @@ impl Machine {
         );
         (host, cache, same_store, switch)
     }
+}
+
+/// Keeps the warnings of this process's hosts, which say why a lease ended.
+pub fn log_to(dir: &Path) -> Result<()> {
+    let file = File::create(dir.join("simulated-hosts.log")).doing("making the hosts' log")?;
+    let logger = tracing_subscriber::fmt().with_max_level(LevelFilter::WARN).with_ansi(false);
+    logger.with_writer(file).try_init().doing("starting the hosts' log")
 }
 
 impl Fleet {

@@ -18,9 +18,9 @@ use forklog_cluster::Options;
 use forklog_core::limits::FORK_COUNT_MAX;
 use forklog_core::{BaseId, Result};
 use forklog_net::{ListenArgs, Listener, Role};
-use forklog_protocol::api::{Spawn, Spawned};
+use forklog_protocol::api::{Show, Spawn, Spawned};
 use forklog_store::StoreArgs;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -89,6 +89,7 @@ pub async fn run(args: &Args, common: &Common) -> Result<Report> {
     let Args { servers, shards, .. } = *args;
     let options = Options { hosts: Some(1), servers: Some(servers), shards, ..Options::default() };
     Rig::run(common, options, async |rig| {
+        fleet::log_to(&rig.scratch)?;
         let credentials = rig.scratch.join("credentials");
         rig.cluster.authority()?.issue(Role::Host, &[], &credentials)?;
         measure(args, common, rig.client.clone(), &rig.cluster.store_args(), &credentials).await
@@ -144,7 +145,7 @@ async fn measure(
     let syncs = syncing.await.doing("syncing")??;
     let commands = commanding.await.doing("running commands")??;
     stream::iter(&families)
-        .map(|family| family.verify(&fleet))
+        .map(|family| family.verify(&client, &fleet))
         .buffer_unordered(SET_UP_IN_FLIGHT)
         .try_collect::<()>()
         .await?;
@@ -298,13 +299,29 @@ async fn storm(
 }
 
 impl Family {
-    async fn verify(&self, fleet: &Fleet) -> Result<()> {
+    async fn verify(&self, client: &Client, fleet: &Fleet) -> Result<()> {
         let mut seen = Vec::new();
         for child in &self.spawned.children {
             seen.push(self.parent.turn_in(&fleet.workspace(child.lease)?).await?);
         }
         let is_right =
             seen.first().is_some_and(|turn| self.turns.contains(turn) && seen == [*turn; FORKS]);
-        check(is_right, format_args!("forks during turns {:?} show {seen:?}", self.turns))
+        let facts = if is_right { String::new() } else { self.facts(client).await };
+        check(is_right, format_args!("forks during turns {:?} show {seen:?}. {facts}", self.turns))
+    }
+
+    /// These tell a fork that skipped a save from a parent that had lost its lease, and from a child
+    /// that was given other files than its position has.
+    async fn facts(&self, client: &Client) -> String {
+        let Resident { session, lease, workspace, .. } = &*self.parent;
+        format!(
+            "The spawn gave {:?} after {:?}. The mount of {lease} is at {}, and its failure is {:?}. \
+             Its server says {:?}",
+            self.spawned,
+            self.served_after,
+            workspace.position(),
+            workspace.failed().now_or_never(),
+            client.call(&Show { session: *session }).await,
+        )
     }
 }

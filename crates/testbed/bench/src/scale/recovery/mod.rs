@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 use self::agents::{Agents, in_parallel};
 use self::faults::{Fault, Lab};
 use super::HOSTS;
-use super::fleet::{Fleet, Machine};
+use super::fleet::{self, Fleet, Machine};
 use crate::data::Repository;
 use crate::rig::Rig;
 use crate::system::{Context, cpu_seconds};
@@ -63,6 +63,7 @@ pub async fn run(args: &Args, common: &Common) -> Result<Report> {
 async fn measure(args: &Args, common: &Common, rig: &Rig) -> Result<Report> {
     let share = usize::from(args.share.unwrap_or(common.scale.pick(200, 1)));
     let (hosts, sessions) = (HOSTS / share, SESSIONS / share);
+    fleet::log_to(&rig.scratch)?;
     // Sessions that the cluster placed on the real host could not be checked.
     rig.cluster.terminate(&rig.cluster.hosts()[0]).await?;
     let base = Repository::generate(&rig.scratch.join("base"), 400, common.seed)?;
