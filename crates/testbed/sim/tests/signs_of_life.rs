@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_client::Client;
-use forklog_core::{ErrorKind, LeaseId, Store};
+use forklog_core::{EndCause, ErrorKind, LeaseId, Store};
 use forklog_protocol::api::{Delete, Renew, Resume, Save, Show};
 use forklog_protocol::node::SignOfLife;
 use forklog_protocol::{Address, Call};
@@ -270,4 +270,34 @@ fn a_term_on_an_unheard_host_ends_only_unrenewed_and_for_a_caller_who_needs_the_
             }
         });
     }
+}
+
+#[test]
+fn a_new_server_shows_the_lease_of_a_host_that_it_has_never_heard_as_live() {
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 1).await;
+            rig.part_hosts_from_servers(false);
+            sleep(world.while_up_to(20 * SECOND)).await;
+            rig.fleet.server_names().for_each(|name| rig.fleet.restart(&name));
+            for second in 0..40 {
+                let shown = rig.client.call(&Show { session: rig.leases[0].session }).await;
+                assert!(shown.unwrap().holder.is_some_and(|it| it.live), "seed {seed}, {second} s");
+                sleep(SECOND).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_restarted_host_is_known_to_be_lost_before_its_first_heartbeat() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, 1).await;
+        let calls = rig.servers().map(|server| (Address("host-0".into()), server));
+        world.net_weather.lock().blocked_calls.extend(calls);
+        rig.fleet.restart("host-0");
+        sleep(SECOND).await;
+        let refusal = rig.client.call(&Save { lease: rig.leases[0] }).await.unwrap_err();
+        assert_eq!(refusal.cause, Some(EndCause::HostLost));
+    });
 }

@@ -168,6 +168,13 @@ impl Vigil {
         state.tried < state.wanted
     }
 
+    /// A host that was cut off before this server began to listen is not missed until its sign is read.
+    /// By now it has stored one, and its leases are about to need that.
+    fn may_not_know_a_host(&self) -> bool {
+        let listened = self.0.lock().listening_since().elapsed();
+        (SIGN_OF_LIFE_AFTER..LEASE_TERM + SURVEY_INTERVAL).contains(&listened)
+    }
+
     fn note_signs(&self, listed: &[Listed]) -> Vec<SignOfLife> {
         let signs = Vec::from_iter(listed.iter().filter_map(|it| SignOfLife::from_key(&it.key)));
         let state = &mut *self.0.lock();
@@ -228,7 +235,7 @@ async fn survey(node: &Node) {
     loop {
         sleep(SURVEY_INTERVAL).await;
         // A host may have been found dead, and ceased to be missed, since the last listing.
-        let misses = node.vigil.misses_a_host();
+        let misses = node.vigil.misses_a_host() || node.vigil.may_not_know_a_host();
         if (std::mem::replace(&mut missed, misses) || misses)
             && let Ok(listed) = node.store.list(SignOfLife::PREFIX).await
         {

@@ -150,7 +150,10 @@ impl ShardLeader {
     /// writes were lost. It is about to say so, unless it has restarted.
     async fn let_host_end(&self, lease: LeaseId, host: &HostRun) {
         let began = Instant::now();
+        // A new run may have answered before any heartbeat of its own has got through.
+        self.node.check_host(&host.address, Duration::ZERO).await;
         while began.elapsed() < ENDING_TIMEOUT
+            && self.node.replaced_since(host).is_none()
             && !self.node.hosts.has_other_run(host)
             && leases::current(&self.shard, lease).await.is_ok()
         {
