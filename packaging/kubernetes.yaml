@@ -150,8 +150,8 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
-      # A host saves its mounts for up to 30 s when it is told to stop.
-      terminationGracePeriodSeconds: 60
+      # It keeps saving through an outage, and whatever is unsaved when it is killed is lost.
+      terminationGracePeriodSeconds: 900
       nodeSelector: {forklog/host: "true"}
       tolerations: [{key: forklog/host, operator: Exists}]
       affinity:

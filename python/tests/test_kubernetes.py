@@ -27,6 +27,12 @@ CONTAINER_FILE = (REPOSITORY / "packaging/Containerfile").read_text()
 NAMES = ["server-0.server.forklog.svc", "server-1.server.forklog.svc", "host-0.host.forklog.svc"]
 
 
+def test_a_hosts_pod_has_as_long_to_save_as_its_unit():
+    pod = OBJECTS["StatefulSet", "host"]["spec"]["template"]["spec"]
+    unit = (REPOSITORY / "packaging/forklog-host.service").read_text().splitlines()
+    assert f"TimeoutStopSec={pod['terminationGracePeriodSeconds'] // 60}min" in unit
+
+
 def test_the_manifests_fit_the_schema(tmp_path):
     validate = [Path(sys.executable).with_name("kubernetes-validate"), "--strict"]
     subprocess.check_call([*validate, MANIFESTS, INIT_JOB])
