@@ -9,6 +9,7 @@ use forklog_core::retry::FOREVER;
 use forklog_core::{Error, Result};
 use forklog_protocol::api::ClusterStatus;
 use forklog_protocol::node::HostStatus;
+use forklog_protocol::version::NODE_VERSION;
 use forklog_standin::EXPRESS_PREFIX;
 use http_body_util::Empty;
 use hyper::body::Bytes;
@@ -20,7 +21,7 @@ use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
 use crate::layout::{Preparation, flags_in};
-use crate::process::{self, Process};
+use crate::process::{self, Identity, Process};
 use crate::secrets::store_variables;
 use crate::{LocalCluster, NODES, Node, files};
 
@@ -60,11 +61,32 @@ impl LocalCluster {
     }
 
     pub(crate) fn process(&self, node: Node) -> Option<Process> {
+        Process::find(&self.identity_of(node)?)
+    }
+
+    fn identity_of(&self, node: Node) -> Option<Identity> {
         if self.is_copy {
             return None;
         }
-        let record = std::fs::read(self.home_of(node).join(IDENTITY)).ok()?;
-        Process::find(&serde_json::from_slice(&record).ok()?)
+        serde_json::from_slice(&std::fs::read(self.home_of(node).join(IDENTITY)).ok()?).ok()
+    }
+
+    /// Nodes of two releases do not work together, and a new server would leave old hosts unable to save.
+    pub(crate) fn check_may_start(&self, node: Node) -> Result<()> {
+        let is_in_the_way = |other: &Node| {
+            let old = self.identity_of(*other).filter(|it| it.node_version != Some(NODE_VERSION));
+            ![node, Node::Store].contains(other)
+                && old.is_some_and(|it| Process::find(&it).is_some())
+        };
+        match self.layout.nodes().into_iter().find(is_in_the_way).filter(|_| node != Node::Store) {
+            Some(other) => {
+                let message =
+                    format!("{node} cannot start beside {other}, which runs another release");
+                Err(Error::invalid(message)
+                    .with_hint("run `forklog cluster down`, which keeps the data, and then `up`"))
+            }
+            None => Ok(()),
+        }
     }
 
     pub(crate) fn forget_process(&self, node: Node) -> Result<()> {
@@ -177,7 +199,7 @@ impl LocalCluster {
                 self.check_undamaged(node).await?;
                 tokio::time::sleep(READY_POLL).await;
             }
-            Ok(())
+            self.check_undamaged(node).await
         };
         tokio::select! {
             biased;
@@ -190,7 +212,7 @@ impl LocalCluster {
         }
     }
 
-    /// A server is never ready while a shard is damaged.
+    /// Whoever starts a server should hear of a damaged shard, although the others are served.
     async fn check_undamaged(&self, node: Node) -> Result<()> {
         let Node::Server(_) = node else { return Ok(()) };
         let (client, address) = (self.client()?, self.layout.address(node));
@@ -213,7 +235,7 @@ impl LocalCluster {
         (outcome.unwrap_or_default().trim() != "{}").then(|| self.cause_of_end(node))
     }
 
-    fn cause_of_end(&self, node: Node) -> Error {
+    pub(crate) fn cause_of_end(&self, node: Node) -> Error {
         let outcome = std::fs::read(self.home_of(node).join(OUTCOME)).unwrap_or_default();
         match serde_json::from_slice(&outcome) {
             Ok(Outcome { error }) => Error { message: format!("{node}: {error}"), ..error },

@@ -42,6 +42,10 @@ impl LocalCluster {
 
         let mut started = Vec::new();
         if let Err(error) = cluster.start_all(&before, &mut started).await {
+            // The other nodes would only say that they cannot reach it.
+            let has_lost_store =
+                started.contains(&Node::Store) && cluster.process(Node::Store).is_none();
+            let error = if has_lost_store { cluster.cause_of_end(Node::Store) } else { error };
             let _ = cluster.stop_all(&started, Duration::ZERO).await;
             let _ = if is_new { cluster.remove_data() } else { before.save() };
             if made_dir {
@@ -65,6 +69,9 @@ impl LocalCluster {
 
     /// A node reads its flags only as it starts, and a host's restart would end its leases.
     fn check_running_nodes(&self, before: &Self) -> Result<()> {
+        let mut stopped =
+            self.layout.nodes().into_iter().filter(|it| before.process(*it).is_none());
+        stopped.try_for_each(|node| before.check_may_start(node))?;
         let is_outdated = |node: &Node| {
             !self.layout.starts_alike(&before.layout, *node) && before.process(*node).is_some()
         };
@@ -175,11 +182,15 @@ impl LocalCluster {
         }
         self.check_own_store(false)?;
         let lock = Lock::take(self.dir()).await?;
+        self.check_may_start(node)?;
         let is_running_host = matches!(node, Node::Host(_)) && self.process(node).is_some();
         self.stop_all(&[node], self.timeout).await?;
         let failure = self.failure_of(node).filter(|_| is_running_host);
         if wipe {
             files::remove(&self.disk_of(node))?;
+        }
+        if matches!(node, Node::Server(_)) && !self.layout.is_address_recorded {
+            self.clone().prepare_for_servers(self).await?;
         }
         self.start_on_free_port(node)?;
         // It may be waiting for another node, whose restart must be able to go ahead.

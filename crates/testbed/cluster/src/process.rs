@@ -6,6 +6,7 @@ use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
+use forklog_protocol::version::NODE_VERSION;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
@@ -20,6 +21,8 @@ pub struct Identity {
     pid: i32,
     boot: String,
     started: u64,
+    /// Of the protocol between nodes. No release up to 0.6 recorded it.
+    pub node_version: Option<u8>,
 }
 
 impl Identity {
@@ -27,7 +30,7 @@ impl Identity {
         const START_TIME: usize = 19;
         let started = stat_field(pid, START_TIME)?.parse().ok()?;
         let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-        Some(Self { pid, boot: boot.trim().to_owned(), started })
+        Some(Self { pid, boot: boot.trim().to_owned(), started, node_version: Some(NODE_VERSION) })
     }
 }
 
@@ -64,7 +67,8 @@ impl Process {
     pub fn find(identity: &Identity) -> Option<Self> {
         let handle = pidfd_open(Pid::from_raw(identity.pid)?, PidfdFlags::empty()).ok()?;
         let process = Self { pid: identity.pid, handle };
-        (Identity::of(identity.pid)? == *identity && !process.has_ended()).then_some(process)
+        let found = Identity { node_version: identity.node_version, ..Identity::of(identity.pid)? };
+        (found == *identity && !process.has_ended()).then_some(process)
     }
 
     pub fn pid(&self) -> u32 {
