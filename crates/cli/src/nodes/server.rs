@@ -152,7 +152,7 @@ impl ServerVitals {
 #[async_trait::async_trait]
 impl Vitals for ServerVitals {
     async fn is_ready(&self) -> bool {
-        !self.2.is_astray() && self.ask(ClusterStatus {}).await.is_ok_and(|state| state.ready)
+        !self.2.is_astray() && self.2.node.should_get_calls()
     }
 
     async fn report(&self, gauges: &mut Gauges) {

@@ -28,6 +28,17 @@ pub async fn add_shards(node: Arc<Node>, AddShards { total }: AddShards) -> Resu
 }
 
 impl Node {
+    /// Whether clients should be sent here. A shard that damage has closed is closed on every server,
+    /// so it must not keep them from the other shards.
+    pub fn should_get_calls(&self) -> bool {
+        let (shards, roster) = (self.cluster_state().shards, self.cluster.roster());
+        let detector = self.cluster.detector.lock();
+        detector.is_member(&roster)
+            && !detector.has_lost_store()
+            && shards.iter().all(|shard| shard.leader.is_some() || shard.damage.is_some())
+            && shards.iter().any(|shard| shard.leader.is_some())
+    }
+
     /// The cluster as this server sees it.
     pub fn cluster_state(&self) -> ClusterState {
         let roster = self.cluster.roster();
