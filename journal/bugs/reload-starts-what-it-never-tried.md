@@ -10,8 +10,10 @@
 
 **A second fix.** An edit between that comparison and the new program's reading of the files still ended every mount. A second trial was rejected, since every mount would be frozen for it. The running program now reads the files once, and gives those bytes to both the trial and the new program, which looks at the files again only once it serves.
 
-**Tests.** `test_a_reload_starts_nothing_that_it_has_not_tried` in `scenarios/nodes/test_reloads.py`, and `test_an_edit_just_before_a_reloads_start_ends_no_mount` in `scenarios/nodes/test_late_edits.py`, where a script in the place of the program makes the edit.
+**A third fix.** The program's own file could still be replaced between the comparison and the `exec`. With `strace` holding the host in that call, a link to `/bin/false` ended it and its mounts. The file is now opened before the comparison, and started by its descriptor. The successor is told the path, and takes its process's name from that.
+
+**Tests.** `test_a_reload_starts_nothing_that_it_has_not_tried` in `scenarios/nodes/test_reloads.py`, and `test_an_edit_just_before_a_reloads_start_ends_no_mount` in `scenarios/nodes/test_late_edits.py`, where a script in the place of the program makes the edit. `test_a_program_that_is_replaced_in_the_last_instant_ends_no_mount` follows it.
 
 **Cost.** None.
 
-**What is left.** A host of 9e01e68 passes on no bytes. The program's own file can still be replaced in the last instant.
+**What is left.** A host of 9e01e68 passes on no bytes. A script in the program's place is started by its path, and what it runs is its own affair.

@@ -42,6 +42,7 @@ fn main() -> ExitCode {
     forklog_exec::serve_if_shim();
     if nodes::is_heir() {
         signals::take_held_back();
+        nodes::restore_name();
     }
     nodes::pin_offered_settings();
     let words: Vec<OsString> = std::env::args_os().collect();

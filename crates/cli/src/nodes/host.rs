@@ -104,6 +104,7 @@ pub struct HostArgs {
 impl HostArgs {
     /// Refuses the settings that [`Self::run`] would, as far as that is known without starting.
     pub async fn check(&self, patience: Duration) -> Result<()> {
+        self.check_names()?;
         let store = self.store.open()?;
         let mut seeds = addresses(&self.servers.join(","))?;
         let credentials = self.listen.check()?;
@@ -151,6 +152,11 @@ impl HostArgs {
         forklog_net::token_id(&format!("{:?} {contents:?}", self.store))
     }
 
+    fn check_names(&self) -> Result<()> {
+        let zone = self.zone.as_deref().unwrap_or_default();
+        forklog_server::check_host_names(&self.name(), &machine_name(), zone)
+    }
+
     fn name(&self) -> String {
         self.name.clone().unwrap_or_else(machine_name)
     }
@@ -184,6 +190,7 @@ impl HostArgs {
         );
         // Stopping after an upgrade would end the very mounts that this check protects.
         host_state.is_none().then(check_request_timeouts).transpose()?;
+        host_state.is_none().then(|| self.check_names()).transpose()?;
         let inherited = host_state.as_ref().map(HostState::leases).unwrap_or_default();
         let (metrics, throttle) = (Metrics::default(), Throttle::new(self.gbit_max));
         let unmetered = self.store.open()?;

@@ -4,7 +4,7 @@
 //! starts, and none is refused.
 
 use std::collections::BTreeSet;
-use std::ffi::{CStr, OsStr, OsString};
+use std::ffi::{CStr, CString, OsStr, OsString};
 use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
@@ -36,6 +36,8 @@ const HEIRS_SOCKET: &str = "FORKLOG_HEIRS_SOCKET";
 /// Set with it, to the descriptor of a file that has the [`Settings`]. A trial reads the same from its
 /// standard input.
 const HEIRS_SETTINGS: &str = "FORKLOG_HEIRS_SETTINGS";
+/// Set with it, to the path of a program that was started by its descriptor. It is empty for a script.
+const HEIRS_PROGRAM: &str = "FORKLOG_HEIRS_PROGRAM";
 /// Set for a trial and for a successor, to the members of the host's cluster. Its seeds may all be gone.
 const KNOWN_SERVERS: &str = "FORKLOG_HAND_OVER_SERVERS";
 /// Set for the trial of a new program, to the format in which the running one would hand over.
@@ -134,6 +136,7 @@ impl LiveUpgrade {
         let settings = serde_json::to_vec(&tried.1).expect("paths and bytes are plain data");
         self.try_successor(servers, &settings, patience).await?;
         let (host_state, _standstill) = host.hand_over(patience).await?;
+        let binary = open_binary(&self.program);
         // Saving may have taken long, and a program that fails now takes every mount with it.
         if self.versions_of_files() != tried {
             let message = "the program or its configuration has changed since it was tried";
@@ -142,7 +145,11 @@ impl LiveUpgrade {
         let exec = || {
             let file = file_of(&host_state.encode(), MemfdFlags::CLOEXEC)?;
             let settings = file_of(&settings, MemfdFlags::empty())?;
-            let mut successor = self.command(servers);
+            // The path may lead to yet another file by now.
+            let opened = binary.as_ref().map(|it| format!("/proc/self/fd/{}", it.as_raw_fd()));
+            let mut successor =
+                self.command(opened.as_ref().map_or(&self.program, Path::new), servers);
+            successor.env(HEIRS_PROGRAM, opened.map_or(Path::new(""), |_| &self.program));
             successor.env(HEIRS_SETTINGS, settings.as_raw_fd().to_string());
             successor.env(HEIR, std::process::id().to_string()).stdin(file);
             // Unlike the original, the copy stays open in an `exec`.
@@ -162,7 +169,7 @@ impl LiveUpgrade {
     ) -> Result<()> {
         let settings =
             file_of(settings, MemfdFlags::CLOEXEC).map_err(failed("keep the settings"))?;
-        let mut trial = tokio::process::Command::from(self.command(servers));
+        let mut trial = tokio::process::Command::from(self.command(&self.program, servers));
         trial.arg("--check").env(OFFERED_FORMAT, format()).env(OFFERED_IDENTITY, &self.identity);
         trial.env(OFFERED_STORE, &self.store).env(OFFERED_STORE_ADDRESS, &self.store_address);
         trial.stdin(settings).kill_on_drop(true);
@@ -201,10 +208,10 @@ impl LiveUpgrade {
         }
     }
 
-    fn command(&self, servers: &Servers) -> Command {
+    fn command(&self, file: &Path, servers: &Servers) -> Command {
         let known = serde_json::to_string(&servers.members()).expect("addresses are text");
-        let mut command = Command::new(&self.program);
-        command.args(std::env::args_os().skip(1)).env(KNOWN_SERVERS, known);
+        let mut command = Command::new(file);
+        command.arg0(&self.program).args(std::env::args_os().skip(1)).env(KNOWN_SERVERS, known);
         command
     }
 
@@ -242,8 +249,30 @@ fn files_of_settings() -> BTreeSet<PathBuf> {
     files
 }
 
+/// `None` for a script, whose interpreter opens it by its path, and which may need to know that path.
+fn open_binary(path: &Path) -> Option<File> {
+    let (mut file, mut start) = (File::open(path).ok()?, [0; 4]);
+    file.read_exact(&mut start).ok()?;
+    (start == *b"\x7fELF").then_some(file)
+}
+
+fn inherited_program() -> Option<PathBuf> {
+    std::env::var_os(HEIRS_PROGRAM).filter(|it| is_heir() && !it.is_empty()).map(PathBuf::from)
+}
+
+/// The kernel names a process that was started by a descriptor after its number.
+pub fn restore_name() {
+    let name = inherited_program().and_then(|it| CString::new(it.file_name()?.as_bytes()).ok());
+    if let Some(name) = name {
+        let _ = rustix::thread::set_name(&name);
+    }
+}
+
 /// The path that was executed, with its symlinks, since an upgrade may move one of those.
 fn program_as_started() -> io::Result<PathBuf> {
+    if let Some(path) = inherited_program() {
+        return Ok(path);
+    }
     let real = std::env::current_exe()?;
     // SAFETY: the kernel gives every process this entry, a string that lasts as long as it does.
     let given = unsafe { CStr::from_ptr(libc::getauxval(libc::AT_EXECFN) as *const libc::c_char) };

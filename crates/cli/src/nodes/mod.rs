@@ -25,7 +25,7 @@ use crate::context::Context;
 use crate::report::Report;
 use crate::signals::Signals;
 
-pub use self::live_upgrade::{is_heir, pin_offered_settings};
+pub use self::live_upgrade::{is_heir, pin_offered_settings, restore_name};
 pub use buckets::InitArgs;
 
 #[derive(clap::Subcommand)]

@@ -24,6 +24,7 @@ pub use cluster::{Adoption, ROSTER_KEY, StoreAddress, adopt, init};
 pub use collector::{Collection, Limits};
 pub use forklog_ledger::build_records::{BuildId, BuildRecord, Made, OpenBuild};
 pub use handlers::bases::builds::{BaseDraft, BaseFiles, BuildBases, Builder, StepName};
+pub use handlers::hosts::heartbeats::check_host_names;
 pub use node::Node;
 use routes::Routes;
 pub use server::{Config, Server};

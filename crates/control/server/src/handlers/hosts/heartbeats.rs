@@ -77,13 +77,18 @@ async fn heartbeat(node: Arc<Node>, beat: Heartbeat) -> Result<HeartbeatReply> {
 }
 
 fn check(beat: &Heartbeat) -> Result<()> {
-    let Heartbeat { host, machine, zone, .. } = beat;
-    let problem = if [&host.name, machine, zone].iter().any(|name| name.len() > NAME_BYTES_MAX) {
+    if beat.capacity == 0 || beat.bases.len() > BaseHint::PER_HOST_MAX {
+        return Err(Error::invalid("a heartbeat states no capacity, or too many bases"));
+    }
+    check_host_names(&beat.host.name, &beat.machine, &beat.zone)
+}
+
+/// `Invalid` if no server would take the heartbeats of such a host.
+pub fn check_host_names(host: &str, machine: &str, zone: &str) -> Result<()> {
+    let problem = if [host, machine, zone].iter().any(|name| name.len() > NAME_BYTES_MAX) {
         format!("the name of a host, a machine or a zone has at most {NAME_BYTES_MAX} bytes")
-    } else if host.name == ANY_HOST {
+    } else if host == ANY_HOST {
         format!("no host may be named {ANY_HOST:?}, which lets the cluster choose")
-    } else if beat.capacity == 0 || beat.bases.len() > BaseHint::PER_HOST_MAX {
-        "a heartbeat states no capacity, or too many bases".into()
     } else {
         return Ok(());
     };
