@@ -12,7 +12,7 @@ A leader that dies forgets its stranded leases. So a call that asks a live host 
 
 **What was rejected.** Withdrawing at once would double what a slow store is sent, at each retry. Letting the term expire would end a lease whose caller was still retrying, and would mark the session as having lost writes.
 
-**What is left.** After a change of leader, `show` has such a holder, as lapsed, until some call needs the session.
+**After a change of leader,** `show` used to name such a holder, as lapsed. Listings now leave out a lease that has saved nothing, and that its host has not claimed in a whole term of heartbeats. To withdraw them all, a new leader would have to read every session of its shard. `test_a_new_leader_shows_no_holder_that_never_mounted` in `scenarios/sessions/test_resumes_of_dead_leaders.py` covers it.
 
 **Tests.** `test_a_spawn_that_is_not_repeated_leaves_no_holder` and `test_a_lease_that_its_leader_never_delivered_holds_up_no_fork` in `scenarios/sessions/test_unfinished_resumes.py`.
 

@@ -8,7 +8,7 @@
 
 **Fix for memory.** libslirp gives each connection two buffers of 128 KiB. So the guard refuses a new one once the helper has one open for each 256 KiB of its session's memory, or has that much memory in use.
 
-**A fix that made a new bug.** The first fix was a plain limit on the helper's descriptors. The independent test of it lost its network in a container that never had two sockets open, since libslirp keeps a closed connection for 10 s and a UDP socket for 4 minutes. An earlier note here had warned of just that. Closed sockets now count only by the memory that they really hold.
+**A fix that made a new bug.** The first fix was a plain limit on the helper's descriptors. The independent test of it lost its network in a container that never had two sockets open, since libslirp keeps a closed connection for 10 s and a UDP socket for 4 minutes. An earlier note here had warned of just that. Closed sockets now count only by the memory that they really hold. That was still about 107 KB each, and a fixed `MALLOC_MMAP_THRESHOLD_` of 128 KiB brought it to about 38 KB. A small container that makes thousands of connections in 10 s can still be refused.
 
 **Fix for ports.** The guard already holds each `sendto`, and `connect` with `AF_UNSPEC` makes a socket that was never bound give up its port. So only the latest senders keep theirs, a thirty-second of the machine's range. Nothing is refused, and a socket that sends again gets a new port, as behind a router.
 

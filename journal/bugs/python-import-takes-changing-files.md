@@ -8,6 +8,8 @@
 
 **Fix.** Once the whole tree is read, every file's inode, size and times must be as before its read. Each file is also read twice. During the second read the upload would stand still, which a server does not allow for long, so the file's last bytes trickle out meanwhile.
 
+The first fix looked again only at regular files, and its independent test replaced a symlink.
+
 **Test.** `python/tests/test_changing_imports.py`. No test has a file so large that the trickle matters.
 
 **Cost.** A second read, two checksums and one more `lstat` for each file.

@@ -12,7 +12,7 @@ These rows belong to no session, so nothing would ever collect them. They lie am
 
 **What was rejected.** Having clients look the id up and delete by that costs a call, and leaves callers over HTTP exposed.
 
-**What is left.** Copies that a caller does not number cannot be told from new calls.
+**What cannot be fixed.** A late copy that has no number is, byte for byte, a new call to delete the new base, which must succeed. No server can answer the two differently. A caller can delete by id, or number its copies. `test_an_unnumbered_delete_spares_the_next_base_of_its_name` stays as an expected failure.
 
 **Tests.** `a_copy_of_a_delete_by_name_spares_the_next_base_of_that_name` and `an_answer_is_kept_for_a_week` in `crates/control/server/tests/sessions/names.rs`.
 

@@ -10,7 +10,7 @@
 
 **What was rejected.** Keeping first refusals with their session has no bound for one that is never deleted, and those of `create` have no session. A table of fixed size would forget a refusal at once in a collision.
 
-**What is left.** A first copy that is sent again over a day later can apply.
+**What cannot be fixed.** With no `attempt`, a late copy of a refused call has the same bytes as a new try, and the manual says that a refused key stays free. To refuse the copy would refuse every such try, and break callers that wait for a holder. `test_a_refusal_is_final_for_a_caller_that_numbers_nothing` stays as an expected failure. A numbered copy that comes over a day later can apply too. Requests carry no time, so only a record that grew for ever could stop it.
 
 **Tests.** `test_a_replayed_first_copy_is_refused_again` in `scenarios/sessions/test_replayed_refusals.py`, and `a_first_copy_that_is_sent_again_is_refused_for_a_day` in `crates/control/server/tests/sessions/attempts.rs`. A test in `crates/testbed/sim/tests/failover.rs` demanded that a first refusal is not recorded, and now demands that it is.
 

@@ -21,6 +21,17 @@ def test_a_file_that_changes_after_it_was_read_fails_the_import(tmp_path):
         list(parts)
 
 
+def test_a_symlink_that_is_replaced_fails_the_import(tmp_path):
+    (tmp_path / "current").symlink_to("old")
+    (tmp_path / "large").write_bytes(bytes(4 * PART_BYTES))
+    parts = pack(tmp_path)
+    assert b"old" in next(parts)
+    (tmp_path / "next").symlink_to("new")
+    (tmp_path / "next").replace(tmp_path / "current")
+    with pytest.raises(forklog.Invalid, match="current"):
+        list(parts)
+
+
 def test_a_write_through_a_mapping_fails_the_import(tmp_path):
     (tmp_path / "mapped").write_bytes(bytes(4 * PART_BYTES))
     with (tmp_path / "mapped").open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:

@@ -25,11 +25,6 @@ def is_grant(request: Request, host: str) -> bool:
     return is_commit(request) and host.encode() in request.body
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A `resume --owner` whose server dies before anything is mounted leaves that owner"
-    " recorded, and later forks inherit it.",
-)
 def test_a_resume_whose_server_dies_changes_no_owner(scene: Scene) -> None:
     cluster, store = scene.up_behind_proxy()
     session, server = cluster.create(), cluster.pid("server-0")
@@ -51,11 +46,6 @@ def test_a_resume_whose_server_dies_changes_no_owner(scene: Scene) -> None:
     promise(os.stat(f"{child['path']}/file").st_uid != 1000)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="After a change of leader, `show` names a holder for a failed spawn's child that was never"
-    " mounted, until some call needs that session.",
-)
 def test_a_new_leader_shows_no_holder_that_never_mounted(scene: Scene) -> None:
     cluster, store = scene.up_behind_proxy()
     _, child = spawn_in_a_stall(cluster, store)

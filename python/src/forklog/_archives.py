@@ -73,10 +73,10 @@ def _members(describer: tarfile.TarFile, top: Path, is_sent: Filter | None) -> I
         name = str(path.relative_to(top))
         if is_sent and path != top and not is_sent(name, stat.S_ISDIR(path.lstat().st_mode)):
             continue
-        info = describer.gettarinfo(path, name)
+        before, info = path.lstat(), describer.gettarinfo(path, name)
         if info is None:
             continue  # A socket, which tar has no type for.
-        before = path.lstat()
+        versions[path] = _version(before)
         # tarfile finds the other names only of regular files.
         if before.st_nlink > 1 and (info.issym() or info.isfifo()):
             first = first_names.setdefault((before.st_dev, before.st_ino), info.name)
@@ -91,7 +91,6 @@ def _members(describer: tarfile.TarFile, top: Path, is_sent: Filter | None) -> I
             paths += children
             listings[path] = hash(children)
         elif info.isfile():
-            versions[path] = _version(before)
             yield from _contents(path, info.size, before)
     # A file that has moved to a directory that was already listed is in no listing.
     for path, listed in listings.items():
@@ -104,6 +103,9 @@ def _members(describer: tarfile.TarFile, top: Path, is_sent: Filter | None) -> I
 
 
 def _version(file: os.stat_result) -> int:
+    if stat.S_ISDIR(file.st_mode):
+        # Its names are compared by themselves, since a file that came and went changes nothing.
+        return hash((file.st_mode, file.st_uid, file.st_gid))
     return hash((file.st_dev, file.st_ino, file.st_size, file.st_mtime_ns, file.st_ctime_ns))
 
 

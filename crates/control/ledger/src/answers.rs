@@ -5,7 +5,7 @@
 //! and the others only repeat it. The key of a `create` is kept in the same way once its session has gone,
 //! and so is the refusal of any call.
 
-use forklog_core::{Error, Namespace, Result, SessionId, Timestamp};
+use forklog_core::{Error, LeaseId, Namespace, Result, SessionId, Timestamp};
 use forklog_log::Txn;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -40,6 +40,10 @@ impl Answer {
 
     fn of_create(key: Digest) -> Self {
         Self::under(Digest::of(&[b"key of a create", &key.0]))
+    }
+
+    pub(crate) fn of_owner_before(lease: LeaseId) -> Self {
+        Self::under(Digest::of(&[b"owner before", &encode(&lease)]))
     }
 
     fn of_refusal(series: &IdempotencyKey) -> Self {

@@ -7,6 +7,7 @@ use forklog_protocol::api::{Owner, Point};
 use forklog_protocol::node::{Abandon, HostRun};
 use serde::{Deserialize, Serialize};
 
+use crate::answers::Answer;
 use crate::history::{self, Cause, Record, SnapshotRef};
 use crate::places::Placed;
 use crate::private::{self, Event};
@@ -32,6 +33,8 @@ pub(crate) struct Released(Position);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Lost(Position);
 
+const FIRST_EPOCH: Epoch = Epoch(1);
+
 /// What a session's current or last lease was asked for. There is no row for the defaults.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
@@ -51,6 +54,28 @@ pub async fn set_terms(txn: &mut Txn, session: SessionId, new: Terms) -> Result<
         _ => txn.set(session, &new),
     }
     Ok(())
+}
+
+/// As [`set_terms`], for a new lease. Forks inherit the owner of a session's last mount, so the one
+/// before is kept in case this lease never has any.
+pub async fn begin_terms(txn: &mut Txn, lease: LeaseId, new: Terms, now: Timestamp) -> Result<()> {
+    let former = terms(txn, lease.session).await?.owner;
+    // A first lease needs no row, which spares a spawn one for each child.
+    if former != new.owner && lease.epoch > FIRST_EPOCH {
+        Answer::of_owner_before(lease).record(txn, &former.map(|it| (it.uid, it.gid)), now);
+    }
+    set_terms(txn, lease.session, new).await
+}
+
+/// The owner that a session had before `lease`, which is its current or last one.
+pub async fn owner_before(from: &impl Reader, lease: LeaseId) -> Result<Option<Owner>> {
+    if lease.epoch <= FIRST_EPOCH {
+        return Ok(None);
+    }
+    match Answer::of_owner_before(lease).lookup::<Option<(u32, u32)>>(from).await? {
+        Some(former) => Ok(former.map(|(uid, gid)| Owner { uid, gid })),
+        None => Ok(terms(from, lease.session).await?.owner),
+    }
 }
 
 impl Session {
@@ -150,6 +175,10 @@ pub async fn end(txn: &mut Txn, session: &mut Session) -> Result<()> {
 /// lease before it left it.
 pub async fn withdraw(txn: &mut Txn, session: &mut Session) -> Result<()> {
     endings::record(txn, session, endings::Cause::NeverMounted);
+    if session.holder.is_some() {
+        let owner = owner_before(txn, session.lease()).await?;
+        set_terms(txn, session.id, Terms { ttl_ms: None, owner }).await?;
+    }
     if let Some(holder) = session.holder.take() {
         close_upload(txn, session.id, &holder).await?;
         txn.unset::<Placed>(session.id);

@@ -115,6 +115,10 @@ impl ShardLeader {
                     && !self.has_outstayed(session.lease(), &holder.host).await? =>
             {
                 let (id, host, lease) = (session.id, &holder.host.name, session.lease());
+                // As in a listing, a lease that may still move is not named.
+                if self.holders.is_arriving(lease) {
+                    return Err(Error::held(format!("session {id} is being mounted on {host}")));
+                }
                 Err(Error::held(format!("session {id} is mounted on {host}"))
                     .with_hint(format!("`forklog pause {lease}` releases it")))
             }

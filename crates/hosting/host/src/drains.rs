@@ -1,27 +1,24 @@
-//! Keeps a late copy of a request to drain, or to stop draining, from undoing a later request.
-
-use std::collections::VecDeque;
+//! Keeps a late request to drain, or to stop draining, from undoing a later one.
 
 use serde::{Deserialize, Serialize};
 
-const REMEMBERED_MAX: usize = 1024;
-
-/// The series of the requests that have been carried out, oldest first. The two kinds are apart, so
-/// that the many requests of a caller that polls push out none that would end its draining.
+/// Requests are numbered as they first reach the host, and carried out only in that order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Drains([VecDeque<u64>; 2]);
+pub struct Drains {
+    given: u64,
+    carried_out: u64,
+}
 
 impl Drains {
-    /// Whether this is the first copy of its request.
-    pub fn admit(&mut self, series: u64, draining: bool) -> bool {
-        let seen = &mut self.0[usize::from(draining)];
-        if seen.contains(&series) {
-            return false;
-        }
-        if seen.len() == REMEMBERED_MAX {
-            seen.pop_front();
-        }
-        seen.push_back(series);
-        true
+    pub fn next_number(&mut self) -> u64 {
+        self.given += 1;
+        self.given
+    }
+
+    /// Whether no copy of this request, and no later request, has been carried out.
+    pub fn admit(&mut self, number: u64) -> bool {
+        let is_new = number > self.carried_out;
+        self.carried_out = self.carried_out.max(number);
+        is_new
     }
 }

@@ -8,8 +8,8 @@ use std::time::Duration;
 use forklog_core::{Env, Epoch, Error, LeaseId, Outages, Position, Result, Store};
 use forklog_protocol::api::{Draining, Owner};
 use forklog_protocol::node::{
-    Files, Flush, HostMemory, HostReport, HostRun, HostStatus, Mount, Offer, Power, Prepare, Probe,
-    Rehearse, Revoke, SetDraining,
+    DrainTurn, Files, Flush, HostMemory, HostReport, HostRun, HostStatus, Mount, Offer, Power,
+    Prepare, Probe, Rehearse, Revoke, SetDraining,
 };
 use forklog_protocol::{Address, Router, Servers};
 use forklog_tree::{Chunks, Tree};
@@ -193,7 +193,6 @@ impl Host {
         } = shared.hand_overs.lock().clone();
         HostReport {
             name: shared.run.name.clone(),
-            run: shared.run.run,
             ready: self.is_ready(),
             draining: *shared.draining.borrow(),
             hand_overs,
@@ -309,18 +308,25 @@ impl Host {
         }
     }
 
-    fn drain(&self, SetDraining { host, run, draining, series }: SetDraining) -> Result<Draining> {
+    fn drain(&self, SetDraining { host, change }: SetDraining) -> Result<(Draining, DrainTurn)> {
         if host != self.0.run.name {
             return Err(SetDraining::astray(&host, &self.0.run.name));
         }
         // A successor would not hear of a change that is made during the hand-over.
         let _call = self.0.admit()?;
         let mut drains = self.0.drains.lock();
-        if run == Some(self.0.run.run) && drains.admit(series, draining) {
+        if let Some((turn, draining)) = change
+            && turn.run == self.0.run.run
+            && drains.admit(turn.number)
+        {
             self.set_draining(draining);
         }
+        let next = DrainTurn { run: self.0.run.run, number: drains.next_number() };
         // The table also has the leases that are still being mounted.
-        Ok(Draining { host, draining: *self.0.draining.borrow(), leases: self.0.table.ids() })
+        Ok((
+            Draining { host, draining: *self.0.draining.borrow(), leases: self.0.table.ids() },
+            next,
+        ))
     }
 
     async fn prepare(self, Prepare { files, mounts }: Prepare) -> Result<()> {

@@ -148,13 +148,17 @@ call!(HostStatus => HostReport, "mount/status", Binary, Host);
 pub struct SetDraining {
     /// Another host may have taken this one's address.
     pub host: String,
-    /// The run that is to change, since a restart ends a draining. Any other only reports.
-    pub run: Option<u64>,
-    pub draining: bool,
-    /// Shared by the copies of one request, of which only the first changes anything.
-    pub series: u64,
+    /// A turn from an earlier answer, and whether to drain. Without it the host only answers.
+    pub change: Option<(DrainTurn, bool)>,
 }
-call!(SetDraining => Draining, "mount/set-draining", Binary, Host);
+call!(SetDraining => (Draining, DrainTurn), "mount/set-draining", Binary, Host);
+
+/// It changes nothing once a later one has been used, or the host has restarted.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DrainTurn {
+    pub run: u64,
+    pub number: u64,
+}
 
 impl SetDraining {
     /// The error for a call that was meant for `host`, and reached `other`.
@@ -166,7 +170,6 @@ impl SetDraining {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HostReport {
     pub name: String,
-    pub run: u64,
     /// Whether a server has answered a heartbeat yet.
     pub ready: bool,
     pub draining: bool,

@@ -77,6 +77,8 @@ fn start_helper(target: &[&OsStr], lifeline: PipeReader) -> Result<Pid, String> 
         helper.arg("--configure").arg(format!("--ready-fd={}", tell_ready.as_raw_fd()));
         helper.args(helper_arguments(&lifeline)).args(target);
         helper.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+        // glibc then maps each buffer of a connection apart, so an unused one takes no memory.
+        helper.env("MALLOC_MMAP_THRESHOLD_", "131072");
         let prepare = move || {
             for fd in [tell_ready.as_fd(), lifeline.as_fd()] {
                 fcntl_setfd(fd, FdFlags::empty())?;

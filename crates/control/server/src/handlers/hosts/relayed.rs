@@ -7,7 +7,7 @@ use forklog_ledger::answers::Answer;
 use forklog_ledger::hosts::Name;
 use forklog_ledger::{finish, sessions};
 use forklog_protocol::api::{BASES_SHARD, DrainHost, Draining, ShowDraining, ShowUnsaved, Unsaved};
-use forklog_protocol::node::{HostStatus, SetDraining};
+use forklog_protocol::node::{DrainTurn, HostStatus, SetDraining};
 use forklog_protocol::{Address, Attempted, call};
 use serde::{Deserialize, Serialize};
 
@@ -15,15 +15,15 @@ use super::heartbeats::may_exist;
 use crate::handlers::NO_FAMILY_LOCK;
 use crate::{Node, Routes, ShardLeader};
 
-/// Gives the run of the host that the first copy of a drain met, which is `run` for that copy. The
-/// ledger keeps it, since a host forgets its requests when it restarts.
+/// Gives the turn that the first copy of a drain got, which is `turn` for that copy. The ledger keeps
+/// it, since a host forgets its requests when it restarts.
 #[derive(Serialize, Deserialize)]
 struct BindDrain {
     host: String,
     series: u64,
-    run: u64,
+    turn: DrainTurn,
 }
-call!(BindDrain => u64, "server/bind-drain", Binary, Admin);
+call!(BindDrain => DrainTurn, "server/bind-drain", Binary, Admin);
 
 pub fn register(routes: &mut Routes) {
     routes.on_any(drain).on_any(show_draining).on_leader(show_unsaved);
@@ -44,28 +44,25 @@ async fn drain(node: Arc<Node>, request: Attempted<DrainHost>) -> Result<Drainin
     let Attempted { call: DrainHost { host, draining }, attempt } = request;
     let address = address_of(&node, &host).await?;
     let series = attempt.map_or_else(|| node.env.random(), |attempt| attempt.series);
-    // The host itself is asked, since this server may not have heard of its latest restart.
-    let now = node.call_host(&address, &HostStatus {}).await?;
-    if now.name != host {
-        return Err(SetDraining::astray(&host, &now.name));
-    }
-    let bind = BindDrain { host: now.name, series, run: now.run };
-    let run = Some(node.call(BASES_SHARD, &bind).await?);
-    node.call_host(&address, &SetDraining { host, run, draining, series }).await
+    let mut call = SetDraining { host: host.clone(), change: None };
+    let (_, turn) = node.call_host(&address, &call).await?;
+    let turn = node.call(BASES_SHARD, &BindDrain { host, series, turn }).await?;
+    call.change = Some((turn, draining));
+    Ok(node.call_host(&address, &call).await?.0)
 }
 
 async fn show_draining(node: Arc<Node>, ShowDraining { host }: ShowDraining) -> Result<Draining> {
     let address = address_of(&node, &host).await?;
-    node.call_host(&address, &SetDraining { host, run: None, draining: true, series: 0 }).await
+    Ok(node.call_host(&address, &SetDraining { host, change: None }).await?.0)
 }
 
-async fn bind_drain(leader: Arc<ShardLeader>, call: BindDrain) -> Result<u64> {
+async fn bind_drain(leader: Arc<ShardLeader>, call: BindDrain) -> Result<DrainTurn> {
     let answer = Answer::of(Namespace::ROOT, call.series, &["drain", &call.host]);
     let mut txn = leader.shard.begin(NO_FAMILY_LOCK).await?;
     let outcome = answer.lookup(&txn).await.map(|first| {
         first.unwrap_or_else(|| {
-            answer.record(&mut txn, &call.run, leader.node.env.now());
-            call.run
+            answer.record(&mut txn, &call.turn, leader.node.env.now());
+            call.turn
         })
     });
     finish(txn, outcome).await

@@ -1,21 +1,24 @@
 //! `resume` and `spawn`: the commit that acquires leases. [`super::mounting`] does the rest.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use forklog_core::limits::FORK_COUNT_MAX;
 use forklog_core::{Error, Result, SessionId};
 use forklog_ledger::endings::{self, Cause};
 use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_ledger::leases::{self, Terms};
-use forklog_ledger::{history, sessions};
+use forklog_ledger::sessions::Session;
+use forklog_ledger::{Reader, history, sessions};
 use forklog_log::Txn;
 use forklog_protocol::Attempt;
-use forklog_protocol::api::{Resume, Resumed, Spawn, Spawned, Wait};
+use forklog_protocol::api::{Owner, Resume, Resumed, Spawn, Spawned, Wait};
 
 use super::mounting::{Plan, Request};
 use crate::handlers::attempts::unless_key_refused;
 use crate::handlers::limits;
 use crate::handlers::sessions::forks::Inheritance;
+use crate::host_calls::Finding;
 use crate::soft_state::Wanted;
 use crate::{Routes, ShardLeader};
 
@@ -111,7 +114,7 @@ async fn spawn(
     }
     let parent = call.from.session;
     let wanted = Wanted::hosts(&call.hosts);
-    let owner = call.owner.or(leases::terms(&leader.shard, parent).await?.owner);
+    let owner = call.owner.or(owner_of_last_mount(&leader, parent).await?);
     let terms = Terms { ttl_ms: call.ttl_ms, owner };
     let mut request = Request::new(leader, call_key, attempt, wanted, terms, call.fsync).await;
     let _flight = leader.in_flight.enter(&call_key).await?;
@@ -155,4 +158,22 @@ async fn spawn(
             _ => error,
         }),
     }
+}
+
+/// A lease that has not reached its host may never do so, and its owner does not count until it has.
+async fn owner_of_last_mount(leader: &ShardLeader, id: SessionId) -> Result<Option<Owner>> {
+    let view = leader.shard.view();
+    let (latest, session) = (leases::terms(&view, id).await?.owner, view.row::<Session>(id).await?);
+    let Some((lease, holder)) = session.and_then(|it| Some((it.lease(), it.holder?))) else {
+        return Ok(latest);
+    };
+    let former = leases::owner_before(&view, lease).await?;
+    drop(view);
+    // A new leader does not know how far its predecessor got, so it asks the host.
+    let has_no_mount = former != latest
+        && (leader.holders.is_undelivered(lease)
+            || leader.holders.last_sign(lease).is_none()
+                && matches!(leader.node.check_host(&holder.host.address, Duration::ZERO).await,
+                    Finding::Answered(it) if it.host == holder.host && !it.leases.contains(&lease)));
+    Ok(if has_no_mount { former } else { latest })
 }

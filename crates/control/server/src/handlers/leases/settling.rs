@@ -100,7 +100,7 @@ impl ShardLeader {
                 ))));
             } else if began.elapsed() > RESUME_TIMEOUT {
                 return Ok(Err(match is_mounting {
-                    true => Error::unavailable(format!("lease {lease} is still being mounted")),
+                    true => Error::unavailable(format!("{id} is still being mounted")),
                     false => Error::held(format!(
                         "{id} lost its last writes, and its resume has no mount yet"
                     )),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use forklog_core::limits::LEASE_TERM;
 use forklog_core::{ErrorKind, Position, Result, SessionId, ShardId};
 use forklog_ledger::history::{self, Cause, Record};
 use forklog_ledger::sessions::{self, Session};
@@ -155,6 +156,14 @@ async fn describe(leader: &ShardLeader, view: &View, session: Session) -> Result
     let live = leader.is_live(&session);
     // A lease's id lets a program enter its mount, which may yet move with no regard for its writes.
     let holder = session.holder.filter(|_| !leader.holders.is_arriving(lease));
+    // An earlier leader may have granted a lease that it never delivered.
+    let is_unclaimed = !live && leader.holders.last_sign(lease).is_none();
+    let is_heard =
+        |host| leader.node.hosts.last_heard(host).is_some_and(|at| at.elapsed() < LEASE_TERM);
+    let is_undelivered = holder
+        .as_ref()
+        .is_some_and(|it| is_unclaimed && it.acquired == session.head && is_heard(&it.host));
+    let holder = holder.filter(|_| !is_undelivered);
     Ok(SessionInfo {
         session: session.id,
         base: families::get(view, session.id.family).await?.base,

@@ -2,11 +2,10 @@
 
 use forklog_core::limits::MESSAGE_BYTES_MAX;
 use forklog_core::{Error, LeaseId, Result};
-use forklog_ledger::leases::{Holder, Terms};
+use forklog_ledger::leases::Holder;
 use forklog_protocol::api::Resumed;
 use forklog_protocol::node::{Files, Grant, HostRun, Mount};
 
-use super::stranded::Stranded;
 use crate::Node;
 
 const CALL_TAIL_BYTES_MAX: usize = MESSAGE_BYTES_MAX / 4;
@@ -16,18 +15,16 @@ pub struct Assignment {
     pub grant: Grant,
     /// The hosts that it has been given to in this call.
     pub tries: u32,
-    /// What the session had before the lease, if this copy of the call acquired it.
-    pub former_terms: Option<Terms>,
 }
 
 impl Assignment {
     pub fn new(lease: LeaseId, Holder { host, upload, acquired }: Holder, files: Files) -> Self {
         let grant = Grant { lease, upload, position: acquired, files };
-        Self { host, grant, tries: 1, former_terms: None }
+        Self { host, grant, tries: 1 }
     }
 
-    pub fn stranded(&self) -> Stranded {
-        (self.grant.lease, self.former_terms)
+    pub fn lease(&self) -> LeaseId {
+        self.grant.lease
     }
 
     pub fn mounted(self, path: String) -> Resumed {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use forklog_core::{Error, ErrorKind, Position, Result};
+use forklog_core::{Error, ErrorKind, LeaseId, Position, Result};
 use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, endings, finish, leases, limits};
 use forklog_log::Txn;
@@ -15,8 +15,7 @@ use tokio::time::timeout;
 
 use super::assignments::{Assignment, by_host, mount};
 use super::placement::{DisclosedTo, Moving, Place, Placement};
-use super::stranded::Stranded;
-use super::{Plan, Request, TRIES_MAX, failure_to_mount, session_of, withdraw};
+use super::{Plan, Request, TRIES_MAX, failure_to_mount, session_of};
 use crate::handlers::leases::liveness::revoke;
 use crate::handlers::sessions::startup;
 use crate::sharing::Admission;
@@ -46,9 +45,9 @@ impl Request<'_> {
     async fn deliver(&self, txn: Txn, plan: Plan) -> Result<(Position, Vec<Resumed>)> {
         let Plan { mut placement, assignments, revoked, ended, moving } = plan;
         let staged = txn.stage()?;
-        let all = Vec::from_iter(assignments.iter().map(Assignment::stranded));
+        let all = Vec::from_iter(assignments.iter().map(Assignment::lease));
         let holders = &self.leader.holders;
-        let _delivery = holders.places.deliver(all.iter().map(|it| it.0.session).collect());
+        let _delivery = holders.places.deliver(all.iter().map(|it| it.session).collect());
         let groups = by_host(assignments);
         for group in groups.iter().filter(|_| !self.leader.node.mounts.is_heavy()) {
             let mut files = group[0].grant.files.clone();
@@ -66,9 +65,7 @@ impl Request<'_> {
             self.give_back(offered.into_iter().map(|(lease, _)| lease).collect()).await;
         } else {
             // Only now do their terms begin, so none runs out while a sibling is being mounted.
-            offered
-                .into_iter()
-                .for_each(|((lease, _), is_mounted)| holders.offered(lease, is_mounted));
+            offered.into_iter().for_each(|(lease, is_mounted)| holders.offered(lease, is_mounted));
         }
         let mut mounts = match outcome {
             // The end of that lease is committed by now, so a repeat gives its siblings' mounts.
@@ -88,14 +85,14 @@ impl Request<'_> {
         placement: &mut Placement,
         groups: Vec<Vec<Assignment>>,
         moving: Moving,
-        offered: &mut Vec<(Stranded, bool)>,
+        offered: &mut Vec<(LeaseId, bool)>,
     ) -> Result<Vec<Resumed>> {
         let is_fixed = moving == Moving::Never || matches!(self.wanted, Wanted::Named([_]));
         let start = |group| mount(&self.leader.node, group, is_fixed);
         let mut calls: FuturesUnordered<_> = groups.into_iter().map(start).collect();
         let (mut mounts, mut failed, mut first_error) = (Vec::new(), Vec::new(), None);
         while let Some((group, answer)) = calls.next().await {
-            offered.extend(group.iter().map(|it| (it.stranded(), answer.is_ok())));
+            offered.extend(group.iter().map(|it| (it.lease(), answer.is_ok())));
             let cause = match answer {
                 Ok(paths) => {
                     self.start_containers(&group).await;
@@ -194,7 +191,7 @@ impl Request<'_> {
                 continue;
             };
             self.leader.holders.forget(session.lease());
-            withdraw(&mut txn, &mut session, assignment.former_terms).await?;
+            leases::withdraw(&mut txn, &mut session).await?;
             if let Some(hosts) = &hosts {
                 let moved = self.reassign(&mut txn, &mut session, hosts[number].clone()).await?;
                 assignments.push(Assignment { tries: assignment.tries + 1, ..moved });
@@ -206,8 +203,7 @@ impl Request<'_> {
             // This copy now fails, so any repeat may move the other leases too.
             changed.disclosed_to = DisclosedTo::Nobody;
         }
-        let strand =
-            |_: &Error| self.strand(assignments.iter().map(Assignment::stranded).collect());
+        let strand = |_: &Error| self.strand(assignments.iter().map(Assignment::lease).collect());
         self.commit(txn, &changed).await.inspect_err(strand)?;
         *placement = changed;
         for assignment in &group {

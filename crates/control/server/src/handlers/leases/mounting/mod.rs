@@ -116,7 +116,7 @@ impl<'a> Request<'a> {
                         }
                         Some(Session { holder: Some(holder), head, .. }) => {
                             is_disclosed |= head > holder.acquired;
-                            undisclosed.push((lease, None));
+                            undisclosed.push(lease);
                         }
                         _ => {}
                     }
@@ -317,8 +317,7 @@ impl<'a> Request<'a> {
     ) -> Result<Assignment> {
         let holder =
             leases::acquire(txn, session, snapshot_ref, host, self.leader.node.env.now()).await?;
-        let former_terms = Some(leases::terms(txn, session.id).await?);
-        leases::set_terms(txn, session.id, self.terms).await?;
+        leases::begin_terms(txn, session.lease(), self.terms, self.leader.node.env.now()).await?;
         let Pass { role, is_move, count, .. } = self.pass;
         let counted = &self.leader.holders.places;
         // A repeat that has no ticket only takes its leases to other hosts.
@@ -327,7 +326,7 @@ impl<'a> Request<'a> {
         // This notes the end of the earlier lease, which must still have the place then.
         self.leader.holders.granted(session.lease(), self.terms.ttl_ms);
         counted.grant(session.lease(), role, is_move);
-        Ok(Assignment { former_terms, ..Assignment::new(session.lease(), holder, files) })
+        Ok(Assignment::new(session.lease(), holder, files))
     }
 
     async fn files(
@@ -349,16 +348,6 @@ async fn session_of(txn: &mut Txn, lease: LeaseId) -> Result<Option<Session>> {
     forklog_ledger::lock(txn, lease.session).await?;
     let session = txn.row::<Session>(lease.session).await?;
     Ok(session.filter(|session| session.lease() == lease))
-}
-
-/// Ends a lease whose mount nobody was given.
-async fn withdraw(txn: &mut Txn, session: &mut Session, former_terms: Option<Terms>) -> Result<()> {
-    leases::withdraw(txn, session).await?;
-    // Forks inherit the owner of the session's last mount, and this was none.
-    if let Some(terms) = former_terms {
-        leases::set_terms(txn, session.id, terms).await?;
-    }
-    Ok(())
 }
 
 fn failure_to_mount(host: &HostRun, cause: Error) -> Error {

@@ -9,28 +9,25 @@ use forklog_core::limits::LEASE_TERM;
 use forklog_core::retry::{FOREVER, retry};
 use forklog_core::{LeaseId, Result};
 use forklog_ledger::keys::IdempotencyKey;
-use forklog_ledger::leases::Terms;
+use forklog_ledger::leases;
 use forklog_protocol::Address;
 use tokio::time::sleep;
 
 use super::placement::{DisclosedTo, Placement};
-use super::{Request, session_of, withdraw};
+use super::{Request, session_of};
 use crate::ShardLeader;
 use crate::handlers::leases::liveness::revoke;
 
-/// A lease, with the terms that its session had before it.
-pub(super) type Stranded = (LeaseId, Option<Terms>);
-
 impl Request<'_> {
     /// Hold the key's flight.
-    pub(super) async fn give_back(&self, all: Vec<Stranded>) {
+    pub(super) async fn give_back(&self, all: Vec<LeaseId>) {
         if withdraw_all(self.leader, self.call_key, all.clone()).await.is_err() {
             self.strand(all);
         }
     }
 
-    pub(super) fn strand(&self, mut stranded: Vec<Stranded>) {
-        stranded.retain(|(lease, _)| self.leader.holders.strand(*lease));
+    pub(super) fn strand(&self, mut stranded: Vec<LeaseId>) {
+        stranded.retain(|lease| self.leader.holders.strand(*lease));
         if stranded.is_empty() {
             return;
         }
@@ -41,7 +38,7 @@ impl Request<'_> {
             sleep(LEASE_TERM).await;
             if let Err(error) = retry(FOREVER, || give_back(&leader, call_key, &stranded)).await {
                 tracing::warn!(%error, "could not give back leases that were never mounted");
-                stranded.iter().for_each(|(lease, _)| leader.holders.offered(*lease, false));
+                stranded.iter().for_each(|lease| leader.holders.offered(*lease, false));
             }
         });
     }
@@ -50,10 +47,10 @@ impl Request<'_> {
 async fn give_back(
     leader: &Arc<ShardLeader>,
     call_key: IdempotencyKey,
-    all: &[Stranded],
+    all: &[LeaseId],
 ) -> Result<()> {
     let _flight = leader.in_flight.enter(&call_key).await?;
-    let left = all.iter().filter(|(lease, _)| leader.holders.is_stranded(*lease));
+    let left = all.iter().filter(|lease| leader.holders.is_stranded(**lease));
     withdraw_all(leader, call_key, left.copied().collect()).await
 }
 
@@ -61,15 +58,15 @@ async fn give_back(
 async fn withdraw_all(
     leader: &Arc<ShardLeader>,
     call_key: IdempotencyKey,
-    mut all: Vec<Stranded>,
+    mut all: Vec<LeaseId>,
 ) -> Result<()> {
-    all.sort_by_key(|(lease, _)| *lease);
-    let Some((first, _)) = all.first() else { return Ok(()) };
+    all.sort();
+    let Some(first) = all.first() else { return Ok(()) };
     let mut txn = leader.begin_on(first.session).await?;
     // The key may have gone with its session.
     let mut placement = call_key.lookup::<Placement>(&txn).await?;
     let mut withdrawn = Vec::<(LeaseId, Address)>::new();
-    for (lease, former_terms) in all {
+    for lease in all {
         let Some(mut session) = session_of(&mut txn, lease).await? else { continue };
         let Some(holder) = session.holder.clone() else { continue };
         if session.head > holder.acquired {
@@ -77,7 +74,7 @@ async fn withdraw_all(
             leader.holders.offered(lease, true);
             continue;
         }
-        withdraw(&mut txn, &mut session, former_terms).await?;
+        leases::withdraw(&mut txn, &mut session).await?;
         withdrawn.push((lease, holder.host.address));
         if let Some(placement) = &mut placement {
             let index = placement.index(lease);
