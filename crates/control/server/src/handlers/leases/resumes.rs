@@ -114,7 +114,7 @@ async fn spawn(
     }
     let parent = call.from.session;
     let wanted = Wanted::hosts(&call.hosts);
-    let owner = call.owner.or(owner_of_last_mount(&leader, parent).await?);
+    let owner = call.owner.or(owner_of_last_mount(leader, parent).await?);
     let terms = Terms { ttl_ms: call.ttl_ms, owner };
     let mut request = Request::new(leader, call_key, attempt, wanted, terms, call.fsync).await;
     let _flight = leader.in_flight.enter(&call_key).await?;
