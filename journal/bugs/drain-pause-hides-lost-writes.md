@@ -10,6 +10,8 @@
 
 **What the first plan missed.** A draining host turns away mounts that were on their way, and those end as `failed` too. A drain of a busy host would have reported losses that never were. Their `fenced` now has the code `never_mounted`. That came from reading, and no test forces it.
 
+The independent test of the fix left the host dead, and no lease was named. The drain now also asks about them when it gives the host up, which is only at its `--timeout`.
+
 **Test.** `test_a_drain_tells_of_writes_that_it_could_not_save` and `test_a_waiting_drain_names_only_leases_that_were_lost` in `scenarios/nodes/test_drains.py`.
 
 **Cost.** One more call for each lease that a waiting drain sees go.

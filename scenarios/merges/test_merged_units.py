@@ -209,3 +209,21 @@ def test_a_move_among_ignored_files_deletes_only_what_git_can_bring_back(cluster
     promise(merge(cluster, source, target, CODE)["applied"])
     seen = [it for it in sorted(files_of(cluster, target)) if ".git" not in it]
     promise(seen == ["d/data", "out/built"], seen)
+
+
+@pytest.mark.parametrize(
+    ("theirs", "is_undone"),
+    [
+        ("mv db tmp/d; mkdir db; echo new > db/index", False),
+        ("mv db/* tmp/d; echo new > db/index", False),
+        ("mv db/index tmp/d; ln -s ../tmp/d/index db", True),
+    ],
+)
+def test_a_move_is_undone_whole_or_not_at_all(
+    cluster: Cluster, theirs: str, is_undone: bool
+) -> None:
+    parent = cluster.create(cluster.image(f"rm -r bin; mkdir tmp/d; ({STORE.format('db')})"))
+    source, target = forks(cluster, parent, f"{theirs}; echo s > tmp/d/log", "echo t > tmp/d/log")
+    expected = below(files_of(cluster, target if is_undone else source), "db")
+    promise(merge(cluster, source, target, CODE)["applied"])
+    promise(below(files_of(cluster, target), "db") == expected)

@@ -76,3 +76,14 @@ def test_a_waiting_drain_names_only_leases_that_were_lost(scene: Scene, is_kille
     told = Result.of(drain)
     assert (told.code != 0, last.lease in told.err) == (is_killed, is_killed), told
     assert paused.lease not in told.err
+
+
+def test_a_waiting_drain_names_the_lease_of_a_host_that_stays_dead(scene: Scene) -> None:
+    cluster = scene.up(hosts=2)
+    mount, link, sent = cluster.resume(), scene.link(cluster.url), bytearray()
+    link.watch = sent.extend
+    words = ["--timeout=15", "cluster", "drain", "host-0", "--wait"]
+    drain = cluster.start(*cluster.through(link.url), *words)
+    eventually(lambda: sent.count(b"host-0") > 1 and sent.endswith(b"host-0"))
+    cluster.call("cluster", "kill", "host-0")
+    promise(f"no last save: {mount.lease}" in Result.of(drain).err)

@@ -57,11 +57,13 @@ impl DrainArgs {
                 }
                 waiting_since.get_or_insert_with(Instant::now);
                 tokio::time::sleep(POLL).await;
-                state = client.call(&ShowDraining { host: host.clone() }).await?;
+                let now = client.call(&ShowDraining { host: host.clone() }).await;
                 // A lease leaves the list however it ends, and the refusal of a sync says how.
-                listed.retain(|lease| !state.leases.contains(lease));
+                listed.retain(|lease| !now.as_ref().is_ok_and(|it| it.leases.contains(lease)));
                 let answers = join_all(listed.iter().map(|lease| client.sync(*lease))).await;
-                note_losses(&listed, answers, &mut lost)?;
+                let noted = note_losses(&listed, answers, &mut lost);
+                state = now?;
+                noted?;
             }
         }
         .await;

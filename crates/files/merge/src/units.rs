@@ -9,13 +9,13 @@ use std::collections::{BTreeSet, HashSet};
 
 use forklog_core::{Reservation, Result};
 use forklog_protocol::api::Rule;
-use forklog_tree::Ino;
+use forklog_tree::{Ino, Kind};
 
 use crate::databases::Databases;
 use crate::file::is_dir;
 use crate::git::{Git, Status};
 use crate::ignored::Origins;
-use crate::path::{Path, is_within};
+use crate::path::{Path, is_within, parents};
 use crate::row::{Outcome, Row, Rows, Side};
 use crate::table::Table;
 use crate::{Ancestry, ignored, lines, resolve, scratch};
@@ -51,9 +51,16 @@ async fn undo_moves_that_stay_behind(rows: &mut Rows, git: &Git) -> Result<()> {
     let dropped = rows.values().filter(|row| row.is_left_behind && row.rule == Some(Rule::Exclude));
     let mut moved = HashSet::<Ino>::from_iter(dropped.flat_map(|row| &row.source).map(|it| it.ino));
     rows.values().filter_map(Row::result).for_each(|kept| _ = moved.remove(&kept.ino));
-    let mut undone = BTreeSet::new();
+    // A source that fills the old place anew has replaced what was there, and none of that comes back.
+    let is_refilled =
+        |row: &Row| row.source.as_ref().is_some_and(|it| it.inode.kind != Kind::Symlink);
+    let replaced = rows.iter().filter(|(_, row)| is_refilled(row)).filter_map(|(path, row)| {
+        let old = row.target.as_ref().filter(|it| moved.contains(&it.ino))?;
+        if old.is_dir() { Some(path.clone()) } else { parents(path).next().map(Vec::from) }
+    });
+    let (replaced, mut undone) = (BTreeSet::from_iter(replaced), BTreeSet::new());
     for (path, row) in rows.iter() {
-        let is_removed = row.source.is_none() && row.outcome == Outcome::Take(Side::Source);
+        let is_removed = !is_within(&replaced, path) && row.outcome == Outcome::Take(Side::Source);
         let is_free = row.rule.is_none() && row.unit_side.is_none() && !row.is_asked_for();
         let Some(file) = row.target.as_ref().filter(|_| is_removed && is_free) else { continue };
         if !moved.contains(&file.ino) && !is_within(&undone, path) {
