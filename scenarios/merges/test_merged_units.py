@@ -227,3 +227,11 @@ def test_a_move_is_undone_whole_or_not_at_all(
     expected = below(files_of(cluster, target if is_undone else source), "db")
     promise(merge(cluster, source, target, CODE)["applied"])
     promise(below(files_of(cluster, target), "db") == expected)
+
+
+def test_a_file_in_place_of_a_repository_is_listed_as_left_behind(cluster: Cluster) -> None:
+    parent = cluster.create(cluster.image(f"rm -r bin; ({CLONE})"))
+    source, target = forks(cluster, parent, *(f"rm -r tmp/d; echo {it} > tmp/d" for it in "st"))
+    before = files_of(cluster, source)
+    promise(paths(merge(cluster, source, target, CODE), "left_behind") == ["tmp/d"])
+    promise(merge(cluster, target, source, CODE)["applied"] and files_of(cluster, source) == before)

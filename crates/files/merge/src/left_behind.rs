@@ -117,6 +117,13 @@ async fn globs_for(
     for (path, row) in rows.iter().rev() {
         let dir = parents(path).next();
         let stays = row.is_left_behind && !row.changes_target();
+        // The source has nothing below its file, so a glob for that hides no change that came.
+        if stays
+            && row.rule == Some(Rule::Exclude)
+            && row.source.as_ref().is_some_and(|it| !it.is_dir())
+        {
+            merged.remove(&path[..]);
+        }
         if merged.contains(&path[..]) || !stays && !row.is_excluded {
             merged.insert(&path[..]);
             merged.extend(dir);
