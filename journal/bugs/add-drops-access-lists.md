@@ -10,6 +10,8 @@
 
 **What was rejected.** More flags for GNU tar, and a `touch` of each directory after busybox's. That would have been a third list of cases. Decompressing in the server would have added two decoders, and taken a caller's bomb out of the container's quota.
 
+**What failed.** The first version kept `COPY`'s refusal of a file in a directory's place. The independent test of the fix found an archive that had built before, with `d/` and then the file `d`. The directory is now removed, as Docker removes it.
+
 **Test.** The tests of `ADD` in `scenarios/builds/test_unfaithful_results.py`.
 
-**Cost.** A member that would make a file of an existing directory is still refused, where Docker removes the directory. An archive's `bin/` now replaces a symlink `/bin`, as under Docker, where it used to go through it. Every cached step is taken once more.
+**Cost.** An archive's `bin/` now replaces a symlink `/bin`, as under Docker, where it used to go through it. Every cached step is taken once more.

@@ -94,10 +94,11 @@ def test_a_command_that_meets_a_damaged_step_has_it_taken_again(scene: Scene) ->
 def test_add_refuses_a_damaged_archive_but_not_a_trailer(cluster: Cluster) -> None:
     cluster.image("", "--name=busybox")
     files = """head -c 300K /dev/urandom > file; tar czf long.gz file; cp long.gz changed.gz
-        echo trailer >> long.gz; head -c 200K long.gz > short.gz
+        echo trailer >> long.gz; head -c 200K long.gz > short.gz; head -c 2K long.gz > tiny.gz
         echo damage | dd of=changed.gz seek=400 conv=notrunc status=none"""
     directory = context("FROM busybox\nARG IT\nADD $IT.gz /", files)
-    for name, kind in {"long": "ok", "changed": "invalid", "short": "invalid"}.items():
+    for name in ("long", "changed", "short", "tiny"):
+        kind = "ok" if name == "long" else "invalid"
         assert build(cluster, directory, f"--build-arg=IT={name}").kind == kind, name
 
 
@@ -106,3 +107,13 @@ def test_add_leaves_unlisted_directories_open_below_a_setgid_one(cluster: Cluste
     files = "mkdir -p s/a; chmod 2775 s; touch s/a/b; tar cf a.tar --no-recursion s s/a/b"
     build(cluster, context("FROM busybox\nADD a.tar /", files)).ok()
     assert (cluster.resume(cluster.create("built")).path / "s/a").stat().st_mode & 0o777 == 0o755
+
+
+def test_an_archives_member_replaces_a_directory(cluster: Cluster) -> None:
+    files = """mkdir -p lib/sub; seq 9000 > lib/sub/a; ln lib/sub/a twin; tar cf a.tar lib twin
+        rm -r lib; ln -s twin lib; tar rf a.tar lib"""
+    build(cluster, context("FROM scratch\nADD a.tar /in/", files)).ok()
+    top = cluster.resume(cluster.create("built")).path / "in"
+    assert (top / "lib").samefile(top / "twin")
+    assert (top.stat().st_nlink, (top / "twin").stat().st_nlink) == (2, 1)
+    cluster.call("export", "built", "tree")

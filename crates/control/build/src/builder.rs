@@ -21,7 +21,7 @@ use crate::steps::{Action, Context, Scope, Session, Sessions};
 use crate::{Digest, at_line, digest_of};
 
 /// Raise it with any change to what a step leaves, so that no earlier result is used.
-const CACHE_VERSION: u32 = 5;
+const CACHE_VERSION: u32 = 6;
 /// A step that keeps losing its host may be what kills them.
 const TRIES: u32 = 4;
 /// For the `ARG`s that all the stages together pass on to later ones.

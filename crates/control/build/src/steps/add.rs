@@ -31,14 +31,16 @@ else echo 'ADD of a URL needs curl, wget or python3 in the image'; exit 127
 fi
 chmod 600 "$2""#;
 
-/// It makes no output for a compressed file that is not an archive. The status 2 is gzip's warning of
-/// bytes after the end, which BuildKit never reads.
+/// It makes no output for a compressed file that is sound and is not an archive. The status 2 is
+/// gzip's warning of bytes after the end, which BuildKit never reads.
 const DECOMPRESS: &str = r#"set -e
 for it in tar $3; do
     command -v $it > /dev/null || { echo "ADD of this file needs $it in the image"; exit 127; }
 done
-$3 -dc < "$1" 2> /dev/null | tar -tf - 2> /dev/null | read -r first || exit 0
-$3 -dc < "$1" > "$2" || [ "$? $3" = '2 gzip' ]"#;
+to=$2
+$3 -dc < "$1" 2> /dev/null | tar -tf - 2> /dev/null | read -r first || to=/dev/null
+$3 -dc < "$1" > "$to" || [ "$? $3" = '2 gzip' ] ||
+    { echo 'ADD cannot decompress this file; COPY would take it as it is'; exit 1; }"#;
 
 /// How each format starts, and the program that turns it into plain bytes.
 const COMPRESSIONS: [(&[u8], &str); 4] = [

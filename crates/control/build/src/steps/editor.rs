@@ -126,10 +126,12 @@ impl<'a> Editor<'a> {
         self.set(Key::Inode(ino), inode.encode()).await
     }
 
-    /// Each new name has dated its directory.
+    /// Each new name has dated its directory. A later member may also have replaced one.
     pub async fn restore_dates(&mut self, directories: Vec<(Ino, Timestamp)>) -> Result<()> {
         for (ino, mtime) in directories {
-            self.change(ino, |dir| Inode { mtime, ..dir }).await?;
+            if self.tree.inode(ino).await?.is_some() {
+                self.change(ino, |dir| Inode { mtime, ..dir }).await?;
+            }
         }
         Ok(())
     }
@@ -180,8 +182,23 @@ impl<'a> Editor<'a> {
         self.job.charge((EDIT_COST_BYTES + 2 * bytes) as u64).await
     }
 
+    /// Takes a name away, and with a directory all that is in it.
+    pub async fn remove(&mut self, dir: Ino, name: Bytes, entry: Entry) -> Result<()> {
+        self.edit(Key::Entry { dir, name: name.clone() }.encode(), None).await?;
+        let subdirectories = u32::from(entry.kind == Kind::Directory);
+        self.change(dir, |dir| Inode { nlink: dir.nlink - subdirectories, ..dir }).await?;
+        let mut names = vec![(dir, name, entry.ino)];
+        while let Some((dir, name, ino)) = names.pop() {
+            let inside = self.tree.entries_within(ino, &self.job, EDIT_COST_BYTES as u64).await?;
+            names.extend(inside.into_iter().map(|it| (ino, it.name, it.entry.ino)));
+            self.drop_name(ino, dir, name).await?;
+        }
+        Ok(())
+    }
+
     async fn drop_name(&mut self, ino: Ino, parent: Ino, name: Bytes) -> Result<()> {
-        if self.tree.named_inode(ino).await?.nlink > 1 {
+        let Inode { kind, nlink, .. } = self.tree.named_inode(ino).await?;
+        if nlink > 1 && kind != Kind::Directory {
             self.edit(Key::Link { ino, parent, name }.encode(), None).await?;
             return self.change(ino, |inode| Inode { nlink: inode.nlink - 1, ..inode }).await;
         }

@@ -38,6 +38,13 @@ pub async fn unpack(
         let Some((above, name)) = split(&member.path) else { continue };
         let dir = editor.make_directories_under(top, &above, &Overrides::default()).await?;
         let Listed { path, body, extents } = member;
+        let is_directory = matches!(&body, Body::Inode(it) if it.inode.kind == Kind::Directory);
+        if let Some(old) = editor.tree.lookup(dir, &name).await?
+            && old.kind == Kind::Directory
+            && !is_directory
+        {
+            editor.remove(dir, name.clone(), old).await?;
+        }
         let Attributes { inode, xattrs, target } = match body {
             Body::Inode(attributes) => attributes,
             Body::HardLink(first) => {
