@@ -53,3 +53,9 @@ The last failed at first. A new leader ended a lost lease before it had ever cou
 ## Memory
 
 Twelve sessions with limits of 100 GiB had been placed on each host of 126 GiB. A heartbeat now has the machine's total and available memory, and the sum of the limits that were asked for. A host with under a sixteenth available comes after all healthy ones. A session that asks for over an eighth of a host goes to the one, of the 64 emptiest, that would be least burdened. Default limits do not count, since nobody chose them. Reserving memory was not tried: most sessions use a small part of their limit, so it would idle most of the cluster.
+
+## Under faults
+
+0.7 replaced several of the rules above, and [bugs/](bugs) has an entry for each. `sim/tests/sharing/faults.rs` then ran three teams in 16 places through 150 s of faults. Its three mixes of faults passed on 40 seeds each. On 039e9ac4, 17 of 18 runs failed: 11 with a refused waiting call, 3 with a hang and 3 with a team that was shut out.
+
+Every scenario and script of the known bugs passed before that simulation did. It found [one more](bugs/servers-choose-different-waiters.md), which needs three servers and mixed calls. Two of its own first failures were its fault. A caller that timed out while its last copy succeeded looked like a leak. And it allowed a call 3 s from its turn to its mounts, where two heartbeats can pass.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use forklog_client::Client;
 use forklog_core::{Error, LeaseId, Result, SessionId};
-use forklog_protocol::api::{BuildEventKind, Create, Delete, Fsync, Labels, ListSessions};
+use forklog_protocol::api::{BuildEventKind, Create, Delete, Fsync, Labels, ListSessions, Wait};
 use forklog_protocol::api::{Network, Resume, Show};
 use forklog_server::BaseFiles;
 use parking_lot::Mutex;
@@ -94,6 +94,9 @@ impl<'a> Session<'a> {
         let resume = Resume {
             // A step that loses its host starts afresh, so no program's `fsync` is worth a wait.
             fsync: Fsync::Background,
+            // A trial may be waiting for its verifier's image. A step waits for no other lease, so it
+            // always gives a kept place back.
+            wait: Some(Wait { for_running_trial: true, ..Wait::default() }),
             ttl_ms: Some(TTL.as_millis() as u64),
             ..Client::resume_call(self.id, Some("any"))
         };
