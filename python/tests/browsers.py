@@ -19,7 +19,8 @@ def browser_page() -> Iterator[Page]:
     assert chromium, "install Chromium, or set CHROMIUM to its path"
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=chromium, args=QUIET)
-        page = browser.new_page(viewport={"width": 1280, "height": 800})
+        # The browser does not know a test cluster's own authority.
+        page = browser.new_page(viewport={"width": 1280, "height": 800}, ignore_https_errors=True)
         page.set_default_timeout(PATIENCE * 1000)
         crashes = []
         page.on("pageerror", lambda error: crashes.append(error))

@@ -1,13 +1,17 @@
 """The status page in a real browser, for teams, long names and clusters in trouble."""
 
+import ssl
+import time
 from collections.abc import Iterator
+from urllib.parse import urlsplit
 
+import httpx
 import pytest
 from playwright.sync_api import Page, expect
 
 from browsers import browser_page, sign_in
 from buckets import Bucket
-from harness import TRIGGER, Cluster, Scene, eventually, known_issue, promise, within
+from harness import BINARY, TRIGGER, Cluster, Scene, eventually, promise, within
 
 REFRESHES_SECONDS = 6
 """The page asks again every 2 s."""
@@ -38,7 +42,6 @@ def find(page: Page, query: str) -> None:
     page.get_by_role("button", name="Find").click()
 
 
-@known_issue(harm="other", text="The status page refuses a team's read-only token.")
 def test_the_page_shows_a_team_its_own_view(cluster: Cluster, page: Page) -> None:
     cluster.call("quota", "red", "--leases=7")
     visit(page, cluster, cluster.token("--scope=read-only", *["--namespace=red"] * TRIGGER))
@@ -46,22 +49,39 @@ def test_the_page_shows_a_team_its_own_view(cluster: Cluster, page: Page) -> Non
     expect(page.locator("#teams")).to_contain_text("0 of 7")
 
 
-@known_issue(
-    harm="other",
-    text="The status page reports an outage if a token is pasted with curly quotes or an invisible"
-    " character.",
-)
+def test_a_team_sees_only_its_own_sessions_over_https(scene: Scene, page: Page) -> None:
+    bucket = Bucket(scene)
+    cluster = bucket.up("c")
+    red = cluster.environment | {"FORKLOG_TOKEN": cluster.token("--namespace=red")}
+    (scene.directory / "empty").mkdir()
+    base = cluster.run("import", "empty", env=red).ok().out.strip()
+    own = cluster.run("create", base, env=red).ok().out.strip()
+    cluster.create()
+    token, ip = (
+        cluster.token("--scope=read-only", "--namespace=red"),
+        urlsplit(cluster.url).hostname,
+    )
+    cluster.call("certs", "server", ip, f"--authority={cluster.directory}/secrets", "--out=tls")
+    cluster.call("cluster", "kill", "server-0")
+    flags = ["--credentials=tls", f"--listen={ip}:17300", f"--store={bucket.url('c')}"]
+    scene.spawn(BINARY, "server", *flags, is_service=True, env=cluster.environment)
+    trust = ssl.create_default_context(cafile="tls/ca.pem")
+    with httpx.Client(transport=httpx.HTTPTransport(verify=trust, retries=8)) as client:
+        eventually(lambda: client.get(f"https://{ip}:17300/readyz").is_success)
+    page.goto(f"https://{ip}:17300")
+    sign_in(page, token)
+    expect(page.locator("#summary")).to_contain_text("servers up")
+    expect(page.locator("#sessions a")).to_have_text([own])
+    page.get_by_role("link", name=own).click()
+    expect(page.locator("#graph svg")).to_contain_text(own)
+
+
 def test_the_page_takes_no_badly_pasted_token_for_an_outage(cluster: Cluster, page: Page) -> None:
     token = cluster.token("--scope=read-only")
     summary = visit(page, cluster, f"\u201c{token}\u200b\u201d" if TRIGGER else f'"{token}"')
     promise("token" in summary or "servers up" in summary, summary)
 
 
-@known_issue(
-    harm="other",
-    text="The status page's list of sessions keeps old states or an old error, and does not say"
-    " how old it is.",
-)
 def test_the_pages_list_of_sessions_follows(cluster: Cluster, page: Page) -> None:
     mount = cluster.resume()
     visit(page, cluster)
@@ -73,11 +93,16 @@ def test_the_pages_list_of_sessions_follows(cluster: Cluster, page: Page) -> Non
     promise(within(REFRESHES_SECONDS, lambda: text_of(page, "#sessions") != before), before)
 
 
-@known_issue(
-    harm="other",
-    text="While the store is frozen, the status page blames the server or says only that it is not"
-    " ready.",
-)
+def test_a_search_outlasts_an_outage(cluster: Cluster, page: Page) -> None:
+    wanted, _ = cluster.create(None, "--label=step=1"), cluster.create()
+    visit(page, cluster)
+    cluster.call("cluster", "kill", "server-0")
+    find(page, "step=1")
+    expect(page.locator("#sessions")).to_contain_text("answer")
+    cluster.call("cluster", "restart", "server-0")
+    expect(page.locator("#sessions a")).to_have_text([wanted])
+
+
 def test_the_page_names_a_frozen_store(cluster: Cluster, page: Page) -> None:
     visit(page, cluster)
     node, blame = ("store", "store") if TRIGGER else ("server-0", "server does not answer")
@@ -88,11 +113,6 @@ def test_the_page_names_a_frozen_store(cluster: Cluster, page: Page) -> None:
     promise(is_named, summary)
 
 
-@known_issue(
-    harm="other",
-    text="After a server's restart the status page has lost that server's endings, and says that"
-    " there were none.",
-)
 def test_the_page_denies_no_ending_after_a_restart(cluster: Cluster, page: Page) -> None:
     lost = cluster.resume()
     cluster.resume(lost.session, "--takeover")
@@ -101,13 +121,26 @@ def test_the_page_denies_no_ending_after_a_restart(cluster: Cluster, page: Page)
         cluster.call("cluster", "restart", "server-0")
     visit(page, cluster)
     promise(text_of(page, "#endings") not in ("", "None."))
+    expect(page.locator("#endings")).to_contain_text("may be missing" if TRIGGER else lost.lease)
 
 
-@known_issue(
-    harm="other",
-    text="The status page goes on showing a dead host's memory, and its leases after they have"
-    " moved.",
-)
+def test_the_endings_are_not_called_whole_without_a_peers(scene: Scene) -> None:
+    cluster = scene.up(servers=2, shards=2)
+
+    def whole_since() -> int | None:
+        status = cluster.call(*cluster.through(cluster.address("server-0")), "cluster", "status")
+        return status["overview"]["endings_since"]
+
+    eventually(lambda: len(cluster.call("cluster", "status")["servers"]) == 2)
+    eventually(lambda: (since := whole_since()) and since < time.time() - 3)
+    frozen_at = int(time.time())
+    with cluster.frozen("server-1"):
+        # The peer is silent at first, and then it is dropped.
+        promise((since := whole_since()) is None or since >= frozen_at, since)
+        eventually(whole_since)
+        promise(whole_since() >= frozen_at)
+
+
 def test_the_page_shows_no_moved_lease_on_a_dead_host(scene: Scene, page: Page) -> None:
     cluster = scene.up("--host-arg=--capacity=7", hosts=2)
     mount = cluster.resume()
@@ -121,12 +154,10 @@ def test_the_page_shows_no_moved_lease_on_a_dead_host(scene: Scene, page: Page) 
     expect(new.nth(3)).to_have_text("1 of 7")
     promise(within(REFRESHES_SECONDS, lambda: "1 of 7" not in old.nth(3).inner_text()))
     promise(("GiB" in old.nth(4).inner_text()) != TRIGGER, old.all_inner_texts())
+    hosts = cluster.post("cluster/overview", json={}).json()["hosts"]["listed"]
+    promise({it["name"]: it["leases"] for it in hosts} == {"host-0": 0, "host-1": 1}, hosts)
 
 
-@known_issue(
-    harm="other",
-    text="Scrolling down hides the status page's notice that it is out of date.",
-)
 def test_the_pages_notice_of_an_outage_is_in_view(cluster: Cluster, page: Page) -> None:
     page.set_viewport_size({"width": 800, "height": 300})
     visit(page, cluster)
@@ -139,7 +170,6 @@ def test_the_pages_notice_of_an_outage_is_in_view(cluster: Cluster, page: Page) 
     promise(0 <= top < 300, top)
 
 
-@known_issue(harm="other", text="The status page's graph cuts off long labels.")
 def test_the_pages_graph_cuts_off_no_text(cluster: Cluster, page: Page) -> None:
     labels = [f"--label=name-{it}=a-value-of-a-usual-length" for it in range(6 if TRIGGER else 1)]
     session = cluster.create(None, *labels)
@@ -152,10 +182,6 @@ def test_the_pages_graph_cuts_off_no_text(cluster: Cluster, page: Page) -> None:
     promise(not texts, texts)
 
 
-@known_issue(
-    harm="other",
-    text="On the status page, a long name of a team or a label pushes columns out of view.",
-)
 def test_long_names_wrap_on_the_page(cluster: Cluster, page: Page) -> None:
     name = "w" * (63 if TRIGGER else 3)
     cluster.call("quota", name, "--leases=7")
@@ -166,10 +192,6 @@ def test_long_names_wrap_on_the_page(cluster: Cluster, page: Page) -> None:
         promise(part.evaluate("it => it.scrollWidth <= it.clientWidth"), part)
 
 
-@known_issue(
-    harm="other",
-    text='The status page shows a shard that damage has closed only as having "no leader".',
-)
 def test_the_page_names_the_damage_that_closed_a_shard(scene: Scene, page: Page) -> None:
     bucket = Bucket(scene)
     cluster = bucket.up("c", shards=2)
@@ -187,9 +209,6 @@ def test_the_page_names_the_damage_that_closed_a_shard(scene: Scene, page: Page)
     promise(within(REFRESHES_SECONDS, lambda: names_damage() == TRIGGER), text_of(page, "#servers"))
 
 
-@known_issue(
-    harm="other", text="The status page answers a search for a lease's id with a parser's error."
-)
 def test_the_pages_search_says_what_it_takes(cluster: Cluster, page: Page) -> None:
     mount = cluster.resume()
     visit(page, cluster)
@@ -199,7 +218,6 @@ def test_the_pages_search_says_what_it_takes(cluster: Cluster, page: Page) -> No
     promise(page.locator("#graph svg").count() or "label" in shown, shown)
 
 
-@known_issue(harm="other", text='The status page says "Ready" although every host is draining.')
 def test_the_page_is_not_ready_while_no_host_takes_sessions(cluster: Cluster, page: Page) -> None:
     if TRIGGER:
         cluster.call("cluster", "drain", "host-0")

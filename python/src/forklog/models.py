@@ -390,6 +390,7 @@ class ShardState(Model):
 class ClusterState(Model):
     server: str
     ready: bool
+    lost_store: bool = False
     servers: list[ServerState]
     gone: list[ServerState] = []
     shards: list[ShardState]
@@ -436,6 +437,8 @@ class HostLoad(Model):
 class HostSummary(Model):
     known: int
     live: int
+    ready: int = 0
+    """How many of the live ones reach the store and are not draining."""
     listed: list[HostLoad]
     """At most 100: those in trouble, and then the fullest."""
 
@@ -456,6 +459,8 @@ class Overview(Model):
     hosts: HostSummary
     teams: list[Quota]
     endings: list[RecentEnding]
+    endings_since: int | None = None
+    """No ending after this time has been forgotten. `None` while a server is out of touch."""
 
 
 class Draining(Model):

@@ -99,7 +99,7 @@ impl Command {
 
 pub fn overview_tables(overview: &Overview) -> [String; 4] {
     const ENDINGS_SHOWN: usize = 20;
-    let Overview { capacity, used, kept, waiting, hosts, teams, endings } = overview;
+    let Overview { capacity, used, kept, waiting, hosts, teams, endings, .. } = overview;
     let total = [capacity.to_string(), used.to_string(), kept.to_string(), describe(*waiting)];
     let has_teams = teams.iter().any(|it| it.namespace.is_some());
     let teams = teams.iter().filter(|_| has_teams).map(|it| {

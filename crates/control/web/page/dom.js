@@ -1,5 +1,8 @@
 // Builds elements. Strings only ever become text nodes, since users write names and labels.
 
+/** Only a cell with such a word may break words, or a crowded table would break short ones too. */
+const LONG_WORD = /\S{20}/;
+
 export const byId = (id) => document.getElementById(id);
 
 function fill(element, attributes, children) {
@@ -16,9 +19,15 @@ export const svg = (tag, attributes, ...children) =>
 
 export const span = (style, text) => html("span", { class: style }, text);
 
+function cell(tag, content) {
+  const element = html(tag, {}, content);
+  element.classList.toggle("long", LONG_WORD.test(element.textContent));
+  return element;
+}
+
 export function table(headings, rows, whenEmpty) {
   if (rows.length === 0) return span("note", whenEmpty);
-  const row = (tag, cells) => html("tr", {}, ...cells.map((cell) => html(tag, {}, cell)));
+  const row = (tag, cells) => html("tr", {}, ...cells.map((content) => cell(tag, content)));
   return html("table", {}, row("th", headings), ...rows.map((cells) => row("td", cells)));
 }
 
@@ -30,7 +39,7 @@ export function show(id, ...content) {
 }
 
 export const labelsOf = (session) =>
-  Object.entries(session.labels).map(([name, value]) => `${name}=${value}`).join("  ");
+  Object.entries(session.labels).map(([name, value]) => `${name}=${value}`);
 
 export function holderOf({ holder }) {
   if (!holder) return "paused";

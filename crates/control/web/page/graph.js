@@ -2,7 +2,35 @@
 
 import { holderOf, html, labelsOf, span, svg } from "./dom.js";
 
-const [ROW, STEP, MARGIN, ID_WIDTH, NOTE_WIDTH] = [30, 64, 20, 110, 520];
+const [ROW, LINE, STEP, MARGIN, NOTE_WIDTH] = [30, 16, 64, 20, 640];
+const GAP = " \u2003";
+
+// An SVG neither wraps its text nor grows with it, so texts are measured, in the fonts of style.css.
+const [ID_FONT, NOTE_FONT] = ["700 13px system-ui, sans-serif", "12px system-ui, sans-serif"];
+const ruler = html("canvas", {}).getContext("2d");
+
+function widest(texts, font) {
+  ruler.font = font;
+  return Math.ceil(Math.max(0, ...texts.map((text) => ruler.measureText(text).width)));
+}
+
+/** Cuts a label that is wider than a line into pieces of about that width. */
+function piecesOf(label) {
+  const length = Math.ceil(([...label].length * NOTE_WIDTH) / widest([label], NOTE_FONT));
+  return label.match(new RegExp(`.{1,${length}}`, "gsu"));
+}
+
+/** The lines that stand beside a session's row. */
+function noteOf(info) {
+  if (!info) return ["deleted, or not listed here"];
+  const lines = [holderOf(info)];
+  for (const label of labelsOf(info)) {
+    const joined = lines.at(-1) + GAP + label;
+    if (widest([joined], NOTE_FONT) <= NOTE_WIDTH) lines[lines.length - 1] = joined;
+    else lines.push(...piecesOf(label));
+  }
+  return lines;
+}
 
 const key = ({ session, position }) => `${session}@${position}`;
 
@@ -35,11 +63,18 @@ function columnsOf(rows, edges) {
 export function drawFamily(page, chosen) {
   const rows = positionsOf(page);
   const columns = columnsOf(rows, page.edges);
-  const tops = new Map([...rows.keys()].map((session, index) => [session, MARGIN + index * ROW]));
-  const x = (point) => ID_WIDTH + columns.get(key(point)) * STEP;
-  const y = (point) => tops.get(point.session);
-  const right = ID_WIDTH + Math.max(...columns.values()) * STEP + 2 * MARGIN;
   const known = new Map(page.sessions.map((it) => [it.session, it]));
+  const notes = new Map([...rows.keys()].map((session) => [session, noteOf(known.get(session))]));
+  const tops = new Map();
+  let height = MARGIN;
+  for (const [session, lines] of notes) {
+    tops.set(session, height);
+    height += ROW + (lines.length - 1) * LINE;
+  }
+  const left = widest([...rows.keys()], ID_FONT) + MARGIN;
+  const right = left + (Math.max(0, ...columns.values()) + 1) * STEP;
+  const x = (point) => left + columns.get(key(point)) * STEP;
+  const y = (point) => tops.get(point.session);
 
   const drawEdge = ({ from, to, kind }) => {
     const middle = x(to) - STEP / 2;
@@ -48,8 +83,8 @@ export function drawFamily(page, chosen) {
   };
   const drawRow = ([session, positions]) => {
     const [points, top] = [positions.map((position) => ({ session, position })), tops.get(session)];
-    const info = known.get(session);
-    const note = info ? `${holderOf(info)} \u2003${labelsOf(info)}` : "deleted, or not listed here";
+    const drawLine = (line, index) =>
+      svg("text", { x: right, y: top + 4 + index * LINE, class: "note" }, line);
     return svg(
       "g",
       {},
@@ -59,10 +94,10 @@ export function drawFamily(page, chosen) {
         svg("circle", { cx: x(point), cy: top, r: 4 }),
         svg("text", { x: x(point) + 5, y: top - 6, class: "note" }, point.position),
       ]),
-      svg("text", { x: right, y: top + 4, class: "note" }, note),
+      ...notes.get(session).map(drawLine),
     );
   };
-  const size = { width: right + NOTE_WIDTH, height: MARGIN + rows.size * ROW };
+  const size = { width: right + widest([...notes.values()].flat(), NOTE_FONT) + MARGIN, height };
   const more = page.next ? ` Only the first ${page.sessions.length} sessions are shown.` : "";
   const legend = [span("fork", "━ fork\u2003"), span("merge", "┅ merge\u2003")];
   return [

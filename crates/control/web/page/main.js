@@ -10,6 +10,11 @@ const INTERVAL_MS = 2000;
 const SESSIONS_LISTED = 50;
 const SESSIONS_DRAWN = 300;
 
+/** The labels that were last searched for. */
+let wanted = {};
+
+const notShown = (error) => span("bad", `This cannot be shown: ${error.message}.`);
+
 function showServers({ servers, gone, shards }) {
   const ledBy = (name) => shards.filter((it) => it.leader === name).map((it) => it.shard).join(" ");
   const rows = [
@@ -18,46 +23,87 @@ function showServers({ servers, gone, shards }) {
   ];
   if (ledBy(null)) rows.push([span("bad", "no leader"), "", "", ledBy(null)]);
   show("servers", table(["Server", "State", "Address", "Shards"], rows, "No server is a member."));
+  const describe = (it) => html("p", {}, span("bad", `Shard ${it.shard} is damaged: `), it.damage);
+  show("damage", ...shards.filter((it) => it.damage).map(describe));
 }
 
-async function refreshCluster() {
-  const [cluster, overview, scrape] =
-    await Promise.all([call("cluster/status"), call("cluster/overview"), metrics()]);
-  showServers(cluster);
-  showOverview(overview);
-  addScrape(scrape);
-  show("calls", latencyTable("call"));
-  show("store", latencyTable("store_request"));
-  const { live, known } = overview.hosts;
+/** What keeps the cluster from taking sessions, if anything. A cause comes before its effects. */
+function obstacle({ ready, lost_store: hasLostStore, shards }, hosts) {
+  if (hasLostStore) return "the store is failing or out of reach";
+  if (shards.some((it) => it.damage)) return "a shard is damaged";
+  if (shards.some((it) => !it.leader)) return "a shard has no leader";
+  if (!ready) return "this server is not a member";
+  if (hosts.ready === 0) return "no host takes sessions";
+  return null;
+}
+
+function showSummary(cluster, hosts) {
   const [members, seen] = [cluster.servers.length, cluster.servers.length + cluster.gone.length];
+  const cause = obstacle(cluster, hosts);
   show(
     "summary",
-    cluster.ready ? span("good", "Ready. ") : span("bad", "Not ready. "),
+    cause ? span("bad", `Not ready: ${cause}. `) : span("good", "Ready. "),
     span(members < seen ? "bad" : "", `${members} of ${seen} servers up, `),
-    span(live < known ? "bad" : "", `${live} of ${known} hosts up. `),
+    span(hosts.live < hosts.known ? "bad" : "", `${hosts.live} of ${hosts.known} hosts up. `),
     span("note", `As ${cluster.server} sees it.`),
   );
+}
+
+/** These two calls need no store and are open to teams, so only they judge the server and the token. */
+async function refreshCluster() {
+  try {
+    const [cluster, overview] = await Promise.all([call("cluster/status"), call("cluster/overview")]);
+    showServers(cluster);
+    showOverview(overview);
+    showSummary(cluster, overview.hosts);
+  } catch (error) {
+    if (error.kind === "denied") forgetToken();
+    const cause = error.kind === "unanswered" ? "this server does not answer" : error.message;
+    const stale = hasToken() ? "; what is below is out of date" : "";
+    show("summary", span("bad", `Error: ${cause}${stale}.`));
+    showParts();
+  }
+}
+
+async function refreshLatencies() {
+  try {
+    addScrape(await metrics());
+    show("calls", latencyTable("call"));
+    show("store", latencyTable("store_request"));
+  } catch (error) {
+    for (const id of ["calls", "store"]) {
+      show(id, error.kind === "denied" ? span("note", "This token may not see them.") : notShown(error));
+    }
+  }
 }
 
 async function refreshGraph() {
   const session = location.hash.slice(1);
   if (!session) return show("graph");
+  const unknown = "No session has this id. Search for a session's id, or for a label as name=value.";
+  const explain = (error) =>
+    ["invalid", "not_found"].includes(error.kind) ? span("bad", unknown) : notShown(error);
   const drawn = await call("graph", { session, limit: SESSIONS_DRAWN })
     .then((page) => drawFamily(page, session))
-    .catch((error) => [span("bad", error.message)]);
+    .catch((error) => [explain(error)]);
   if (session === location.hash.slice(1)) show("graph", ...drawn);
 }
 
-async function listSessions(labels) {
-  try {
-    const { sessions, next } = await call("list", { labels, limit: SESSIONS_LISTED });
-    const link = ({ session }) => html("a", { href: `#${session}` }, session);
-    const rows = sessions.map((it) => [link(it), it.base, it.position, holderOf(it), labelsOf(it)]);
-    const found = table(["Session", "Base", "Position", "State", "Labels"], rows, "No sessions.");
-    show("sessions", found, span("note", next ? "There are more. Find them by a label." : ""));
-  } catch (error) {
-    show("sessions", span("bad", error.message));
-  }
+function listSessions({ sessions, next }) {
+  const link = ({ session }) => html("a", { href: `#${session}` }, session);
+  const row = (it) => [link(it), it.base, it.position, holderOf(it), labelsOf(it).join(" ")];
+  return [
+    table(["Session", "Base", "Position", "State", "Labels"], sessions.map(row), "No sessions."),
+    span("note", next ? "There are more. Find them by a label." : ""),
+  ];
+}
+
+async function refreshSessions() {
+  const labels = wanted;
+  const listed = await call("list", { labels, limit: SESSIONS_LISTED })
+    .then(listSessions)
+    .catch((error) => [notShown(error)]);
+  if (labels === wanted) show("sessions", ...listed);
 }
 
 function showParts() {
@@ -65,16 +111,10 @@ function showParts() {
   byId("forget").hidden = document.querySelector("main").hidden = !hasToken();
 }
 
-async function refresh() {
-  if (!hasToken()) return;
-  try {
-    await refreshCluster();
-    await refreshGraph();
-  } catch (error) {
-    if (error.kind === "denied") forgetToken();
-    const stale = hasToken() ? "; what is below is out of date" : "";
-    show("summary", span("bad", `Error: ${error.message}${stale}.`));
-    showParts();
+async function keepFresh(refresh) {
+  while (hasToken()) {
+    if (!document.hidden) await refresh();
+    await new Promise((wake) => setTimeout(wake, INTERVAL_MS));
   }
 }
 
@@ -91,19 +131,23 @@ onSubmit("sign-in", () => {
 });
 onSubmit("find", () => {
   const [name, ...value] = byId("query").value.trim().split("=");
-  if (value.length) listSessions({ [name]: value.join("=") });
-  else if (name) location.hash = name;
-  else listSessions({});
+  if (name && !value.length) {
+    location.hash = name;
+  } else {
+    wanted = value.length ? { [name]: value.join("=") } : {};
+    show("sessions", span("note", "Searching…"));
+    refreshSessions();
+  }
 });
 byId("forget").addEventListener("click", () => {
   forgetToken();
   location.reload();
 });
-addEventListener("hashchange", refreshGraph);
+addEventListener("hashchange", () => {
+  show("graph");
+  refreshGraph();
+});
 
 showParts();
-if (hasToken()) listSessions({});
-for (;;) {
-  if (!document.hidden) await refresh();
-  await new Promise((wake) => setTimeout(wake, INTERVAL_MS));
-}
+// Each part has its own loop, so that one that is refused or kept waiting holds up no other.
+[refreshCluster, refreshLatencies, refreshSessions, refreshGraph].forEach(keepFresh);

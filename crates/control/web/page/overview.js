@@ -9,11 +9,12 @@ const HARMLESS = ["expired", "drained"];
 const words = (name) => name.replaceAll("_", " ");
 const number = (count) => count.toLocaleString("en");
 const gibibytes = (bytes) => (bytes / 2 ** 30).toFixed(0);
+const date = (seconds) => new Date(1000 * seconds).toLocaleString();
 const teamOf = ({ namespace }) => namespace ?? span("note", "none");
 
 function share(used, size) {
   const meter = html("meter", { value: used, max: Math.max(size, 1), high: 0.9 * size, optimum: 0 });
-  return html("span", {}, meter, ` ${number(used)} of ${number(size)}`);
+  return html("span", {}, meter, " ", span("whole", `${number(used)} of ${number(size)}`));
 }
 
 function backlog({ calls, leases, longest_seconds: seconds }) {
@@ -26,8 +27,8 @@ function showHosts({ known, listed }) {
   const memory = ({ memory_bytes: all, available_memory_bytes: available }) =>
     all ? `${gibibytes(available)} of ${gibibytes(all)} GiB` : "";
   const state = (it) => span(HOST_STYLES[it.state] ?? "bad", words(it.state));
-  const rows = listed.map((it) =>
-    [it.name, state(it), it.machine, share(it.leases, it.capacity), memory(it)]);
+  const load = (it) => (it.state === "down" ? "" : share(it.leases, it.capacity));
+  const rows = listed.map((it) => [it.name, state(it), it.machine, load(it), memory(it)]);
   const rest = `These are the ${listed.length} of ${number(known)} that are in trouble or fullest.`;
   show(
     "hosts",
@@ -42,17 +43,20 @@ function showTeams(teams) {
   show("teams", table(["Namespace", "Leases", "Weight", "Waiting"], rows, "Nobody has a lease."));
 }
 
-function showEndings(endings) {
+function showEndings({ endings, endings_since: since }) {
   const cause = (it) => span(HARMLESS.includes(it.cause) ? "warn" : "bad", words(it.cause));
-  const time = (it) => new Date(1000 * it.time).toLocaleString();
-  const rows = endings.map((it) => [it.lease, cause(it), it.host, it.namespace ?? "", time(it)]);
-  show("endings", table(["Lease", "Cause", "Host", "Namespace", "Time"], rows, "None."));
+  const rows = endings.map((it) => [it.lease, cause(it), it.host, it.namespace ?? "", date(it.time)]);
+  const gaps = since
+    ? span("note", `Those before ${date(since)} may be missing.`)
+    : span("warn", "Some may be missing, since a server is out of touch.");
+  show("endings", table(["Lease", "Cause", "Host", "Namespace", "Time"], rows, "None is known. "), gaps);
 }
 
-export function showOverview({ capacity, used, kept, waiting, hosts, teams, endings }) {
+export function showOverview(overview) {
+  const { capacity, used, kept, waiting, hosts, teams } = overview;
   const row = [share(used, capacity), number(kept), backlog(waiting)];
   show("capacity", table(["Leases", "Kept for forks", "Waiting"], [row]));
   showTeams(teams);
-  showEndings(endings);
+  showEndings(overview);
   showHosts(hosts);
 }

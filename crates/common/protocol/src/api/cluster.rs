@@ -18,6 +18,9 @@ pub struct ClusterState {
     pub server: String,
     /// That server is a member and reaches the store, and every shard has its leader.
     pub ready: bool,
+    /// The store fails that server's requests, or does not answer them.
+    #[serde(default)]
+    pub lost_store: bool,
     /// The members. A server that is dead or cut off is dropped within seconds.
     pub servers: Vec<ServerState>,
     /// The servers that this one saw leave, or be dropped, in the last ten minutes.

@@ -95,6 +95,9 @@ pub struct Overview {
     pub teams: Vec<Quota>,
     /// The last 100 that no caller asked for, newest first. A server forgets its own when it stops.
     pub endings: Vec<RecentEnding>,
+    /// No ending after this time has been forgotten. It is in seconds since the Unix epoch, and
+    /// null while a server is out of touch, when any may be missing.
+    pub endings_since: Option<i64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -102,6 +105,9 @@ pub struct HostSummary {
     /// How many were heard in the last ten minutes.
     pub known: u64,
     pub live: u64,
+    /// How many of the live ones reach the store and are not draining.
+    #[serde(default)]
+    pub ready: u64,
     /// At most 100: those in trouble, and then the fullest.
     pub listed: Vec<HostLoad>,
 }
@@ -111,6 +117,7 @@ pub struct HostLoad {
     pub name: String,
     pub machine: String,
     pub state: HostCondition,
+    /// A host that is down has none, and no figures of memory.
     pub leases: u64,
     pub capacity: u64,
     pub memory_bytes: Option<u64>,

@@ -12,20 +12,29 @@ use super::roster::Roster;
 const FORGET_AFTER: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
-pub struct Departures(BTreeMap<String, (Address, Instant)>);
+pub struct Departures {
+    gone: BTreeMap<String, (Address, Instant)>,
+    last_change: Option<Instant>,
+}
 
 impl Departures {
     pub fn note(&mut self, before: &Roster, after: &Roster) {
         let members = before.members.iter();
-        self.0
+        self.last_change = Some(Instant::now());
+        self.gone
             .extend(members.map(|(name, it)| (name.clone(), (it.address.clone(), Instant::now()))));
-        self.0.retain(|name, (_, left)| {
+        self.gone.retain(|name, (_, left)| {
             !after.members.contains_key(name) && left.elapsed() < FORGET_AFTER
         });
     }
 
+    /// The time since any server was seen to join, leave or restart.
+    pub fn unchanged_for(&self) -> Option<Duration> {
+        self.last_change.map(|it| it.elapsed())
+    }
+
     pub fn recent(&self) -> Vec<ServerState> {
-        let recent = self.0.iter().filter(|(_, (_, left))| left.elapsed() < FORGET_AFTER);
+        let recent = self.gone.iter().filter(|(_, (_, left))| left.elapsed() < FORGET_AFTER);
         let state = |(name, (address, _)): (&String, &(Address, _))| ServerState {
             name: name.clone(),
             address: address.clone(),

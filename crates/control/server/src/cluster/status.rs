@@ -1,6 +1,7 @@
 //! The calls with which an operator sees and grows the cluster.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use forklog_core::retry::retry;
 use forklog_core::{Error, Result, ShardId};
@@ -39,6 +40,13 @@ impl Node {
             && shards.iter().any(|shard| shard.leader.is_some())
     }
 
+    /// For how long the cluster has had the same members, if this server is one of them.
+    pub(crate) fn same_members_for(&self) -> Option<Duration> {
+        let roster = self.cluster.roster();
+        let is_member = self.cluster.detector.lock().is_member(&roster);
+        self.cluster.departures.lock().unchanged_for().filter(|_| is_member)
+    }
+
     /// The cluster as this server sees it.
     pub fn cluster_state(&self) -> ClusterState {
         let roster = self.cluster.roster();
@@ -64,6 +72,7 @@ impl Node {
             ready: detector.is_member(&roster)
                 && !detector.has_lost_store()
                 && shards.iter().all(|shard| shard.leader.is_some()),
+            lost_store: detector.has_lost_store(),
             servers: servers.collect(),
             gone: self.cluster.departures.lock().recent(),
             shards,

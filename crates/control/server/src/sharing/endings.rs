@@ -28,7 +28,15 @@ pub struct Endings {
 
 #[derive(Serialize, Deserialize)]
 pub struct ListEndings(Namespace);
-call!(ListEndings => Vec<RecentEnding>, "server/endings", Binary, Admin);
+call!(ListEndings => Latest, "server/endings", Binary, Admin);
+
+/// The default stands for a server that does not answer.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Latest {
+    pub endings: Vec<RecentEnding>,
+    /// The time after which none has been forgotten, if there is one.
+    pub since: Option<i64>,
+}
 
 impl Node {
     /// How many leases of this server's shards have ended of each cause.
@@ -60,24 +68,36 @@ impl Node {
         tracing::info!(%lease, host, cause = %String::from_utf8_lossy(&cause), "a lease has ended");
     }
 
-    fn endings_in(&self, namespace: Namespace) -> Vec<RecentEnding> {
+    fn endings_in(&self, namespace: Namespace) -> Latest {
+        // A server that leaves or restarts takes its endings with it.
+        let changed =
+            self.same_members_for().map(|it| self.env.now().seconds - it.as_secs() as i64);
         let endings = self.sharing.endings.lock();
+        let pushed_out = endings.recent.get(KEPT_MAX - 1).map(|oldest| oldest.time);
         let visible = endings.recent.iter().filter(|it| namespace.admits(it.lease.session.family));
-        visible.take(LISTED_MAX).cloned().collect()
+        Latest {
+            endings: visible.take(LISTED_MAX).cloned().collect(),
+            since: changed.map(|changed| changed.max(pushed_out.unwrap_or(changed))),
+        }
     }
 }
 
-pub async fn list(node: Arc<Node>, call: ListEndings) -> Result<Vec<RecentEnding>> {
+pub async fn list(node: Arc<Node>, call: ListEndings) -> Result<Latest> {
     Ok(node.endings_in(call.0))
 }
 
 /// The latest of every server that answers.
-pub async fn of_cluster(node: &Node, namespace: Namespace) -> Vec<RecentEnding> {
+pub async fn of_cluster(node: &Node, namespace: Namespace) -> Latest {
     let (peers, call) = (node.peers(), ListEndings(namespace));
     let asks = peers.iter().map(|peer| timeout(PEER_TIMEOUT, node.net.call(peer, &call)));
-    let mut all = Vec::from_iter(join_all(asks).await.into_iter().flatten().flatten().flatten());
-    all.extend(node.endings_in(namespace));
-    all.sort_by_key(|it| Reverse(it.time));
-    all.truncate(LISTED_MAX);
+    let answers = join_all(asks).await;
+    let mut all = node.endings_in(namespace);
+    for answer in answers {
+        let theirs = answer.ok().and_then(Result::ok).unwrap_or_default();
+        all.endings.extend(theirs.endings);
+        all.since = all.since.zip(theirs.since).map(|(ours, theirs)| ours.max(theirs));
+    }
+    all.endings.sort_by_key(|it| Reverse(it.time));
+    all.endings.truncate(LISTED_MAX);
     all
 }

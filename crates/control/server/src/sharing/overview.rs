@@ -85,7 +85,8 @@ pub async fn names_of(
 pub async fn show(node: Arc<Node>, ShowOverview {}: ShowOverview) -> Result<Overview> {
     let caller = namespace()?;
     let refresh = timeout(STORE_TIMEOUT, quotas::refresh(&node));
-    let (mut endings, _) = join(endings::of_cluster(&node, caller), refresh).await;
+    let (endings::Latest { mut endings, since }, _) =
+        join(endings::of_cluster(&node, caller), refresh).await;
     let usage = Usage::of(&node);
     let quotas = node.sharing.view.lock().quotas.clone().unwrap_or_default();
 
@@ -115,5 +116,6 @@ pub async fn show(node: Arc<Node>, ShowOverview {}: ShowOverview) -> Result<Over
         hosts: node.hosts.summary(),
         teams: teams.into_iter().map(named).collect(),
         endings,
+        endings_since: since,
     })
 }

@@ -116,17 +116,21 @@ impl Hosts {
         let live = hosts.iter().filter(|host| host.is_live()).count() as u64;
         let fullness = |host: &Host| (host.load() << 20) / host.beat.capacity.max(1) as usize;
         hosts.sort_by_cached_key(|host| (host.condition(), Reverse(fullness(host))));
+        let is_ready =
+            |host: &Host| host.is_live() && !host.beat.draining && !host.beat.has_lost_store;
+        let ready = hosts.iter().filter(|host| is_ready(host)).count() as u64;
+        let memory = |host: &Host| host.beat.memory.filter(|_| host.is_live());
         let describe = |host: &&Host| HostLoad {
             name: host.beat.host.name.clone(),
             machine: host.beat.machine.clone(),
             state: host.condition(),
-            leases: host.load() as u64,
+            leases: if host.is_live() { host.load() as u64 } else { 0 },
             capacity: host.beat.capacity.into(),
-            memory_bytes: host.beat.memory.map(|it| u64::from(it.total_mib) << 20),
-            available_memory_bytes: host.beat.memory.map(|it| u64::from(it.available_mib) << 20),
+            memory_bytes: memory(host).map(|it| u64::from(it.total_mib) << 20),
+            available_memory_bytes: memory(host).map(|it| u64::from(it.available_mib) << 20),
         };
         let listed = hosts.iter().take(LISTED_MAX).map(describe).collect();
-        HostSummary { known: hosts.len() as u64, live, listed }
+        HostSummary { known: hosts.len() as u64, live, ready, listed }
     }
 }
 
