@@ -1,13 +1,18 @@
 //! The log on a store with real latencies and faults. Times here are simulated, and so exact.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use forklog_core::{ErrorKind, Result, ShardId, Store};
+use async_trait::async_trait;
+use bytes::Bytes;
+use forklog_core::{Condition, ErrorKind, Listed, Object, PutOutcome, Result, ShardId, Store};
 use forklog_log::{Backend, Shard};
 use forklog_sim::world::{Life, Link, Process, World};
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -32,20 +37,73 @@ async fn increment(shard: &Shard) -> Result<u64> {
     txn.commit().await.map(|()| count)
 }
 
-/// A late write is rightly sent again, so only a steady store fixes the number of requests.
+/// The leader first takes a write to be overdue after 70 ms. Each answer lowers that by at most 2.5%,
+/// so the few before this test's last write cannot bring it down to this. The median write takes 30.
+const LATE: Duration = Duration::from_millis(55);
+
+/// Counts the hedges: the PUTs of a key whose last PUT is [`LATE`], while none is known to be stored.
+struct HedgeCounter {
+    store: Arc<dyn Store>,
+    last_sent: Mutex<BTreeMap<String, Instant>>,
+    first_stored: Mutex<BTreeMap<String, Instant>>,
+    hedges: AtomicU64,
+}
+
+#[async_trait]
+impl Store for HedgeCounter {
+    async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<PutOutcome> {
+        let now = Instant::now();
+        let is_late =
+            self.last_sent.lock().insert(key.into(), now).is_some_and(|it| now - it >= LATE);
+        let is_stored = self.first_stored.lock().get(key).is_some_and(|it| *it < now);
+        self.hedges.fetch_add((is_late && !is_stored).into(), Ordering::Relaxed);
+        let outcome = self.store.put(key, bytes, condition).await?;
+        if outcome != PutOutcome::Refused {
+            self.first_stored.lock().entry(key.into()).or_insert_with(Instant::now);
+        }
+        Ok(outcome)
+    }
+
+    async fn get(&self, key: &str) -> Result<Option<Object>> {
+        self.store.get(key).await
+    }
+
+    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+        self.store.get_range(key, range).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
+        self.store.list(prefix).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<()> {
+        self.store.delete(keys).await
+    }
+}
+
+/// The commits fill two slots, each slot has a spare, and only the first is small enough to be sent
+/// twice at once. That makes five writes whatever the latencies are. A hedge is the one write that
+/// depends on them, so any further write has to be shown to be one.
 #[test]
 fn concurrent_commits_share_puts_and_an_idle_shard_is_silent() {
-    for (seed, is_steady) in (0..40).zip([true, false].into_iter().cycle()) {
+    for seed in 0..40 {
         World::run(seed, async |world| {
-            world.store_weather.lock().has_steady_writes = is_steady;
-            let shard = lead(&Process::new(&world, "a")).await;
+            let process = Process::new(&world, "a");
+            let store = Arc::new(HedgeCounter {
+                store: process.store(),
+                last_sent: Mutex::default(),
+                first_stored: Mutex::default(),
+                hedges: AtomicU64::new(0),
+            });
+            let backend = Backend::new(process.env(), store.clone(), 1 << 20);
+            let shard = Shard::take_over(&backend, ShardId(0)).await.unwrap();
+            let unhedged =
+                || world.store_counts.lock().writes - store.hedges.load(Ordering::Relaxed);
             let slots = async || world.bucket.list("log/0/slots/").await.unwrap().len();
-            let slots_before = slots().await;
-            let before = world.store_counts.lock().writes;
+            let (slots_before, before) = (slots().await, unhedged());
             let commits = join_all((0..5000).map(|lock| write(&shard, lock, 100))).await;
             assert!(commits.iter().all(Result::is_ok));
-            let writes = world.store_counts.lock().writes - before;
-            assert!(!is_steady || writes <= 4 + 1, "seed {seed}: {writes} writes");
+            assert!(unhedged() - before <= 5, "seed {seed}: {} writes", unhedged() - before);
             assert!(slots().await - slots_before <= 2, "seed {seed}");
 
             sleep(SECOND).await;

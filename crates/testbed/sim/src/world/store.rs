@@ -30,8 +30,6 @@ pub struct StoreWeather {
     pub is_down: bool,
     /// Every request takes this much longer.
     pub delay: Duration,
-    /// Every write takes the median time, so that none is late and sent again.
-    pub has_steady_writes: bool,
     /// Reads work, and no write is answered.
     pub swallows_writes: bool,
     /// The share of writes that are refused at once.
@@ -153,10 +151,8 @@ impl Process {
         let sending = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
         let is_narrow = self.world.store_weather.lock().loses_large_writes.contains(&self.address);
         let lost = (is_narrow && bytes > PACKET_BYTES).then_some(Fault::Swallowed);
-        let (median, p99) = WRITE_LATENCY;
-        let p99 = if self.world.store_weather.lock().has_steady_writes { median } else { p99 };
         (
-            self.world.latency((median, p99)) + sending,
+            self.world.latency(WRITE_LATENCY) + sending,
             lost.or_else(|| self.draw_fault(true, is_conditional)),
         )
     }
