@@ -11,3 +11,5 @@
 **Test.** `scenarios/commands/test_traced_init.py`, which sends both signals without a pause.
 
 **Cost.** None.
+
+**Where it came from.** It was a regression of da3f8c09, which removed the supervisor's SIGCONT. Its test passes on 0.6.0, and fails on 06dd2813.
