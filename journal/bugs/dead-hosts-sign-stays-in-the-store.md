@@ -1,12 +1,14 @@
-# A dead host's last sign of life could stay in the store
+# A dead host's last sign of life seemed to stay in the store
 
-**Found by** seed 5 of `a_host_that_dies_unheard_loses_its_leases_and_leaves_nothing_in_the_store`, once another change had moved its random draws.
+**Found by** `a_host_that_dies_unheard_loses_its_leases_and_leaves_nothing_in_the_store`, on seed 5 and later on seed 3, each time after another change had moved its random draws.
 
 **How it showed.** One empty object of the killed host was still there 10 s after its lease had ended.
 
-**Cause.** By reading, servers listed and deleted signs only while they missed a host. That ends about 2 s after the host is found dead, and no listing need fall in between.
+**A wrong guess.** Servers listed and deleted signs only while they missed a host, which ends about 2 s after it is found dead. We took it that no listing had fallen in between, and added one more. Seed 5 then passed, but we had not looked at the listings. That one stays, since a slow store can leave such a gap.
 
-**Fix.** One more listing follows.
+**Cause.** A trace of seed 3 showed the dead host's next sign falling due 12 s later, just as the test healed the cut. That fits a heartbeat which the cut had held up. A server cannot tell that from a fresh one, and rightly waits again before it deletes anything. So the test was wrong.
+
+**Fix.** The test gives the servers the same 10 s before it heals the cut, and then looks again as before.
 
 **Test.** That one, in `crates/testbed/sim/tests/signs_of_life.rs`.
 

@@ -148,6 +148,12 @@ fn a_host_that_dies_unheard_loses_its_leases_and_leaves_nothing_in_the_store() {
             assert_eq!(refusal.kind, ErrorKind::Fenced, "seed {seed}");
             println!("seed {seed}: fenced after {:.1?}", killed.elapsed());
             assert!(killed.elapsed() < 22 * SECOND);
+            // This comes before the healing, which lets late heartbeats of the dead host through.
+            sleep(10 * SECOND).await;
+            let listed = world.bucket.list(SignOfLife::PREFIX).await.unwrap();
+            let signs =
+                Vec::from_iter(listed.iter().filter_map(|it| SignOfLife::from_key(&it.key)));
+            assert_eq!(signs.chunk_by(|a, b| a.run == b.run).count(), 1, "seed {seed}");
             rig.heal();
             sleep(10 * SECOND).await;
             rig.client.call(&Save { lease: rig.leases[1] }).await.unwrap();
@@ -260,6 +266,8 @@ fn a_term_on_an_unheard_host_ends_only_unrenewed_and_for_a_caller_who_needs_the_
                 assert_eq!(delete().await, Err(ErrorKind::Held), "seed {seed}");
             }
             sleep(100 * SECOND).await;
+            let shown = rig.client.call(&Show { session }).await.unwrap();
+            assert!(shown.holder.is_some_and(|it| !it.live), "seed {seed}");
             if is_needed {
                 assert_eq!(delete().await, Ok(()), "seed {seed}");
             } else {

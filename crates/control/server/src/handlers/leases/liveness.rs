@@ -71,16 +71,25 @@ impl ShardLeader {
     /// lapse: the host may yet return and save, so only a call that needs the session ends the lease.
     pub(crate) async fn has_outstayed(&self, lease: LeaseId, host: &HostRun) -> Result<bool> {
         let Self { node, holders, .. } = self;
-        if holders.is_live(lease) {
+        Ok(self.is_expired_and_unheard(lease).await?
+            && matches!(node.check_host(&host.address, FINDING_LASTS).await, Finding::Silent)
+            && !(node.mounts.is_heavy() || node.is_answering(&host.address))
+            && !holders.is_live(lease))
+    }
+
+    async fn is_expired_and_unheard(&self, lease: LeaseId) -> Result<bool> {
+        if self.holders.is_live(lease) {
             return Ok(false);
         }
         let ttl_ms = leases::terms(&self.shard, lease.session).await?.ttl_ms;
         // No heartbeat may ever have shown the lease to this leader.
-        holders.learn_ttl(lease, ttl_ms);
-        Ok(ttl_ms == EXPIRED
-            && matches!(node.check_host(&host.address, FINDING_LASTS).await, Finding::Silent)
-            && !(node.mounts.is_heavy() || node.is_answering(&host.address))
-            && !holders.is_live(lease))
+        self.holders.learn_ttl(lease, ttl_ms);
+        Ok(ttl_ms == EXPIRED)
+    }
+
+    /// What callers are shown as `live`. By it they foresee whether the session would be `Held`.
+    pub(crate) async fn shows_live(&self, session: &Session) -> Result<bool> {
+        Ok(self.is_live(session) && !self.is_expired_and_unheard(session.lease()).await?)
     }
 
     /// Whether the session has a lease that is not known to have lapsed. It asks nobody.

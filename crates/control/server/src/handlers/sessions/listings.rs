@@ -93,7 +93,7 @@ async fn show_lease(leader: Arc<ShardLeader>, ShowLease { lease }: ShowLease) ->
         let (host, position, ended) = match leases::current(&view, lease).await {
             Ok((session, holder)) => {
                 commands = commands_of(&leader.node, lease, &holder.host.address).await;
-                live = leader.is_live(&session);
+                live = leader.shows_live(&session).await?;
                 (Some(holder.host.name), Some(session.head), None)
             }
             Err(error) if error.kind == ErrorKind::Fenced => {
@@ -153,7 +153,7 @@ async fn describe_all(
 
 async fn describe(leader: &ShardLeader, view: &View, session: Session) -> Result<SessionInfo> {
     let lease = session.lease();
-    let live = leader.is_live(&session);
+    let live = leader.shows_live(&session).await?;
     // A lease's id lets a program enter its mount, which may yet move with no regard for its writes.
     let holder = session.holder.filter(|_| !leader.holders.is_arriving(lease));
     // An earlier leader may have granted a lease that it never delivered.
