@@ -99,7 +99,9 @@ impl Routes {
         F: Future<Output = Result<C::Reply>> + Send + 'static,
     {
         let handler = Arc::new(move |leader: Arc<ShardLeader>, call| {
-            let (shard, reply) = (leader.shard.clone(), handler(leader, call));
+            // Unboxed, it would take three times its size, even in a call that is only passed on. Tens of
+            // thousands of calls wait in an outage.
+            let (shard, reply) = (leader.shard.clone(), Box::pin(handler(leader, call)));
             async move { shard.unless_deposed(reply).await }
         });
         let typed = handler.clone();
