@@ -8,7 +8,7 @@
 
 **Fix.** Clients hear `unavailable` too, with the cause in the message, unless the shard is damaged or does not exist.
 
-**What is left.** The repeat of a call that applied hears `corrupt` if its shard has been damaged since.
+**What is left.** The repeat of a call that applied hears `corrupt` if its shard has been damaged since. No fix is possible, since only that shard's log says whether the call applied. Had the damaged slot held another call, the store would now look the same. `unavailable` would only hide the damage behind a timeout.
 
 **Tests.** `the_stores_refusal_of_a_shards_log_is_not_passed_off_as_that_of_a_call` in `crates/control/server/tests/sessions/damaged_replies.rs`, and `test_a_call_that_applied_is_not_refused` in `scenarios/stores/test_odd_store_replies.py`.
 

@@ -25,7 +25,7 @@
 
 **What failed.** At first a takeover confirmed a missing head too. The model shows that it need not. The extra request shifted the simulation's random latencies, and `concurrent_commits_share_puts_and_an_idle_shard_is_silent` then counted more writes than it allows, probably for a hedge. That bound seems to hold only for its own seed. Confirming the objects that are usually absent also added round trips to a failover, and `a_split_on_a_slow_store_ends_no_lease` ran out of time. So absence is confirmed only just before a verdict.
 
-**What is left.** If a listing omits the object at the same moment, a sound file is still reported as `corrupt`. Leadership rests on neither answer.
+**What is left.** If a listing omits the object at the same moment, a sound file is still reported as `corrupt`. Leadership rests on neither answer. No fix is possible: a store that has lost the object gives the same two answers, and then `corrupt` is owed. Any number of further reads can be answered wrongly too, and a reader that never gave the verdict would hang on real damage.
 
 **Tests.** `crates/control/log/tests/false_absence.rs`. Two tests in `scenarios/stores/test_missing_objects.py` made a loss out of `NoSuchKey` alone, and now hide the object from its listing too.
 

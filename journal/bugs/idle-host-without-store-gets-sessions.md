@@ -10,8 +10,8 @@
 
 **What was rejected.** Trying the store at each mount would add a trip to every resume, and would have to refuse mounts on a store that is merely slow.
 
-**What is left.** A host can still get sessions before its next read, and an idle one does not notice that only its writes are refused. Those sessions lose nothing: their saves wait.
+**What is left.** A host can still get sessions before its next read, and an idle one does not notice that only its writes are refused. Those sessions lose nothing: their saves wait. No trial closes that gap, since the store can be lost just after it. A write in place of each read would shorten the second case, for 26 million writes a day from 3,000 idle hosts, and was not built.
 
-**Test.** `test_an_idle_host_finds_out_that_it_has_lost_the_store` in `scenarios/nodes/test_sick_hosts.py`.
+**Test.** `test_an_idle_host_finds_out_that_it_has_lost_the_store` in `scenarios/nodes/test_sick_hosts.py`. The expected failure after it shows what is left.
 
 **Cost.** 3,000 hosts make 300 reads a second. In an outage of the store, idle hosts too now say that they are not ready.

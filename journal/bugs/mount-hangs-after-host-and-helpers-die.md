@@ -8,10 +8,14 @@
 
 **Fix.** The kernel also drops a file's pages in an `open` whose answer lacks `FOPEN_KEEP_CACHE`. The host now makes that `open` from a thread that has no descriptor of the device, so its death closes the last one.
 
-**What is left.** The notice remains for a mount that was made before an upgrade, for a file that an ordinary user's host may not read, and for the end of a lease, when opening every known file would take seconds. There the files that can be dirty go first by `open`, and reads fail at once, so a notice has nothing to wait long for. A kill in that instant could not be forced.
+**What is left.** The notice remains for a mount that was made before an upgrade, for a file that an ordinary user's host may not read, and for the end of a lease, when opening every known file would take seconds. There the files that can be dirty go first by `open`, and reads fail at once, so a notice has nothing to wait long for.
 
 **Test.** `test_a_mount_fails_once_its_host_and_helpers_are_killed` in `scenarios/mounts/test_killed_writes.py`. The test in `cli/saving` that kills only the host now waits for that thread, where it waited for a child process. `test_an_earlier_releases_mount_fails_once_its_host_is_killed` is the expected failure for the notice, and the test before it kills only the host during one.
 
 **Cost.** None was measured. An eviction no longer starts two processes.
 
-**Since 0.6** nodes [refuse earlier releases](../one-release-at-a-time.md), so no mount is from before an upgrade, and its two tests are gone. The instant of a lease's end is still open, and has no test. Clearing the mounts in the unit's `ExecStopPost` was considered and not built: as we understand systemd, it first waits for the killed helper, which is the very process that is stuck.
+**Since 0.6** nodes [refuse earlier releases](../one-release-at-a-time.md), so no mount is from before an upgrade, and its two tests are gone. The instant of a lease's end is still open. Clearing the mounts in the unit's `ExecStopPost` was considered and not built: as we understand systemd, it first waits for the killed helper, which is the very process that is stuck.
+
+**That instant can now be forced.** `strace` holds the watchdog before it starts the sender, the host is stopped, and a read locks a page. The sender then waits for that page, and all are killed. On our Linux 7.3 nothing hung, in five runs: the sender's stack shows `invalidate_inode_pages2_range_killable`, so it dies and the mount is aborted. A run on Linux 6.1 under emulation did not finish in 280 s, on a busy machine, and printed nothing. So `scenarios/mounts/test_kills_in_a_pause.py` is an expected failure that may pass.
+
+**Why no fix was built.** Dropping the pages of every open file by `open` would cover a pause. But a lost lease's mount answers no `open`, and the pages of symlinks and directories can be dropped only by the notice.

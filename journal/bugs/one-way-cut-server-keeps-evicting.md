@@ -12,6 +12,6 @@
 
 **What is left.** On real processes and an overloaded machine, the first syncs after the cut can still pass the promised 3 s. The longest took 1.9 to 3.5 s in 16 runs, and 5.8 s in one. In the twelve of those runs whose logs were kept, the server was dropped within 2.2 s, and one slow sync began after that. Its cause was not found.
 
-**Test.** `a_leader_that_can_be_called_and_can_call_nobody` in `crates/testbed/sim/tests/lost_hosts.rs`. The simulated network can now block calls and pass answers.
+**Test.** `a_leader_that_can_be_called_and_can_call_nobody` in `crates/testbed/sim/tests/lost_hosts.rs`. The simulated network can now block calls and pass answers. `test_a_leader_that_cannot_call_out_delays_no_sync_for_long` in `scenarios/nodes/test_mute_servers.py` is an expected failure for what is left, and cannot force it.
 
 **Cost.** None.

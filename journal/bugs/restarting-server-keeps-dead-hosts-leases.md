@@ -12,6 +12,8 @@
 
 **What is left.** If every server restarts more often than each 7 s, none has listened for a term. `--takeover` gets the session.
 
+**Two designs for that,** neither built. Adding up each run's silence, as [terms](restarts-stretch-a-term.md) do, is unsafe alone: a run that heard the host and died before storing that has excused it from its signs. So a server would have to withhold "all have heard you" while a stored doubt names the host, and the four writes in a row would have to be stored too. Or no server says so in its first 7 s, and signs then cover any crash loop. That makes every host write at each ordinary restart, and still needs a stored time for each sign.
+
 **Test.** `a_dead_hosts_leases_lapse_in_every_shard_while_a_server_keeps_restarting` in `crates/testbed/sim/tests/signs_of_life.rs`. On the real program all 16 sessions were resumed after 7 s.
 
 **Cost.** One call to each peer, when a new server is asked for a session whose host it has not heard of.

@@ -4,7 +4,7 @@ import os
 from pathlib import Path
 
 from buckets import Bucket, Node
-from harness import PATIENCE, Reply, Scene, eventually, promise, sh, within
+from harness import PATIENCE, TRIGGER, Reply, Scene, eventually, known_issue, promise, sh, within
 
 
 def test_a_host_without_the_store_is_passed_over_until_it_has_it_again(scene: Scene) -> None:
@@ -57,3 +57,24 @@ def test_an_idle_host_finds_out_that_it_has_lost_the_store(scene: Scene) -> None
     proxy.rule = lambda _: None
     promise(within(PATIENCE, lambda: host.is_ready() and is_chosen()))
     assert host.stop() == 0
+
+
+@known_issue(
+    harm="other",
+    text="An idle host that has lost the store can be given sessions for about 12 s, or until its"
+    " next save if only its writes are refused. Their saves wait.",
+)
+def test_an_idle_host_whose_writes_are_refused_gets_no_session(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster, proxy = bucket.up("c"), scene.proxy(bucket.store.url)
+    host = Node.host(cluster, "sick", f"--store={proxy.url}/forklog/c")
+    eventually(host.is_ready)
+    # The other host is then the fuller one.
+    parent = cluster.resume().session
+    proxy.rule = lambda it: Reply(503) if it.method == "PUT" else None
+    if not TRIGGER:
+        cluster.call("cluster", "drain", "sick")
+    children = cluster.call("fork", parent, "-n", 16, "--resume", "--host=any")["children"]
+    proxy.rule = lambda _: None
+    assert host.stop() == 0
+    promise(all(child["host"] != "sick" for child in children))

@@ -29,8 +29,8 @@ use crate::system::{Context, check};
 /// The real shim's times: how long a call waits for news, and then for more.
 const WAIT_MAX: Duration = Duration::from_secs(10);
 const GATHER_TIME: Duration = Duration::from_millis(10);
-/// Long enough for a late copy of a command's last call.
-const KEEP_FINISHED: Duration = Duration::from_secs(5);
+/// Longer than a caller goes on repeating a command's last call, as it must in an overload.
+const KEEP_FINISHED: Duration = Duration::from_secs(60);
 const OUTPUT_BYTES_MAX: usize = 2 << 20;
 
 /// Every command prints some part of this.
