@@ -87,6 +87,7 @@ def test_every_call_answers_as_described(pulling, tree):
     call("forward", {**lease, "port": 80})
     call("put", {**lease, "key": "p", "files": [{"path": "new", "data_base64": "YQ=="}]})
     call("get", {**lease, "path": "new"})
+    call("walk", {**lease, "path": ""})
     call("renew", lease)
     call("renew-many", {"leases": [lease["lease"]]})
     call("du", {"by": "base"})

@@ -129,6 +129,7 @@ def calls_on(session, lease, base):
         "forward": {"lease": lease, "port": 80},
         "put": {"lease": lease, "key": "k", "files": [{"path": "file"}]},
         "get": {"lease": lease, "path": "file"},
+        "walk": {"lease": lease, "path": ""},
         "trim": {"session": session, "before": 1},
     }
 

@@ -117,11 +117,6 @@ def test_trials_queue_for_longer_than_their_starts_may_take(scene: Scene) -> Non
         promise(job.result() == dict.fromkeys(tasks, 1), job.result())
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A Harbor agent that downloads a directory spends its own time on a save of the whole"
-    " workspace, and so can time out where it would not under Docker.",
-)
 def test_the_download_of_a_directory_is_not_charged_for_a_save(cluster: Cluster) -> None:
     cluster.image(TOOLS, "--name=task")
     sh(f"mkdir task; cd task; {verifier('test -e /tmp/done')}", Path())

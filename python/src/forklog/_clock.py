@@ -6,10 +6,14 @@ Tasks set their limits for a local disk, and for a machine that has room for the
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from typing import TypeVar
+
+T = TypeVar("T")
 
 # It keeps a limit that is nearly over from spinning while the clock is stopped.
 SLEEP_MIN = 0.02
+COUNT_INTERVAL = 0.1
 # An endless loop of saves looks like a long one, and must still reach its limit.
 GRACE_FACTOR = 9
 
@@ -56,6 +60,22 @@ class Clock:
         finally:
             self._stops -= 1
             self.excuse(time.monotonic() - self._stopped_at)
+
+    async def as_latency(self, work: Awaitable[T]) -> T:
+        """Counts a wait for the store that no host sees, but not beside one that a host reports."""
+        loop, began, before = asyncio.get_running_loop(), self.read(), self.latency
+        timer: asyncio.Handle
+
+        def count() -> None:
+            nonlocal timer
+            self.excuse(0, max(self.read() - began - (self.latency - before), 0))
+            timer = loop.call_later(COUNT_INTERVAL, count)
+
+        timer = loop.call_later(COUNT_INTERVAL, count)
+        try:
+            return await work
+        finally:
+            timer.cancel()
 
     @contextlib.asynccontextmanager
     async def limit(self, seconds: float | None) -> AsyncIterator[None]:

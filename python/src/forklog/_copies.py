@@ -1,12 +1,14 @@
 """Files in and out of a trial's container, as `docker cp` moves them.
 
-A download needs no room or packing tool in the container, and gives one version of each file. One
-of a directory reads a saved position. It leaves out whatever could lead a framework astray on
-this machine: FIFOs, paths that are too long, and symlinks that may point out of the destination. It
-also leaves out files that would fill the disk, which would take the agent's score away.
+A download needs no room or packing tool in the container, and gives one version of each file. It
+reads the live mount, or a saved position if a file is changing or a directory is large. It leaves
+out whatever could lead a framework astray on this machine: FIFOs, paths that are too long, and
+symlinks that may point out of the destination. It also leaves out files that would fill the disk,
+which would take the agent's score away.
 """
 
 import asyncio
+import base64
 import contextlib
 import errno
 import os
@@ -19,7 +21,7 @@ from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Iterator, Sequence
 from decimal import Decimal
 from pathlib import Path, PurePosixPath
-from typing import IO, cast
+from typing import IO, Any, cast
 
 from . import _archives, _files
 from ._chores import do_chore
@@ -51,6 +53,9 @@ RESERVE_BYTES = 2 * SMALL_BYTES
 # also leaves some for each that follows, however many the agent has made large.
 COPIES = 3
 BLOCK_BYTES = 4096
+# Each piece of a live file takes a trip to the store, so past these an export is quicker.
+LIVE_BYTES_MAX, LIVE_GETS_MAX = 64 << 20, 256
+GETS_AT_ONCE = 8
 MEMBER_TYPES = {"file": tarfile.REGTYPE, "directory": tarfile.DIRTYPE, "symlink": tarfile.SYMTYPE}
 
 
@@ -217,25 +222,101 @@ def _below(top: Path) -> Iterator[Path]:
 
 
 async def download_directory(session: DisposableSession, source: str, target: Path) -> None:
-    at, real = await _saved(session, source)
-    with session.watching():
-        room = Room(session, target, Path(tempfile.gettempdir()))
-        try:
-            exported = session.client._exported(at, real, privileged=False, on_size=room.require)
-            async with exported as (archive, _):
-                await asyncio.to_thread(room.require_to_unpack, archive)
-                copies = await asyncio.to_thread(_unpack, archive, target)
-        except (TooLarge, Invalid):
-            # A server refuses a whole export for one long path. The directory may hold the reward,
-            # so the rest of it must still come.
-            room = Room.with_best_staging(session, target)
-            with room.new_archive() as smaller:
-                async for part in _smallest_as_archive(session, at, real, room.size):
-                    await asyncio.to_thread(smaller.write, part)
-                copies = await asyncio.to_thread(_unpack, smaller, target)
+    real = await _find_directory(session, source)
+    try:
+        with session.watching():
+            copies = await _copy_live(session, real, target)
+    except (TooLarge, Invalid):
+        at = await _saved(session, real)
+        with session.watching():
+            copies = await _copy_saved(session, at, real, target)
     for path in map(PurePosixPath, CONTAINERS_OWN):
         if path.is_relative_to(real) and (copy := target / path.relative_to(real)) in copies:
             await _fetch_own(session, str(path), copy)
+
+
+async def _copy_live(session: DisposableSession, top: str, target: Path) -> list[Path]:
+    """Raises `TooLarge` or `Invalid`, with nothing written, if a saved position must be read."""
+    room = Room.with_best_staging(session, target)
+    with room.new_archive() as archive, session._clock.awaited():
+        try:
+            await _pack_live(session, PurePosixPath("/", top), archive, room)
+        except NotFound as gone:
+            # If it is the session that has gone, the save says so.
+            raise Invalid(gone.message) from gone
+        return await asyncio.to_thread(_unpack, archive, target)
+
+
+async def _pack_live(
+    session: DisposableSession, top: PurePosixPath, archive: IO[bytes], room: Room
+) -> None:
+    servers, lease = session.client._servers, session.workspace.lease
+    size, large, links = 0, list[tuple[FileInfo, int]](), list[tarfile.TarInfo]()
+    firsts, writing = dict[int, str](), asyncio.Lock()
+
+    def reserve(more: int) -> None:
+        nonlocal size
+        if (size := size + more) > LIVE_BYTES_MAX or len(large) > LIVE_GETS_MAX:
+            raise TooLarge
+        room.require(size)
+
+    async def add(member: tarfile.TarInfo, data: bytes = b"") -> None:
+        member.size = len(data)
+        parts = member.tobuf(), data, bytes(-len(data) % tarfile.BLOCKSIZE)
+        async with writing:
+            await asyncio.to_thread(archive.writelines, parts)
+
+    async def fetch(info: FileInfo, inode: int) -> None:
+        path = top / info.path
+        first = await servers.call("get", {"lease": lease, **_files.path_fields(path)})
+        # By now a link may lead to a file that only root can read.
+        if first.get("status", {}).get("inode") != inode:
+            raise Invalid(f"{path} has been replaced")
+        reserve(first["size"] - info.size)
+        pieces = _files.pieces(servers, lease, path, first["size"], first)
+        await add(_member(info.path, info), b"".join([it async for it in pieces]))
+
+    body: dict[str, Any] = {"lease": lease, **_files.path_fields(top)}
+    while body.get("after", True):
+        page = await servers.call("walk", body)
+        body["after"] = page["next"]
+        for file in page["files"]:
+            if (info := FileInfo(**file["info"])).kind not in MEMBER_TYPES:
+                continue
+            reserve(BLOCK_BYTES + _content_size(info))
+            member, is_file = _member(info.path, info), info.kind == "file"
+            has_names = is_file and info.links > 1
+            if has_names and (first := firsts.setdefault(file["inode"], info.path)) != info.path:
+                member.type, member.linkname = tarfile.LNKTYPE, first
+                links.append(member)
+            elif is_file and "data_base64" not in file:
+                large.append((info, file["inode"]))
+            else:
+                await add(member, base64.b64decode(file.get("data_base64", "")))
+    for start in range(0, len(large), GETS_AT_ONCE):
+        fetches = (fetch(*it) for it in large[start : start + GETS_AT_ONCE])
+        for failure in filter(None, await asyncio.gather(*fetches, return_exceptions=True)):
+            raise failure
+    for member in links:
+        await add(member)
+    archive.write(bytes(2 * tarfile.BLOCKSIZE))
+
+
+async def _copy_saved(session: DisposableSession, at: Point, top: str, target: Path) -> list[Path]:
+    room = Room(session, target, Path(tempfile.gettempdir()))
+    try:
+        exported = session.client._exported(at, top, privileged=False, on_size=room.require)
+        async with exported as (archive, _):
+            await asyncio.to_thread(room.require_to_unpack, archive)
+            return await asyncio.to_thread(_unpack, archive, target)
+    except (TooLarge, Invalid):
+        # A server refuses a whole export for one long path. The directory may hold the reward,
+        # so the rest of it must still come.
+        room = Room.with_best_staging(session, target)
+        with room.new_archive() as smaller:
+            async for part in _smallest_as_archive(session, at, top, room.size):
+                await asyncio.to_thread(smaller.write, part)
+            return await asyncio.to_thread(_unpack, smaller, target)
 
 
 async def _smallest_as_archive(
@@ -252,12 +333,7 @@ async def _smallest_as_archive(
                 if info.kind == "directory":
                     waiting.append(name)
     for name, info in sorted(found, key=lambda it: _content_size(it[1]) // BLOCK_BYTES):
-        member = tarfile.TarInfo(str(name))
-        member.type, member.size = MEMBER_TYPES[info.kind], _content_size(info)
-        member.mode = info.mode & 0o777
-        mtime = Decimal(info.mtime.seconds) + Decimal(info.mtime.nanos).scaleb(-9)
-        member.pax_headers = {"mtime": f"{mtime:.9f}"}
-        member.linkname = info.target.path if info.target else ""
+        member = _member(str(name), info)
         room -= member.size + BLOCK_BYTES
         if room < 0:
             break
@@ -266,6 +342,16 @@ async def _smallest_as_archive(
             yield piece
         yield bytes(-member.size % tarfile.BLOCKSIZE)
     yield bytes(2 * tarfile.BLOCKSIZE)
+
+
+def _member(name: str, info: FileInfo) -> tarfile.TarInfo:
+    member = tarfile.TarInfo(name)
+    member.type, member.size = MEMBER_TYPES[info.kind], _content_size(info)
+    member.mode = info.mode & 0o777
+    mtime = Decimal(info.mtime.seconds) + Decimal(info.mtime.nanos).scaleb(-9)
+    member.pax_headers = {"mtime": f"{mtime:.9f}"}
+    member.linkname = info.target.path if info.target else ""
+    return member
 
 
 def _content_size(info: FileInfo) -> int:
@@ -363,9 +449,10 @@ async def download_file(session: DisposableSession, source: str, target: Path) -
     with session.watching():
         if await _fetch_live(session, wanted, target):
             return
-    at, parent = await _saved(session, str(wanted.parent))
+    parent = await _find_directory(session, str(wanted.parent))
     if (path := str(PurePosixPath(parent, wanted.name))) in CONTAINERS_OWN:
         return await _fetch_own(session, path, target)
+    at = await _saved(session, parent)
     with session.watching():
         async for info in session.client.ls(at, parent):
             if PurePosixPath(info.path).name == wanted.name and info.kind == "file":
@@ -416,22 +503,27 @@ async def _fetch_own(session: DisposableSession, path: str, target: Path) -> Non
             file.write(text)
 
 
-async def _saved(session: DisposableSession, directory: str) -> tuple[Point, str]:
-    """Saves the workspace, and finds where in it a directory of the container is."""
-    real = await _real_directory(session, directory)
-    if real is None and await _real_directory(session, "/") != "":
+async def _find_directory(session: DisposableSession, directory: str) -> str:
+    """Where in the workspace a directory of the container is."""
+    if (real := await _real_directory(session, directory)) is not None:
+        return real
+    if await _real_directory(session, "/") != "":
         # The agent has broken the shell, which a download under Docker does not need.
-        real = directory.strip("/")
-    if real is not None:
-        with session.watching():
-            at = await session.workspace.sync()
-            # It may just have been removed, or lie in `/dev`, from where Docker copies nothing.
-            with contextlib.suppress(Invalid, NotFound):
-                await anext(session.client.ls(at, real, page_size=1), None)
-                return at, real
-            # This fails too if what has gone is the session.
-            await anext(session.client.ls(at, page_size=1), None)
+        return directory.strip("/")
     raise FileNotFoundError(errno.ENOENT, "No such directory", directory)
+
+
+async def _saved(session: DisposableSession, directory: str) -> Point:
+    """Saves the workspace, which must then have that directory. Docker would need no save."""
+    with session.watching():
+        at = await session.disturbance.clock.as_latency(session.workspace.sync())
+        # It may just have been removed, or lie in `/dev`, from where Docker copies nothing.
+        with contextlib.suppress(Invalid, NotFound):
+            await anext(session.client.ls(at, directory, page_size=1), None)
+            return at
+        # This fails too if what has gone is the session.
+        await anext(session.client.ls(at, page_size=1), None)
+    raise FileNotFoundError(errno.ENOENT, "No such directory", f"/{directory}")
 
 
 async def _real_directory(session: DisposableSession, path: str) -> str | None:

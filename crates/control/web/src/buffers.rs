@@ -16,7 +16,7 @@ use forklog_net::Refusal;
 use forklog_protocol::Call;
 use forklog_protocol::api::{
     Build, DiffFiles, Exec, Get, Graph, ListBases, ListBuildCache, ListFiles, ListSessions, Log,
-    PlanBuild, Put, ReadChunks, ReadFile, ReadOutput, ReadPack, RenewMany, StartServices,
+    PlanBuild, Put, ReadChunks, ReadFile, ReadOutput, ReadPack, RenewMany, StartServices, Walk,
     WriteInput, WritePack,
 };
 use forklog_protocol::node::ToShim;
@@ -45,7 +45,7 @@ const BYTES_PER_SECOND_MIN: u32 = 32 << 10;
 /// A reply is copied out in parts of this size, and one that is no larger is not counted.
 const PART_BYTES: usize = 64 << 10;
 
-const READS: [&str; 16] = [
+const READS: [&str; 17] = [
     Build::NAME,
     PlanBuild::NAME,
     ListBuildCache::NAME,
@@ -62,6 +62,7 @@ const READS: [&str; 16] = [
     Exec::NAME,
     ReadOutput::NAME,
     Get::NAME,
+    Walk::NAME,
 ];
 
 const FOR_HOSTS: [&str; 4] = [StartServices::NAME, Put::NAME, Exec::NAME, WriteInput::NAME];

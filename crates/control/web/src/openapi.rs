@@ -37,7 +37,7 @@ fn document() -> Value {
     api.call::<Exec>().call::<ReadOutput>().call::<WriteInput>().call::<KillCommand>();
     api.call::<ControlCommand>();
     api.call::<PlanBuild>().call::<Build>().call::<ListBuildCache>();
-    api.call::<Put>().call::<Get>();
+    api.call::<Put>().call::<Get>().call::<Walk>();
     api.call::<StartServices>().forward();
     api.call::<Label>().call::<ShowQuota>().call::<SetQuota>().call::<LeaveQueue>();
     api.call::<ShowOverview>().call::<ShowTop>();

@@ -4,7 +4,7 @@ use forklog_core::LeaseId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Base64, Done, FilePath, Owner};
+use super::{Base64, Done, FileInfo, FilePath, Owner};
 use crate::call;
 
 /// Writes files into a mounted workspace in order. Each replaces what has its name, as in `tar`, and
@@ -105,4 +105,37 @@ pub struct GotStatus {
     pub mode: u32,
     /// In whole seconds since 1970.
     pub mtime: i64,
+    #[serde(default)]
+    pub inode: u64,
+}
+
+/// A page of what is below a directory of a mounted workspace, as it is now. Its path is taken as in
+/// `get`, and no link below it is followed. A directory comes before its files. Programs run meanwhile,
+/// so what they move may be listed twice or not at all.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Walk {
+    pub lease: LeaseId,
+    #[serde(flatten)]
+    pub path: FilePath,
+    /// The `next` of the page before.
+    pub after: Option<Base64>,
+}
+call!(Walk => WalkPage, "walk", Json, Read, |c| [c.lease.session.family]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WalkPage {
+    pub files: Vec<WalkedFile>,
+    /// Absent on the last page. An earlier page may be short, or even empty.
+    pub next: Option<Base64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WalkedFile {
+    /// Its path is from the directory that is walked.
+    pub info: FileInfo,
+    pub inode: u64,
+    /// One version of a regular file, unless it is changing or has over 64 KiB.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub data_base64: Option<Base64>,
 }

@@ -7,7 +7,7 @@ use forklog_core::{Error, ErrorKind, LeaseId, Result, Snapshot};
 use forklog_ledger::{finish, leases, limits, mirrors};
 use forklog_protocol::api::{
     Base64, ControlCommand, Done, Exec, ExecProgress, ForwardPort, Get, KillCommand, Put,
-    ReadOutput, StartServices, WriteInput,
+    ReadOutput, StartServices, Walk, WriteInput,
 };
 use forklog_protocol::node::{AfterFlush, FindHolder, Refusal, RefuseExec, RefusePut, ToShim};
 use forklog_protocol::{Attempted, Call, namespace, while_wanted};
@@ -37,6 +37,7 @@ pub fn register(routes: &mut Routes) {
     routes.on_leader(|leader, call: ControlCommand| pass_on(leader, call.lease, call));
     routes.on_leader(|leader, call: KillCommand| pass_on(leader, call.lease, call));
     routes.on_leader(|leader, call: Get| pass_on(leader, call.lease, call));
+    routes.on_leader(|leader, call: Walk| pass_on(leader, call.lease, call));
     routes.on_leader(|leader, call: StartServices| pass_on(leader, call.lease, call));
     routes.on_leader(|leader, call: ForwardPort| pass_on(leader, call.lease, call));
     routes.on_leader(|leader, FindHolder { lease }| async move {
@@ -146,7 +147,7 @@ async fn pass_on_with<C: Call>(
     };
     let replies = &leader.node.host_links.replies;
     let answer = while_wanted(async {
-        let turn = match C::NAME == Get::NAME {
+        let turn = match [Get::NAME, Walk::NAME].contains(&C::NAME) {
             true => Some(replies.turn_to_get(&holder.host.address).await),
             false => None,
         };

@@ -1,7 +1,8 @@
-//! `put` and `get`. They go through the mount, so the kernel's caches and watches stay right.
+//! `put`, `get` and `walk`. They go through the mount, so the kernel's caches and watches stay right.
 
 pub(crate) mod paths;
 mod reading;
+mod walking;
 mod writing;
 
 use std::io;
@@ -30,6 +31,8 @@ impl Files {
         let this = puts.clone();
         router.on(move |RefusePut(refusal)| this.clone().refuse(refusal));
         router.on(move |call| puts.clone().put(call));
+        let this = gets.clone();
+        router.on(move |call| this.clone().walk(call));
         router.on(move |call| gets.clone().get(call));
     }
 }

@@ -9,7 +9,7 @@
 //! gives an *edition* with the size, which changes when any of the file is overwritten or cut off.
 
 use std::collections::{HashMap, VecDeque};
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
@@ -18,13 +18,15 @@ use std::time::{Duration, Instant};
 
 use blake3::{Hash, hash};
 use forklog_core::{Error, ErrorCode, Result};
-use forklog_protocol::api::{Base64, FilePath, Get, Got, GotStatus, PIECE_BYTES_MAX};
+use forklog_protocol::api::{
+    Base64, FilePath, Get, Got, GotStatus, PIECE_BYTES_MAX, Walk, WalkPage,
+};
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use tokio::sync::Semaphore;
 
-use super::paths::{LastLink, Paths};
-use super::{blocking, refusal};
+use super::paths::{LastLink, Paths, Root};
+use super::{blocking, refusal, walking};
 use crate::mount::{check_undamaged, take_in_stores};
 
 const EDITION_XATTR: &str = "system.forklog.edition";
@@ -89,13 +91,7 @@ impl Gets {
             got.map_err(|cause| match is_change(&cause) {
                 true => Error::invalid(format!("{} changed while it was read", call.path))
                     .with_hint("get it again once its writer is done, or `cat` a saved position"),
-                false
-                    if cause.raw_os_error() == Some(libc::EIO)
-                        && check_undamaged(&self.paths.workspace, started).is_err() =>
-                {
-                    Error::corrupt(format!("cannot read {}: its stored data is damaged", call.path))
-                        .with_hint("`forklog check` finds the damage")
-                }
+                false if self.is_damage(&cause, started) => damaged(&call.path),
                 false if self.is_link_or_special(&call.path) => {
                     // The clients of 0.5 recognise this hint, so it cannot be reworded.
                     refusal("read", &call.path, &cause)
@@ -106,6 +102,25 @@ impl Gets {
             })
         })
         .await
+    }
+
+    pub async fn walk(self: Arc<Self>, call: Walk) -> Result<WalkPage> {
+        let turn = self.turns.clone().acquire_owned().await.expect("it is never closed");
+        blocking(move || {
+            let (_turn, started) = (turn, Instant::now());
+            walking::page(&self.paths, &call).map_err(|cause| {
+                match self.is_damage(&cause, started) {
+                    true => damaged(&call.path),
+                    false => refusal("list", &call.path, &cause),
+                }
+            })
+        })
+        .await
+    }
+
+    fn is_damage(&self, cause: &io::Error, since: Instant) -> bool {
+        cause.raw_os_error() == Some(libc::EIO)
+            && check_undamaged(&self.paths.workspace, since).is_err()
     }
 
     fn is_link_or_special(&self, path: &FilePath) -> bool {
@@ -124,8 +139,11 @@ impl Gets {
             let found = reading.file.as_deref().map(File::metadata).transpose()?;
             let mut got = reading.piece(&self.paths, offset)?;
             if self.paths.root()?.resolve(path, LastLink::Keep).is_ok_and(|it| it == reading.path) {
-                got.status =
-                    found.map(|it| GotStatus { mode: it.mode() & 0o7777, mtime: it.mtime() });
+                got.status = found.map(|it| GotStatus {
+                    mode: it.mode() & 0o7777,
+                    mtime: it.mtime(),
+                    inode: it.ino(),
+                });
             }
             // A caller that names an offset and no version wants that piece alone.
             if offset == 0 && !reading.is_verified {
@@ -184,6 +202,29 @@ impl Gets {
     }
 }
 
+fn damaged(path: &FilePath) -> Error {
+    Error::corrupt(format!("cannot read {path}: its stored data is damaged"))
+        .with_hint("`forklog check` finds the damage")
+}
+
+/// One version of the file at a resolved `path`, unless it is changing or has over `bytes_max`.
+pub fn read_small(
+    paths: &Paths,
+    root: &Root<'_>,
+    path: PathBuf,
+    bytes_max: u64,
+) -> io::Result<Option<(Metadata, Got)>> {
+    let file = root.open_file(&path, OFlags::RDONLY)?;
+    let (found, mut reading) = (file.metadata()?, Reading::of(file, path, 0)?);
+    if reading.size > bytes_max.min(PIECE_BYTES) {
+        return Ok(None);
+    }
+    match reading.piece(paths, 0) {
+        Err(cause) if is_change(&cause) => Ok(None),
+        got => Ok(Some((found, got?))),
+    }
+}
+
 async fn close_when_idle(reading: Weak<Mutex<Reading>>) {
     let mut pieces = 1;
     loop {
@@ -201,7 +242,10 @@ impl Reading {
     fn open(paths: &Paths, path: &[u8], start: u64) -> io::Result<Self> {
         let root = paths.root()?;
         let path = root.resolve(path, LastLink::Follow)?;
-        let file = root.open_file(&path, OFlags::RDONLY)?;
+        Self::of(root.open_file(&path, OFlags::RDONLY)?, path, start)
+    }
+
+    fn of(file: File, path: PathBuf, start: u64) -> io::Result<Self> {
         // What is appended from now on is left out, or a busy log would never end.
         let (edition, size) = edition_and_size(&file)?;
         let (ino, file) = (file.metadata()?.ino(), Some(Arc::new(file)));

@@ -1,0 +1,66 @@
+"""A directory is downloaded from its live mount, or else with a save that is not charged."""
+
+from pathlib import Path
+
+from adapters.test_harbor_scores import TASK, add_task, agent
+from harness import Cluster, promise, sh
+from harness.labs import harbor_trial, reward_of
+
+# Its directories span pages, and `a/b`, `a-b` and `a.b` are in another order as strings.
+TREE = """mkdir -p out/a/b out/a-b out/a.b out/empty; cd out
+for n in $(seq 1200); do echo $n > a/$n; echo $n > a/b/$n; done
+seq 300000 > a-b/large; ln a-b/large z; ln a/7 a.b/7; ln -s ../z a.b/link; : > $(printf 'odd\\377')
+for n in $(seq 20); do seq $n 10000 > a.b/text$n; done
+chmod 750 z a/7 empty; touch -d @77 z a/7 empty"""
+DESCRIBE = "find . -type f -printf '%p %n %m\\n' | sort; stat -c '%a %Y' z a/7 empty"
+
+
+def test_a_live_directory_comes_whole_with_no_save(cluster: Cluster) -> None:
+    add_task(cluster, "test -e /tmp/done")
+    body = f"""
+        await environment.exec({TREE!r})
+        environment.workspace.sync = None
+        try:
+            await environment.download_dir("/work/out", "copy")
+        finally:
+            del environment.workspace.sync
+        await environment.exec("touch /tmp/done")"""
+    trial = harbor_trial(cluster, TASK, "", agent(body))
+    promise(reward_of(trial) == 1, trial["exception_info"])
+    sh(f"umask 022; {TREE}; diff -r --no-dereference . ../copy", Path())
+    promise(sh(DESCRIBE, Path("out")) == sh(DESCRIBE, Path("copy")))
+
+
+def test_the_save_for_a_large_directory_is_not_the_agents_time(cluster: Cluster) -> None:
+    add_task(cluster, "test -e /tmp/done")
+    body = """
+        await environment.exec("truncate -s 100M /work/holes")
+        sync = environment.workspace.sync
+        async def slow_sync():
+            del environment.workspace.sync
+            await asyncio.sleep(10)
+            return await sync()
+        environment.workspace.sync = slow_sync
+        await environment.download_dir("/work", "copy")
+        await environment.exec("touch /tmp/done")"""
+    trial = harbor_trial(cluster, f"{TASK}[agent]\ntimeout_sec = 8\n", "", agent(body))
+    promise(reward_of(trial) == 1, trial["exception_info"])
+    promise(Path("copy/holes").stat().st_size == 100 << 20)
+
+
+def test_a_link_that_appears_during_a_download_is_not_followed(cluster: Cluster) -> None:
+    add_task(cluster, "true", "mkdir -m 700 secrets; seq 99999 > secrets/file")
+    body = """
+        await environment.exec("mkdir /work/part; seq 88888 > /work/part/file")
+        servers = environment.workspace._client._servers
+        call = servers.call
+        async def swapping(name, *more, **options):
+            if name == "get":
+                del servers.call
+                await environment.exec("rm -r /work/part; ln -s /secrets /work/part")
+            return await call(name, *more, **options)
+        servers.call = swapping
+        await environment.download_dir("/work", "copy")"""
+    trial = harbor_trial(cluster, TASK, "", agent(body))
+    assert not trial["exception_info"], trial
+    promise(not list(Path("copy").iterdir()))
