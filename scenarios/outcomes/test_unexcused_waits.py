@@ -34,12 +34,8 @@ def test_a_frozen_server_times_out_no_command_that_it_holds_up(scene: Scene, fir
 
 
 @pytest.mark.heavy
-@known_issue(
-    harm="wrong answer",
-    text="A slow `--log-store` counts as no outage, so it can time out a busy command that calls"
-    " `fsync`.",
-)
-def test_a_slow_log_store_times_no_busy_command_out(scene: Scene) -> None:
+@pytest.mark.parametrize("save", ["echo $n | dd of=step conv=fsync", "sync ."], ids=["data", "none"])
+def test_a_slow_log_store_times_no_busy_command_out(scene: Scene, save: str) -> None:
     store = scene.store()
     proxy = scene.proxy(store.url)
     flags = [
@@ -53,7 +49,7 @@ def test_a_slow_log_store_times_no_busy_command_out(scene: Scene) -> None:
         time.sleep(0.6 * TRIGGER)
 
     proxy.rule = delay
-    saves = "for n in $(seq 50); do echo $n | dd of=step conv=fsync; done"
+    saves = f"for n in $(seq 50); do {save}; done"
     done = cluster.exec(mount, f"(while :; do :; done) & {saves}; kill $!", "--time-limit=10")
     promise(done.code != 124, done)
 

@@ -61,6 +61,8 @@ struct State {
     /// Outages of several services at once count once.
     counted_until: Instant,
     lost_to_store_errors: Duration,
+    /// For how long leaders have found their log slow, and until when that is counted.
+    slow_log: (Duration, Instant),
 }
 
 struct Health {
@@ -93,6 +95,7 @@ impl Outages {
             services: BTreeMap::new(),
             counted_until: Instant::now(),
             lost_to_store_errors: Duration::ZERO,
+            slow_log: (Duration::ZERO, Instant::now()),
         });
         let (total, doubts) = (watch::Sender::default(), Notify::new());
         Self(Arc::new(Inner { silence_max, state, total, doubts }))
@@ -164,6 +167,19 @@ impl Outages {
         }
     }
 
+    /// Takes a leader's word that its log has been slow for the `last` so much time.
+    pub fn note_slow_log(&self, last: Duration) {
+        if !last.is_zero() {
+            let ((total, counted_until), now) = (&mut self.0.state.lock().slow_log, Instant::now());
+            *total += last.min(now - std::mem::replace(counted_until, now));
+        }
+    }
+
+    /// It is no part of the total, since it excuses only a lease that cannot have caused it.
+    pub fn slow_log_time(&self) -> Duration {
+        self.0.state.lock().slow_log.0
+    }
+
     /// Counts a failure that somebody else has met.
     pub fn note_failure(&self, service: Service) {
         Request::begin(&self.0, service).note(Event::Failed);
@@ -217,7 +233,7 @@ enum Event {
 
 impl Inner {
     fn note(&self, service: Service, event: Event) {
-        let State { services, counted_until, lost_to_store_errors } = &mut *self.state.lock();
+        let State { services, counted_until, lost_to_store_errors, .. } = &mut *self.state.lock();
         let Some(health) = services.get_mut(&service).filter(|it| it.requests > 0) else { return };
         let now = Instant::now();
         if event == Event::Failed {

@@ -408,7 +408,7 @@ async fn answer(host: Host, pace: Arc<Pace>, mut caller: UnixStream) -> io::Resu
     let reading = Reading {
         outages: outages + standstills,
         stands_still,
-        slow_time: pace.slow_time(),
+        slow_time: pace.slow_time() + host.outages().slow_log_time(),
         is_light,
         waits: waits(false),
         uploaded_bytes: workspace.map_or(0, |it| it.uploaded_bytes()),

@@ -45,7 +45,7 @@ pub use container::cgroups::CgroupSweeper;
 pub use container::runtime::{Runtime, RuntimeArgs};
 pub use init::is_inside;
 pub use mount::{LeaseMount, save};
-pub use pace::round_trip;
+pub use pace::{Pace, round_trip};
 pub use registry::Registry;
 pub use sandbox::{Sandbox, to_cover, try_out};
 pub use secrets::Secrets;

@@ -6,6 +6,9 @@
 //! always the same, and is made while some lease waits. A store that has always been slow has nothing
 //! to fall behind, and its latency is ordinary.
 //!
+//! A host times the main bucket. Only servers know a log's own bucket, so they time that, and tell a host
+//! in their answers to its saves.
+//!
 //! A command can also fill the link, with any kind of traffic, and so delay that request. The store's
 //! kernel takes a connection however slow the store is, so the time for one shows the link's share.
 
@@ -22,6 +25,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// Hosts may read there, and no object has this name.
 const KEY: &str = "cluster/proofs/pace";
+/// The same, for servers and a bucket that has only the log.
+const LOG_KEY: &str = "log/probes/pace";
 /// The first request also makes a connection.
 const FIRST_PROBES: usize = 3;
 const PAUSE: Duration = Duration::from_millis(250);
@@ -53,6 +58,14 @@ struct Record {
 
 impl Pace {
     pub fn watch(store: Arc<dyn Store>, first_hop: String) -> Arc<Self> {
+        Self::of_key(KEY, store, first_hop)
+    }
+
+    pub fn watch_log(store: Arc<dyn Store>, first_hop: String) -> Arc<Self> {
+        Self::of_key(LOG_KEY, store, first_hop)
+    }
+
+    fn of_key(key: &'static str, store: Arc<dyn Store>, first_hop: String) -> Arc<Self> {
         let pace = Arc::new(Self::default());
         let this = pace.clone();
         tokio::spawn(async move {
@@ -62,7 +75,7 @@ impl Pace {
                     this.wanted.notified().await;
                 }
                 let began = Instant::now();
-                let mut read = pin!(async { store.get(KEY).await.map(|_| Instant::now()) });
+                let mut read = pin!(async { store.get(key).await.map(|_| Instant::now()) });
                 let (ended, round_trip) = match timeout(LINK_TIMED_AFTER, &mut read).await {
                     Ok(ended) => (ended, Some(Duration::ZERO)),
                     Err(_) => tokio::join!(read, round_trip(&first_hop, GAP_MAX)),
@@ -84,6 +97,14 @@ impl Pace {
     /// It only grows. A spell is recognised late, and then counted from its start.
     pub fn slow_time(&self) -> Duration {
         self.record.lock().total()
+    }
+
+    /// For how long the store has now been slow, if that counts. It also has the store timed soon.
+    pub fn present_spell(&self) -> Duration {
+        self.look();
+        let record = self.record.lock();
+        let is_present = record.spell.is_some_and(|(_, end)| end.elapsed() < SPELL_MIN);
+        (record.total() - record.past) * u32::from(is_present)
     }
 }
 

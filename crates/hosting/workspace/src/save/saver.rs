@@ -254,7 +254,10 @@ impl Saver {
 
     pub async fn confirm_lease(&self) -> Result<()> {
         let confirm = ConfirmLease { lease: self.lease };
-        persist(|| self.resources.servers().call(&confirm, CALL_TIMEOUT)).await
+        let servers = self.resources.servers();
+        let slow_log = persist(|| servers.call(&confirm, CALL_TIMEOUT)).await?;
+        servers.outages().note_slow_log(slow_log);
+        Ok(())
     }
 
     /// Applies the steps of one change. The caller holds the write lock.
