@@ -10,6 +10,6 @@
 
 If the repeat itself finds that a host has lost a child, it commits that end and says `unavailable`, and the client's next copy gets the answer.
 
-**Tests.** `test_a_spawn_can_be_repeated_after_a_child_has_paused` in `scenarios/clients/test_trainer_recovery.py`, and `a_repeated_spawn_gives_the_mounts_that_last_and_is_fenced_once_none_does` in `crates/control/server/tests/sessions/keys.rs`, which replaces a test that demanded the bug.
+**Tests.** `test_a_spawn_can_be_repeated_after_a_child_has_paused` in `scenarios/clients/test_trainer_recovery.py`, and `a_repeated_spawn_gives_the_mounts_that_last_and_marks_the_others` in `crates/control/server/tests/sessions/keys.rs`, which replaces a test that demanded the bug.
 
 **Cost.** The answer has one more optional field.

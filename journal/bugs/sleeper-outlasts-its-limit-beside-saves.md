@@ -6,6 +6,17 @@
 
 **Cause.** The clock stops while the whole container sleeps and one of its requests is overdue, since a command may be waiting for a daemon.
 
-**Still open.** At its deadline, `sleep 8` is in the same system call as a loop that sleeps until the daemon has saved. A rule that charges one charges the other, whose result then depends on the store. That is reasoned, and the second program was not run.
+**No fix is possible.** Both of these were run with a limit of 6 s, beside a daemon that saves 100 KB in a loop, on a store that takes 300 ms for a request.
 
-**Test.** `test_a_daemons_saves_extend_no_time_limit` in `scenarios/outcomes/test_unexcused_waits.py` is an expected failure.
+| command | its daemon | right outcome, as on a local disk | outcome |
+|---|---|---|---|
+| `sleep 8` | never ends | timed out | exits 0 |
+| `sleep 2; [ -e saved ] \|\| sleep 6` | makes `saved` after 20 saves | exits 0 | exits 0 |
+
+At 6 s each is in `nanosleep` with 2 s left, and its daemon is in `fsync`. Give the second command the first one's daemon, and even its code is the same, while its right outcome is to time out. The two runs then differ only in whether the daemon is going to end, which no host can know at the limit. Nor can it decide afterwards: a command that sleeps for 8 s by mistake, beside a daemon that happens to end, leaves the same record as one that waited for it.
+
+So one of them must be misjudged. To charge the sleep would give 0 to right solutions that poll a database as it starts. To excuse it gives time only to a command that uses no CPU.
+
+Under the adapters, [a sound store's latency](harbor-limits-count-ordinary-latency.md) is left out in the same way, up to nine times the limit.
+
+**Tests.** In `scenarios/outcomes/test_unexcused_waits.py`, `test_a_daemons_saves_extend_no_time_limit` is an expected failure, and `test_a_command_that_sleeps_until_a_daemon_has_saved_is_not_timed_out` is its twin.

@@ -44,9 +44,11 @@ def test_an_agent_gains_nothing_by_breaking_a_later_step(cluster: Cluster) -> No
     setup = "mkdir workdir; echo 'test ! -e /work/harm' > workdir/setup.sh"
     write_steps("setup", "", ("touch /work/harm", ""), setup)
     write_steps("user", '[steps.agent]\nuser = "ann"\n', ("sed -i /ann/d /etc/passwd", ""), setup)
+    health = '[steps.healthcheck]\ncommand = "test ! -e /work/harm"\nretries = 1\n'
+    write_steps("health", health, ("touch /work/harm", ""))
     harbor_job(cluster, "oracle")
     rewards = to_train_on(cluster)
-    promise(rewards == {"sound": 0.5, "verifier": 0, "setup": 0, "user": 0}, rewards)
+    promise(rewards == {"sound": 0.5, "verifier": 0, "setup": 0, "user": 0, "health": 0}, rewards)
 
 
 def test_a_refused_verifier_is_recorded_over_the_agents_timeout(cluster: Cluster) -> None:

@@ -33,7 +33,7 @@ printf '#!/bin/python3\\nimport swerex.server\\nswerex.server.main()\\n' > bin/s
 chmod +x bin/swerex-remote"""
 
 
-def test_a_shell_keeps_its_state_and_a_lost_lease_is_raised(cluster: Cluster) -> None:
+def add_image(cluster: Cluster) -> None:
     Path("install.py").write_text(INSTALL)
     script = SERVER.format(python=PYTHON, install=Path("install.py").absolute())
     cluster.image(
@@ -41,6 +41,10 @@ def test_a_shell_keeps_its_state_and_a_lost_lease_is_raised(cluster: Cluster) ->
         "--name=task",
         Env=["PATH=/bin", "PYTHONHOME=/"],
     )
+
+
+def test_a_shell_keeps_its_state_and_a_lost_lease_is_raised(cluster: Cluster) -> None:
+    add_image(cluster)
     cluster.image("", "--name=bare")
     program = """
         import forklog
@@ -76,3 +80,52 @@ def test_a_shell_keeps_its_state_and_a_lost_lease_is_raised(cluster: Cluster) ->
     answer = in_lab(cluster, program)
     promise(answer == [7, "hi lab.py\n", None, "fenced", True], answer)
     promise(not cluster.call("list")["sessions"])
+
+
+def test_forklog_is_blamed_for_its_own_failures_and_no_others(cluster: Cluster) -> None:
+    add_image(cluster)
+    program = """
+        import asyncio, forklog, os, subprocess
+        from asyncio import run
+        from forklog.swe_rex import ForklogDeployment
+        from swerex.runtime.abstract import *
+
+        def tell(verb):
+            subprocess.check_output([os.environ["FORKLOG_BIN"], "cluster", verb, "server-0"])
+
+        async def ended_by_its_agent(runtime):
+            await runtime.execute(Command(command="kill $PPID", shell=True))
+            for _ in range(200):
+                await asyncio.sleep(0.1)
+                await runtime.execute(Command(command=["true"]))
+
+        async def refused_between_calls(runtime):
+            class Refusing:
+                async def call_unnoticed(self, *_):
+                    raise forklog.Denied("the token has expired")
+            runtime.forward._servers = Refusing()
+            while not runtime.forward._running.done():
+                await asyncio.sleep(0.1)
+            await runtime.execute(Command(command=["true"]))
+
+        async def asked_in_an_outage(runtime):
+            tell("freeze")
+            asyncio.get_running_loop().call_later(7, tell, "thaw")
+            try:
+                await runtime.is_alive(timeout=5)
+            finally:
+                await asyncio.sleep(3)
+
+        answer = {}
+        for case in ended_by_its_agent, refused_between_calls, asked_in_an_outage:
+            deployment = ForklogDeployment("task", network="none")
+            run(deployment.start())
+            answer[case.__name__] = None
+            for call in case(deployment.runtime), deployment.is_alive(), deployment.stop():
+                try:
+                    run(call)
+                except Exception as failure:
+                    is_ours = isinstance(failure, forklog.ForklogError)
+                    answer[case.__name__] = answer[case.__name__] or is_ours"""
+    answer = in_lab(cluster, program)
+    promise(list(answer.values()) == [False, True, True], answer)

@@ -19,7 +19,6 @@ from harness import (
     Request,
     Scene,
     eventually,
-    known_issue,
     promise,
     within,
 )
@@ -130,14 +129,10 @@ def test_calls_that_take_every_turn_hold_up_no_command(
     promise(asyncio.run(has_ended()))
 
 
-@known_issue(
-    harm="other",
-    text="A repeated `spawn` whose children's leases have all ended raises `Fenced`, and does not"
-    " list them.",
-)
 def test_a_spawn_can_be_repeated_after_every_child_has_paused(cluster: Cluster) -> None:
     parent = cluster.create()
     with cluster.client() as client:
         for child in list(client.spawn(parent, 2, key="step"))[: 1 + TRIGGER]:
             child.pause()
         promise(not raised(forklog.Fenced, lambda: client.spawn(parent, 2, key="step")))
+        promise([it.ended for it in client.spawn(parent, 2, key="step")] == [True, TRIGGER])

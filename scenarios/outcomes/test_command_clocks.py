@@ -292,8 +292,8 @@ def test_an_idle_commands_own_reads_do_not_pass_for_a_slow_store(scene: Scene) -
 
 @known_issue(
     harm="wrong answer",
-    text="A command whose own reads fill a narrow link can get `outage_seconds`, for which the"
-    " adapters void its trial.",
+    text="A command whose own reads fill a narrow link can get `outage_seconds`, and so no score,"
+    " if the host's probes of that link are lost too.",
     is_race=True,
 )
 def test_a_commands_own_reads_do_not_pass_for_an_outage(scene: Scene) -> None:

@@ -34,7 +34,9 @@ def test_a_frozen_server_times_out_no_command_that_it_holds_up(scene: Scene, fir
 
 
 @pytest.mark.heavy
-@pytest.mark.parametrize("save", ["echo $n | dd of=step conv=fsync", "sync ."], ids=["data", "none"])
+@pytest.mark.parametrize(
+    "save", ["echo $n | dd of=step conv=fsync", "sync ."], ids=["data", "none"]
+)
 def test_a_slow_log_store_times_no_busy_command_out(scene: Scene, save: str) -> None:
     store = scene.store()
     proxy = scene.proxy(store.url)
@@ -71,3 +73,33 @@ def test_a_daemons_saves_extend_no_time_limit(scene: Scene) -> None:
         cluster.exec(mount, f"(while {save}; do :; done) > /dev/null 2>&1 & sleep 1").ok()
         done = cluster.exec(mount, "sleep 8", "--time-limit=6")
     promise(done.code == 124, done)
+
+
+@pytest.mark.heavy
+def test_a_command_that_sleeps_until_a_daemon_has_saved_is_not_timed_out(scene: Scene) -> None:
+    """Until its limit, a host sees the same of it as of the sleeper above."""
+    cluster = scene.up("--runtime=runc")
+    session = cluster.create(cluster.image())
+    with cluster.faults(f"--latency-ms={300 * TRIGGER}"):
+        cluster.call("cluster", "restart", "host-0")
+        mount = cluster.resume(session)
+        saves = "for n in $(seq 20); do dd if=/dev/urandom of=data bs=100k count=1 conv=fsync; done"
+        cluster.exec(mount, f"({saves}; touch saved) > /dev/null 2>&1 & sleep 1").ok()
+        script = "sleep 2; [ -e saved ] || sleep 6"
+        done = cluster.exec(mount, script, "--time-limit=6")
+    promise(done.code == 0, done)
+
+
+@pytest.mark.heavy
+@known_issue(
+    harm="wrong answer",
+    text="While a command keeps a thread busy, its waits in `fsync` count against its time limit"
+    " unless the store is failing, or is 250 ms slower than usual and has little to take.",
+)
+def test_a_slightly_slow_store_times_no_busy_command_out(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runc")
+    mount = cluster.container()
+    saves = "for n in $(seq 50); do echo $n | dd of=step conv=fsync; done"
+    with cluster.faults(f"--latency-ms={120 * TRIGGER}"):
+        done = cluster.exec(mount, f"(while :; do :; done) & {saves}; kill $!", "--time-limit=3")
+    promise(done.code != 124, done)

@@ -25,11 +25,11 @@ const LOOKS_PER_TIMEOUT: u32 = 5;
 const BACKLOGS_PER_CALL: u64 = 4;
 /// A merge that keeps failing reads the same things again, which is no progress.
 const MERGE_RESTARTS_MAX: u32 = 2;
-/// As for a host, a failure is an outage if it has taken this long.
+/// As for a host, failures are an outage once they have taken this long.
 const SILENCE_MIN: Duration = Duration::from_secs(2);
 
 impl Client {
-    /// How often a long call has given up a server that had kept it waiting.
+    /// How often a long call has tried again after failures had kept it waiting.
     pub fn silences(&self) -> u64 {
         self.silences.load(Ordering::Relaxed)
     }
@@ -72,11 +72,10 @@ impl Client {
 
     /// Tries the servers one at a time. The timeout counts from the first failure.
     async fn take_turns<C: Call>(&self, series: &Series<'_, C>) -> Result<C::Reply> {
-        let mut first_failure = None;
+        let (began, mut first_failure) = (Instant::now(), None);
         let mut servers = self.servers.addresses().into_iter().cycle();
         let attempt = || {
-            let (server, began) =
-                (servers.next().expect("there is always a server"), Instant::now());
+            let server = servers.next().expect("there is always a server");
             self.servers.ask(server, series).inspect(move |answer| {
                 if answer.as_ref().is_err_and(Error::is_retryable) && began.elapsed() > SILENCE_MIN
                 {

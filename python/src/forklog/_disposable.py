@@ -54,6 +54,8 @@ HOSTS_BYTES_MAX = 1 << 20
 # A command that takes longer than this to die is held by an outage.
 DEATH_WAIT = 30.0
 SIGNAL_INTERVAL = 1.0
+# A lease takes 64, and its refusal of more would let an agent void its score.
+COMMANDS_AT_ONCE = 60
 
 
 def idling(*words: str) -> tuple[str, ...]:
@@ -120,6 +122,7 @@ class DisposableSession:
         self.disturbance = disturbance
         self.save_seconds = 0.0
         """For how long its commands have waited for saves."""
+        self._turns = asyncio.Semaphore(COMMANDS_AT_ONCE)
         self._clock = SessionClock(disturbance.clock)
         self.probe = Probe(client._servers, workspace, disturbance, self._clock)
         self._main: asyncio.Task[None] | None = None
@@ -292,6 +295,12 @@ class DisposableSession:
         self, *words: str, patience: float | None = None, **options: Unpack[ExecOptions]
     ) -> CompletedCommand:
         """`patience` is a time limit that kills only the first process, unlike a host's."""
+        async with self._turns:
+            return await self._exec_within(patience, words, options)
+
+    async def _exec_within(
+        self, patience: float | None, words: Sequence[str], options: ExecOptions
+    ) -> CompletedCommand:
         with self.watching():
             options["key"] = key = key_or_fresh(None)
             running = asyncio.create_task(self._exec(words, options))
@@ -333,25 +342,27 @@ class DisposableSession:
     def _note_delay(self, seconds: float) -> None:
         self.disturbance.held_up += seconds
 
-    def _note_waits(self, usage: Usage) -> None:
+    async def _note_waits(self, usage: Usage) -> None:
         self.save_seconds += usage.save_seconds or 0
         self._note_delay(usage.outage_seconds)
         if self._probing is not None:
             self.disturbance.processes_waited(usage.outage_seconds)
+            self.disturbance.check()
+            await self.probe.catch_up()
 
     async def _exec(self, words: Sequence[str], options: ExecOptions) -> CompletedCommand:
         with self.watching(), self._clock.awaited():
             try:
                 done = await self.workspace.exec(*words, **options)
             except TimedOut as timeout:
-                self._note_waits(timeout)
+                await self._note_waits(timeout)
                 raise
             except Invalid as refusal:
                 # Docker has no such limit, so this must not pass for the command's own failure.
                 if refusal.code == "too_many_commands":
                     raise Interrupted(refusal.message, "do not score it") from refusal
                 raise
-            self._note_waits(done)
+            await self._note_waits(done)
             return done
 
     async def _cut_short(self, running: asyncio.Task[CompletedCommand], key: str) -> None:

@@ -16,7 +16,7 @@ from typing import Any, Literal, NamedTuple, Self, TypedDict
 
 from ._config import StrPath, check_keywords, key_or_fresh
 from ._output import OUTPUT_BYTES_MAX, CompletedCommand, Output, check_limits, conclude, gap
-from ._servers import BACKOFF_MAX, PIECE_BYTES_MAX, Series, Servers, encoded, new_series
+from ._servers import BACKOFF_MAX, ON_DELAY, PIECE_BYTES_MAX, Series, Servers, encoded, new_series
 from .errors import ForklogError, Interrupted, Invalid, KeyReused, Unavailable
 
 Stream = Literal["stdout", "stderr"]
@@ -25,6 +25,8 @@ STREAMS: tuple[Stream, Stream] = ("stdout", "stderr")
 INLINE_INPUT_BYTES_MAX = 64 << 10
 # What a host takes the timeout to be. Leaving it out suits hosts that are not yet upgraded.
 HOSTS_TIMEOUT = 30
+# As for a host, failures are an outage once they have taken this many seconds.
+OUTAGE_MIN = 2.0
 DEFAULT_TERMINAL = (24, 80)
 
 
@@ -95,7 +97,8 @@ class AsyncProcess:
         # A repeated `exec` sends its input again, so only a handle counts its own bytes apart.
         self._writer: dict[str, str] = {}
         self._was_output_held_up = False
-        # If the client has met more silent servers than this, one has held up the input.
+        # How often a call has failed after a long wait. Past the next, that held up the input.
+        self._silences = 0
         self._harmless_silences = math.inf
 
     @property
@@ -128,10 +131,10 @@ class AsyncProcess:
                 piece = b"" if is_full else bytes(self._unsent[:PIECE_BYTES_MAX])
                 is_last = self._is_closed and len(piece) == len(self._unsent)
                 body = {"offset": self._sent, "data_base64": encoded(piece), "close": is_last}
-                silences, harmless = self._servers.silences, self._harmless_silences
+                silences, harmless = self._silences, self._harmless_silences
                 self._harmless_silences = min(silences, harmless)
                 written = await self._call("exec/write", body | self._writer)
-                if self._servers.silences == silences:
+                if self._silences == silences:
                     self._harmless_silences = harmless
                 is_full = written.get("full", False)
                 taken = min(written["offset"] - self._sent, len(self._unsent))
@@ -160,10 +163,10 @@ class AsyncProcess:
             await self.read()
         if self._outcome.get("killed") and not self._has_killed:
             raise Interrupted("the command was killed by a caller")
-        was_held_up = self._was_output_held_up or self._servers.silences > self._harmless_silences
-        # The host stops the clock only for the outages that it sees itself.
-        if was_held_up and self._outcome.get("timed_out") and "outage_seconds" not in self._outcome:
-            why = "a silent server held the command up, and it reached its time limit"
+        was_held_up = self._was_output_held_up or self._silences > self._harmless_silences
+        # The host stops the clock only for as much of an outage as it sees itself.
+        if was_held_up and self._outcome.get("timed_out"):
+            why = "a failing server held the command up, and it reached its time limit"
             raise Interrupted(why, "do not score it")
         stdout, stderr = self._outputs.values()
         return conclude(self._words, self._outcome, stdout, stderr, self._time_limit)
@@ -255,9 +258,21 @@ class AsyncProcess:
             pass  # Its lease has ended, or the caller has just had the same refusal.
 
     async def _call(self, name: str, body: Mapping[str, Any], series: Series | None = None) -> Any:
-        silences = self._servers.silences
-        answer = await self._servers.call(name, {**self._names, **body}, long=True, series=series)
-        if self._servers.silences > silences and name in ("exec", "exec/read"):
+        lost, outer = 0.0, ON_DELAY.get()
+
+        def note_delay(seconds: float) -> None:
+            nonlocal lost
+            lost += seconds
+            self._silences += lost >= OUTAGE_MIN
+            if outer is not None:
+                outer(seconds)
+
+        token, body = ON_DELAY.set(note_delay), {**self._names, **body}
+        try:
+            answer = await self._servers.call(name, body, long=True, series=series)
+        finally:
+            ON_DELAY.reset(token)
+        if lost >= OUTAGE_MIN and name in ("exec", "exec/read"):
             sizes = [len(base64.b64decode(answer[it]["data_base64"])) for it in STREAMS]
             self._was_output_held_up |= max(sizes) >= PIECE_BYTES_MAX
         return answer

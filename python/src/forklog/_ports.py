@@ -143,12 +143,20 @@ async def forward(servers: Servers, lease: str, port: int, listen: tuple[str, in
 async def _splice(local: socket.socket, remote: aiohttp.ClientWebSocketResponse) -> None:
     loop = asyncio.get_running_loop()
 
+    async def pass_on(data: bytes) -> None:
+        try:
+            await remote.send_bytes(data)
+        except ConnectionError:
+            # Only what has arrived tells whether the service or a server has broken the stream.
+            await directions[1]
+            raise
+
     async def send() -> None:
         while data := await loop.sock_recv(local, PIECE_BYTES_MAX):
-            await remote.send_bytes(data)
+            await pass_on(data)
             # Neither call gives the loop a turn for as long as both sockets keep up.
             await asyncio.sleep(0)
-        await remote.send_bytes(b"")
+        await pass_on(b"")
         while not (await asyncio.wait(directions[1:], timeout=PROBE_INTERVAL))[0]:
             if local.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
                 raise ConnectionResetError

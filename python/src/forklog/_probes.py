@@ -28,6 +28,7 @@ class Probe:
         self._disturbance, self._clock = disturbance, clock
         self._counts, self._outages = {"outages": 0.0, "waited": 0.0, "latency": 0.0}, 0.0
         self._turn = asyncio.Lock()
+        self._known_until = time.monotonic()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -36,19 +37,28 @@ class Probe:
             while disturbance.failure is None:
                 try:
                     await self.ask_host()
-                except Fenced:
-                    break
+                except Fenced as loss:
+                    # The trial may make no further call to this lease, if it is a fork's.
+                    loss.hint = "run the trial again"
+                    disturbance.record(loss)
                 except Exception:
                     self._clock.note_report(0, 0)
                 await asyncio.sleep(PROBE_INTERVAL)
             timing.cancel()
 
+    async def catch_up(self) -> None:
+        """An outage holds the probe up too, so a result that it has spoiled may arrive first."""
+        if time.monotonic() - self._known_until > SILENCE_MAX:
+            await self.ask_host()
+
     async def ask_host(self) -> None:
         """It counts the time for which outages have held the lease up, and that it would excuse."""
         body = {"lease": self._mount.lease, "key": "", "stdout_offset": 0, "stderr_offset": 0}
         async with self._turn:
+            asked = time.monotonic()
             reply, before = await self._servers.call_unnoticed("exec/read", body), self._counts
             self._counts = {name: reply.get(name, it) for name, it in before.items()}
+            self._known_until = asked
         # An upgrade starts the host's counts again.
         growth = {name: max(self._counts[name] - it, 0) for name, it in before.items()}
         self._clock.note_report(growth["waited"], growth["latency"])

@@ -82,8 +82,6 @@ class Servers:
     def __init__(self, endpoint: Endpoint, timeout: float) -> None:
         self.timeout = timeout
         self.count = len(endpoint.urls)
-        self.silences = 0
-        """How often it has given up a server that had kept calls waiting."""
         self._endpoint = endpoint
         # The one in use comes first. Any server passes a call on to the right leader.
         self._urls = _chance.sample(endpoint.urls, len(endpoint.urls))
@@ -348,7 +346,6 @@ class Servers:
     async def _probe(self, url: str) -> None:
         while self._suspended[url] and await self._is_alive(url):
             pass
-        self.silences += bool(self._suspended[url])
         if self._suspended[url] and self._multiplexer:
             self._multiplexer.forget(url)
         for limit in self._suspended[url]:

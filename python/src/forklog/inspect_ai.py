@@ -4,6 +4,7 @@ Each sample is a session of its image. Files move through commands, and not thro
 because Inspect wants them read and written with one user's permissions.
 """
 
+import contextlib
 import contextvars
 import errno
 import functools
@@ -13,14 +14,17 @@ import os
 import re
 import shlex
 import time
+import traceback
 from pathlib import Path, PurePosixPath
 from typing import Literal, Self, Unpack, overload
 
 import yaml
+from inspect_ai._eval.task.run import _task_run_sample_attempt
 from inspect_ai._util.working import report_sample_waiting_time
-from inspect_ai.event import Event, SampleLimitEvent, ScoreEvent
+from inspect_ai.event import Event, SampleLimitEvent, ScoreEvent, SpanEndEvent
 from inspect_ai.log import transcript
 from inspect_ai.log._samples import sample_active
+from inspect_ai.scorer import SampleScore, Score
 from inspect_ai.solver._task_state import sample_state
 from inspect_ai.util import (
     ComposeConfig,
@@ -33,7 +37,9 @@ from inspect_ai.util import (
     SandboxUserUnsupportedError,
     is_compose_yaml,
     is_dockerfile,
+    sandbox,
     sandboxenv,
+    store,
 )
 from inspect_ai.util._limit import _TimeLimit, _WorkingLimit, time_limit_tree, working_limit_tree
 from inspect_ai.util._sandbox.docker.config import COMPOSE_DOCKERFILE_YAML, COMPOSE_GENERIC_YAML
@@ -56,7 +62,12 @@ COMMAND_JSON_BYTES_MAX = 512 << 10
 FILE_TIME_LIMIT = 600
 CANNOT_RUN = 126
 # All that a command prints if its own program may not be run. A shell has other words for a script.
-NOT_ALLOWED = re.compile(rb"error: cannot run .*: Permission denied \(os error 13\)\n")
+NOT_ALLOWED = re.compile(
+    rb"(error: cannot run|(/usr/bin/)?timeout:) .*: Permission denied( \(os error 13\))?\n"
+)
+# Docker's provider needs this program, and this one can do without.
+ENDLESS_TIMEOUT = "/usr/bin/timeout", "999999999"
+NO_TIMEOUT = re.compile(rb"error: cannot run /usr/bin/timeout: .*\n")
 NO_PROGRAM = re.compile(rb"error: cannot run .*: Exec format error \(os error 8\)\n")
 # Inspect looks for these beside a task.
 CONFIG_FILES = [
@@ -66,10 +77,11 @@ CONFIG_FILES = [
     "docker-compose.yml",
     "Dockerfile",
 ]
+BASH_SESSION_KEY = re.compile(r"BashSessionStore:(.*:)?session_id")
 FILE_ERRORS = {
-    errno.ENOENT: ("No such file", "Not a directory", "Directory nonexistent"),
-    errno.EACCES: ("Permission denied",),
-    errno.EISDIR: ("Is a directory",),
+    errno.ENOENT: ("no such file", "not a directory", "directory nonexistent", "nonexistent dir"),
+    errno.EACCES: ("permission denied",),
+    errno.EISDIR: ("is a directory",),
 }
 
 
@@ -117,6 +129,7 @@ class ForklogSandbox(SandboxEnvironment):
     def __init__(self, branch: Branch, container: Container, limits: _Limits) -> None:
         super().__init__()
         self._branch, self._container, self._limits = branch, container, limits
+        self._has_timeout = True
 
     @property
     def workspace(self) -> AsyncWorkspace:
@@ -141,6 +154,17 @@ class ForklogSandbox(SandboxEnvironment):
     async def restore(self, checkpoint: Checkpoint, *, entrypoint: bool | None = None) -> None:
         """Ends every process and takes the checkpoint's files, which a scorer then sees."""
         await self._branch.restore(checkpoint, entrypoint)
+        # The checkpoint may be older than Inspect's tools.
+        self._tools_injected = False
+        if self._branch.is_first:
+            sandbox()._tools_injected = False
+            # The shells of `bash_session` have ended, and it starts one only if it knows of none.
+            for key in filter(BASH_SESSION_KEY.fullmatch, list(store().keys())):
+                store().set(key, "")
+
+    def no_events(self) -> contextlib.AbstractContextManager[None]:
+        """`exec_remote` expects this of any sandbox. Only Inspect's own wrapper records events."""
+        return contextlib.nullcontext()
 
     async def stop(self) -> None:
         """Frees a fork's place on its host. Its checkpoints last until the sample ends."""
@@ -214,10 +238,8 @@ class ForklogSandbox(SandboxEnvironment):
             output_limit=2 * limit,
         )
         try:
-            done = await self._exec(*cmd, **options)
-            # That program also gives a script with no `#!` to the shell. Nothing has run so far.
-            if timeout is not None and _was_refused(done, NO_PROGRAM):
-                done = await self._exec("/bin/sh", "-c", 'exec "$@"', "sh", *cmd, **options)
+            run = self._exec if timeout is None else self._exec_under_timeout
+            done = await run(*cmd, **options)
         except Invalid as refusal:
             # The sandbox ran a command at its start, so the fault is in these arguments.
             return ExecResult(False, CANNOT_RUN, "", str(refusal))
@@ -254,7 +276,8 @@ class ForklogSandbox(SandboxEnvironment):
         limit = SandboxEnvironmentLimits.MAX_READ_FILE_SIZE
         # Messages share the limit on output, so a small one must not cut them.
         kept = max(limit + 1, 1 << 16)
-        script = f'head -c {limit + 1} < "$1"'
+        # The `head` of busybox does not say why it cannot read a directory.
+        script = f'[ -d "$1" ] && echo Is a directory >&2 && exit 1; head -c {limit + 1} < "$1"'
         done = await self._shell(script, self._absolute(file), user=user, output_limit=kept)
         _check(done, file)
         if len(done.stdout) > limit:
@@ -287,6 +310,21 @@ class ForklogSandbox(SandboxEnvironment):
                 raise
             raise SandboxUserUnsupportedError(str(refusal)) from refusal
 
+    async def _exec_under_timeout(
+        self, *words: str, **options: Unpack[ExecOptions]
+    ) -> CompletedCommand:
+        """As a child of `timeout`, it leads no session. Only the host's limit ever runs out."""
+        if self._has_timeout:
+            done = await self._exec(*ENDLESS_TIMEOUT, *words, **options)
+            if not (done.returncode >= CANNOT_RUN and NO_TIMEOUT.fullmatch(done.stderr)):
+                return done
+            self._has_timeout = False
+        done = await self._exec(*words, **options)
+        # That program also gives a script with no `#!` to the shell. Nothing has run so far.
+        if _was_refused(done, NO_PROGRAM):
+            return await self._exec("/bin/sh", "-c", 'exec "$@"', "sh", *words, **options)
+        return done
+
     async def _exec(self, *words: str, **options: Unpack[ExecOptions]) -> CompletedCommand:
         """The service's variables, user and directory hold for every command, as under Docker."""
         own, cwd = self._container, options.get("cwd")
@@ -299,7 +337,7 @@ class ForklogSandbox(SandboxEnvironment):
 
 def _check_score(disturbance: Disturbance, event: Event) -> None:
     """Under `--no-sandbox-cleanup`, Inspect tells a sandbox of nothing else after its last call."""
-    if isinstance(event, ScoreEvent):
+    if isinstance(event, SpanEndEvent) and (state := sample_state()) and state.scores:
         _withdraw_scores_if_disturbed(disturbance)
 
 
@@ -309,8 +347,24 @@ def _withdraw_scores_if_disturbed(disturbance: Disturbance) -> None:
     if {"time", "working"}.intersection(limits):
         disturbance.time_ran_out()
     if disturbance.failure is not None and (state := sample_state()) is not None:
-        for score in (state.scores or {}).values():
-            score.value = math.nan  # This is Inspect's mark for no score, which metrics skip.
+        if scores := state.scores:
+            scores.update({name: _withdrawn(it) for name, it in scores.items()})
+        events = (it for it in transcript().events if isinstance(it, ScoreEvent))
+        holders: list[SampleScore | ScoreEvent] = [*_scores_for_metrics(), *events]
+        for holder in holders:
+            holder.score = _withdrawn(holder.score)
+
+
+def _withdrawn(score: Score) -> Score:
+    """NaN is Inspect's mark for no score. A scorer may give other samples the same object."""
+    return score.model_copy(update={"value": math.nan})
+
+
+def _scores_for_metrics() -> list[SampleScore]:
+    """Inspect keeps these only in a variable of the function that runs the sample."""
+    frames = (frame for frame, _ in traceback.walk_stack(None))
+    runners = (it for it in frames if it.f_code is _task_run_sample_attempt.__code__)
+    return [score for it in runners for score in it.f_locals["results"].values()]
 
 
 def _container(
@@ -359,6 +413,6 @@ def _check(done: CompletedCommand, file: str) -> None:
     """Raises the `OSError` that a failed command's message stands for."""
     if done.returncode != 0:
         said = done.stderr.decode(errors="replace").strip()
-        reason = said.rpartition(": ")[2]
+        reason = said.rpartition(": ")[2].lower()
         code = next((code for code, texts in FILE_ERRORS.items() if reason.startswith(texts)), None)
         raise OSError(code, os.strerror(code), file) if code else OSError(f"{file}: {said}")

@@ -22,6 +22,7 @@ from ._disposable import NO_HEALTHCHECK, Container, DisposableSession
 from ._ports import AsyncForward
 from .blocking import _Facade
 from .client import LimitOptions
+from .errors import NotFound
 
 T = TypeVar("T")
 
@@ -86,7 +87,7 @@ class ForklogDeployment(AbstractDeployment):
             forward = await session.workspace.forward(self._port)
             runtime = _Runtime(session, forward, self._token, self.logger)
             async with asyncio.timeout(self._startup_timeout):
-                while not await runtime.is_alive():
+                while not await RemoteRuntime.is_alive(runtime):
                     session.disturbance.check()
                     await asyncio.sleep(POLL_INTERVAL)
         except BaseException:
@@ -114,6 +115,21 @@ class _Runtime(RemoteRuntime):
         async with self._reporting():
             return await super().upload(request)
 
+    async def is_alive(self, *, timeout: float | None = None) -> IsAliveResponse:
+        """SWE-ReX takes every failure for the death of its server."""
+        earlier, held_up = self.forward.last_error, self.session.disturbance.held_up
+        if not (answer := await super().is_alive(timeout=timeout)):
+            self._note_reset(earlier)
+            self.session.disturbance.time_ran_out(since=held_up)
+            await _apart(self._check())
+        return answer
+
+    def _note_reset(self, earlier: Exception | None) -> None:
+        reset, has_ended = self.forward.last_error, self.forward._running.done()
+        # An agent can see to it that nothing listens. `_check` finds a session that has gone.
+        if reset and (has_ended or reset is not earlier) and not isinstance(reset, NotFound):
+            self.session._record(reset)
+
     @contextlib.asynccontextmanager
     async def _reporting(self) -> AsyncIterator[None]:
         """A failure of forklog's takes the place of any answer or error, so no model sees it."""
@@ -121,9 +137,8 @@ class _Runtime(RemoteRuntime):
         try:
             yield
         except Exception as failure:
-            reset = self.forward.last_error
-            if isinstance(failure, aiohttp.ClientError) and reset and reset is not earlier:
-                self.session._record(reset)
+            if isinstance(failure, aiohttp.ClientError):
+                self._note_reset(earlier)
             await _apart(self._check())
             raise
         await _apart(self._check())

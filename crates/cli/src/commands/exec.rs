@@ -209,10 +209,10 @@ impl Remote<'_> {
                     }
                     was_held_up |=
                         self.client.silences() > self.harmless_silences.load(Ordering::Relaxed);
-                    // The host stops the clock only for the outages that it sees itself.
-                    if was_held_up && outcome.timed_out && outcome.outage_seconds.is_none() {
+                    // The host stops the clock only for as much of an outage as it sees itself.
+                    if was_held_up && outcome.timed_out {
                         let why =
-                            "a silent server held the command up, and it reached its time limit";
+                            "a failing server held the command up, and it reached its time limit";
                         return Err(Error::interrupted(why).with_hint("do not score it").into());
                     }
                     return Ok(outcome);

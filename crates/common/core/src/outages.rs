@@ -8,7 +8,8 @@
 //!
 //! A full link makes a sound service silent too. So a node may look for other signs of life while a
 //! service is [doubted](Outages::doubted), and each one starts the silence afresh. No such sign outweighs
-//! a failed request.
+//! a failed request. But a full link also starves single connections until they are given up. So a
+//! request that fails late is only silent, if its service is answering others or a queue explains it.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -74,6 +75,10 @@ struct Health {
     is_failing: bool,
     /// Whether a request has failed since the last answer.
     has_error: bool,
+    /// Whether one was given up since then, which was taken for silence.
+    was_starved: bool,
+    /// Until when an answer or a queue shows that it may be the link that starves a request.
+    may_starve_until: Instant,
     last_ended: Instant,
 }
 
@@ -203,6 +208,7 @@ impl Outages {
         attempt: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let (request, mut attempt) = (Request::begin(&self.0, service), pin!(attempt));
+        let began = Instant::now();
         let outcome = loop {
             match timeout(TICK, &mut attempt).await {
                 Ok(outcome) => break outcome,
@@ -215,7 +221,11 @@ impl Outages {
         // Saves wait for an expired token or key to be replaced.
         let has_failed =
             outcome.as_ref().is_err_and(|it| it.is_retryable() || it.kind == ErrorKind::Denied);
-        request.note(if has_failed { Event::Failed } else { Event::Answered });
+        request.note(match has_failed {
+            true if began.elapsed() >= SILENCE_MAX => Event::FailedLate,
+            true => Event::Failed,
+            false => Event::Answered,
+        });
         outcome
     }
 }
@@ -229,6 +239,7 @@ enum Event {
     },
     Answered,
     Failed,
+    FailedLate,
 }
 
 impl Inner {
@@ -236,7 +247,9 @@ impl Inner {
         let State { services, counted_until, lost_to_store_errors, .. } = &mut *self.state.lock();
         let Some(health) = services.get_mut(&service).filter(|it| it.requests > 0) else { return };
         let now = Instant::now();
-        if event == Event::Failed {
+        if event == Event::FailedLate && now < health.may_starve_until {
+            health.was_starved = true;
+        } else if matches!(event, Event::Failed | Event::FailedLate) {
             (health.has_error, health.silent_since) = (true, health.unanswered_since);
         }
         health.is_failing |= health.has_error || now - health.silent_since >= self.silence_max;
@@ -247,9 +260,18 @@ impl Inner {
             }
         }
         match event {
-            Event::Answered => (health.unanswered_since, health.has_error) = (now, false),
+            Event::Answered => {
+                (health.has_error, health.was_starved) = (false, false);
+                (health.unanswered_since, health.may_starve_until) = (now, now + DOUBT_AFTER);
+            }
             Event::SignOfLife { explains }
-                if !health.has_error && now - health.unanswered_since < explains => {}
+                if !health.has_error && now - health.unanswered_since < explains =>
+            {
+                // Only a queue explains a bounded time. A probe's answer shows no full link.
+                if explains < Duration::MAX {
+                    health.may_starve_until = now + self.silence_max;
+                }
+            }
             Event::Waiting if health.is_doubted() => return self.doubts.notify_waiters(),
             _ => return,
         }
@@ -279,11 +301,14 @@ impl<'a> Request<'a> {
             silent_since: now,
             is_failing: false,
             has_error: false,
+            was_starved: false,
+            may_starve_until: now,
             last_ended: now,
         };
         let services = &mut outages.state.lock().services;
         let health = services.entry(service).or_insert_with(fresh);
-        let is_retry = health.is_failing && now - health.last_ended < RETRY_GAP_MAX;
+        let is_retry =
+            (health.is_failing || health.was_starved) && now - health.last_ended < RETRY_GAP_MAX;
         if health.requests == 0 && !is_retry {
             *health = fresh();
         }
@@ -366,6 +391,28 @@ mod tests {
                 }
             });
             assert_eq!(outages.total(), counted);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_that_a_full_link_starves_is_only_silent() {
+        let outages = Outages::default();
+        let starved = |service| request(&outages, service, 5 * SECOND, Err(Error::unavailable("")));
+        tokio::join!(starved(Service::StoreReads), async {
+            for _ in 0..20 {
+                request(&outages, Service::StoreReads, 3 * TICK, Ok(())).await;
+            }
+        });
+        assert_eq!(outages.total(), Duration::ZERO);
+        // The queue explains 8 s, so it does not hide a server that never answers.
+        for is_outage in [false, true] {
+            tokio::join!(starved(Service::Leader(None)), async {
+                for _ in 0..4 {
+                    sleep(SECOND).await;
+                    outages.allow_for_queue(6 * SECOND);
+                }
+            });
+            assert_eq!(outages.total() > Duration::ZERO, is_outage);
         }
     }
 

@@ -88,7 +88,7 @@ async fn added_shards_get_families_and_no_key_forgets_its_session() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_repeated_spawn_gives_the_mounts_that_last_and_is_fenced_once_none_does() {
+async fn a_repeated_spawn_gives_the_mounts_that_last_and_marks_the_others() {
     let rig = Rig::start().await;
     let call = rig.spawn(rig.session().await, 5, &["a", "a", "a", "a", "b"]);
     let mut children = rig.ok(call.clone()).await.children;
@@ -104,9 +104,8 @@ async fn a_repeated_spawn_gives_the_mounts_that_last_and_is_fenced_once_none_doe
     assert_eq!(rig.client().call(&call).await.unwrap().children, children);
 
     rig.ok(Pause { lease: children[4].lease }).await;
-    let error = rig.call(call).await.unwrap_err();
-    let hint = format!("its children are {} to {}", children[0].session, children[4].session);
-    assert_eq!((error.kind, error.hint), (Fenced, Some(hint)));
+    children[4] = Resumed::ended(children[4].lease, children[4].position);
+    assert_eq!(rig.ok(call).await.children, children);
 }
 
 #[tokio::test(start_paused = true)]

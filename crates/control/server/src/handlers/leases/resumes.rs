@@ -83,7 +83,8 @@ async fn resume(
         None => acquire(&request, &mut txn, &call).await,
     };
     let (_, mut mounts) = request.carry_out(txn, plan, admission).await?;
-    Ok(mounts.remove(0))
+    let mount = mounts.remove(0);
+    if mount.ended { Err(leases::fenced(mount.lease)) } else { Ok(mount) }
 }
 
 async fn acquire(request: &Request<'_>, txn: &mut Txn, call: &Resume) -> Result<Plan> {

@@ -196,7 +196,7 @@ impl<'a> Request<'a> {
         Ok(plan)
     }
 
-    /// What is left to do if the call is a repeat. `Fenced` if all of its leases have ended.
+    /// What is left to do if the call is a repeat.
     pub async fn lookup(&self, txn: &mut Txn) -> Result<Option<Plan>> {
         let Some(mut placement) = self.call_key.lookup::<Placement>(txn).await? else {
             return Ok(None);
@@ -228,9 +228,6 @@ impl<'a> Request<'a> {
                 assignments.push(self.reassign(txn, &mut session, host).await?);
                 placement.places[index] = Place { epoch: session.epoch, given_up: false };
             }
-        }
-        if assignments.is_empty() {
-            return Err(leases::fenced(ended[0]));
         }
         self.call_key.record(txn, &placement);
         let moving = placement.disclosed_to.moving(self.attempt);
