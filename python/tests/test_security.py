@@ -14,7 +14,7 @@ import forklog
 
 READS = """quota cluster/overview top
     list show log graph list-bases show-base ls cat diff check export hosts unsaved
-    cluster/status files/open files/chunks pack/read du get check/progress show-lease
+    cluster/status files/open files/chunks pack/read du get walk check/progress show-lease
     build-cache cluster/strangers is-own-mount"""
 WRITES = """label leave-queue create resume sync pause fork spawn merge delete delete-base trim gc
     import import/begin import/write import/touch import/finish import/finish-local import/files
