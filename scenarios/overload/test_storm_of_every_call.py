@@ -72,6 +72,7 @@ def largest_calls(cluster: Cluster, registry: PacedRegistry) -> dict[str, dict |
         "forward": {"lease": container.lease, "port": 80},
         "put": {**lease, "key": key, "files": [{"path": "new", "data_base64": piece}]},
         "get": {**lease, "path": "large", "offset": PIECE_BYTES},
+        "walk": {**lease, "path": ""},
         "renew": lease,
         "renew-many": {"leases": [mount.lease] * 1000},
         "sync": lease,
