@@ -6,7 +6,7 @@
 
 **Cause.** The server answers a repeat with the list only while one of its leases lives.
 
-**Fix.** A repeated spawn always lists its children. The refusal was shared with `resume`, which now makes it by itself.
+**Fix.** A repeated spawn always lists its children. The refusal was shared with `resume`, which now makes it by itself. So does `fork --resume`, since a script would take an empty path for a mount.
 
 **Cost.** A program that took `fenced` to mean that every child had ended must look at `ended`.
 

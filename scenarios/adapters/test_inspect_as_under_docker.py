@@ -52,7 +52,7 @@ def test_more_commands_than_a_lease_takes_void_no_score(cluster: Cluster) -> Non
         async def work(state):
             own = sandbox().as_type(ForklogSandbox)
             own.workspace._client._servers.timeout = 6
-            await asyncio.gather(*(own.exec(["sleep", str(10 * (n < 64))]) for n in range(70)))
+            await asyncio.gather(*(own.exec(["sleep", "10"]) for _ in range(70)))
         error = evaluate("task", work).samples[0].error
         answer = error and error.message"""
     promise(not (error := in_lab(cluster, INSPECT, SCORING, program)), error)

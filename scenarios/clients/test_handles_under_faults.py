@@ -136,3 +136,6 @@ def test_a_spawn_can_be_repeated_after_every_child_has_paused(cluster: Cluster) 
             child.pause()
         promise(not raised(forklog.Fenced, lambda: client.spawn(parent, 2, key="step")))
         promise([it.ended for it in client.spawn(parent, 2, key="step")] == [True, TRIGGER])
+    words = "fork", parent, "--resume", "--key=script"
+    cluster.call("pause", cluster.call(*words)["children"][0]["lease"])
+    promise(cluster.run("--json", *words).kind == "fenced")

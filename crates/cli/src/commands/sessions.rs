@@ -303,6 +303,13 @@ impl ForkArgs {
                 }
                 false => client.call_saving(&call, from.session).await?,
             };
+            // A script takes success to mean that it has been given a path.
+            if let (Some(first), Some(last)) = (spawned.children.first(), spawned.children.last())
+                && spawned.children.iter().all(|it| it.ended)
+            {
+                let children = format!("its children are {} to {}", first.session, last.session);
+                return Err(Error::lease_ended(first.lease).with_hint(children));
+            }
             let line = |it: &Resumed| format!("{} {} {}", it.session, it.host, it.path);
             Ok(Report::lines(&spawned, spawned.children.iter().map(line)))
         };
