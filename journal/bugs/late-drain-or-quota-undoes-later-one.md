@@ -6,10 +6,12 @@
 
 **Cause.** Both remembered their requests in too short a memory: the host's own, and a list of 16 in the quota's row.
 
-**Fix.** Both are among the ledger's answers, which last a week. A quota's is written in the commit that changes it. A drain acts on a host, so no commit can cover it. To record "done" first would lose a drain whose server dies next, and to record it afterwards would leave the gap. So the host gives each request a turn, which has its run and a rising number, and the ledger records the first copy's. The host carries out a turn only if it is of this run, and no later one has been.
+**Fix.** A quota's series is among the ledger's answers, which last a week, and is written in the commit that changes it.
 
-**A fix that made a new bug.** At first the ledger recorded only the run. The independent test of that fix gave up a drain during an outage of the store, and sent an undo. Both waited for their commits, and the drain could come second. The numbers end that, and replace the host's list of 1,024 requests.
+A drain must first fetch a *turn* from its host, and quote it. The host carries out only a turn of its own run, and none after a later one. A late copy cannot fetch a new turn. Clients already quote the `last_refusal` of any error, so the turn travels as that.
 
-**Test.** `test_a_late_drain_spares_a_restarted_host` and `test_a_late_quota_undoes_none_of_many_later_ones` in `scenarios/queueing/test_late_copies.py`, and `a_drain_that_was_overtaken_changes_nothing` in `crates/hosting/host/tests/host/leases.rs`.
+**A first fix that made two new bugs.** It recorded in the ledger which run of the host a drain had first met. Then no host could be drained while the store was out, which `test_an_outage_of_the_store_undoes_no_proof` caught. The independent test of that fix also gave up a drain in an outage and sent an undo. Both waited for their commits, and the drain could come second.
 
-**Cost.** A drain now takes a commit in the bases' shard, so it waits while that shard or the store is out. SIGTERM still empties a host. The call to the host changed, and with it the nodes' version.
+**Test.** `test_a_late_drain_spares_a_restarted_host` and `test_a_late_quota_undoes_none_of_many_later_ones` in `scenarios/queueing/test_late_copies.py`, and `a_drain_that_was_overtaken_changes_nothing` in `crates/hosting/host/src/drains.rs`.
+
+**Cost.** A drain takes two calls, and the first counts as `held` in the metrics. A caller that sends no `last_refusal` is not guarded across a restart. The call to the host changed, and with it the nodes' version.

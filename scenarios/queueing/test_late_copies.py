@@ -8,16 +8,16 @@ from harness import TRIGGER, Cluster, Request, Scene, eventually, promise
 from .callers import Team
 
 
-def recorded_client(cluster: Cluster) -> tuple[forklog.Client, dict[str, Request]]:
-    """Also gives the first request that the client has sent to each path."""
-    proxy, first = cluster.scene.proxy(cluster.url), {}
+def recorded_client(cluster: Cluster) -> tuple[forklog.Client, dict[str, list[Request]]]:
+    """Also gives the requests that the client has sent to each path."""
+    proxy, sent = cluster.scene.proxy(cluster.url), {}
 
     def record(request: Request) -> None:
-        first.setdefault(request.path, request)
+        sent.setdefault(request.path, []).append(request)
 
     proxy.rule = record
     client = cluster.client(proxy.url, token=cluster.admin_token)
-    return cluster.scene.cleanup.enter_context(client), first
+    return cluster.scene.cleanup.enter_context(client), sent
 
 
 def test_the_refusal_of_a_waiting_resume_stops_its_late_copy(scene: Scene) -> None:
@@ -42,20 +42,22 @@ def test_the_refusal_of_a_waiting_resume_stops_its_late_copy(scene: Scene) -> No
 
 def test_a_late_drain_spares_a_restarted_host(scene: Scene) -> None:
     cluster = scene.up()
-    client, first = recorded_client(cluster)
+    client, sent = recorded_client(cluster)
     client.drain("host-0")
     client.drain("host-0", draining=False)
     if TRIGGER:
         cluster.call("cluster", "restart", "host-0")
-    eventually(lambda: first["/v1/cluster/drain"].forward().status != 503)
+    copies = [it for it in sent["/v1/cluster/drain"] if b"true" in it.body]
+    assert copies
+    eventually(lambda: all(it.forward().status != 503 for it in copies))
     ready = cluster.request("GET", f"{cluster.address('host-0')}/readyz", None)
     promise(ready.is_success, ready.text)
 
 
 def test_a_late_quota_undoes_none_of_many_later_ones(scene: Scene) -> None:
-    client, first = recorded_client(scene.up())
+    client, sent = recorded_client(scene.up())
     last = 20 if TRIGGER else 2
     for leases in range(last + 1):
         client.quota("red", leases=leases)
-    eventually(lambda: first["/v1/set-quota"].forward().status != 503)
+    eventually(lambda: sent["/v1/set-quota"][0].forward().status != 503)
     promise(client.quota("red").leases == last)

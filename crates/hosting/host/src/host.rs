@@ -8,8 +8,8 @@ use std::time::Duration;
 use forklog_core::{Env, Epoch, Error, LeaseId, Outages, Position, Result, Store};
 use forklog_protocol::api::{Draining, Owner};
 use forklog_protocol::node::{
-    DrainTurn, Files, Flush, HostMemory, HostReport, HostRun, HostStatus, Mount, Offer, Power,
-    Prepare, Probe, Rehearse, Revoke, SetDraining,
+    Files, Flush, HostMemory, HostReport, HostRun, HostStatus, Mount, Offer, Power, Prepare, Probe,
+    Rehearse, Revoke, SetDraining,
 };
 use forklog_protocol::{Address, Router, Servers};
 use forklog_tree::{Chunks, Tree};
@@ -308,25 +308,20 @@ impl Host {
         }
     }
 
-    fn drain(&self, SetDraining { host, change }: SetDraining) -> Result<(Draining, DrainTurn)> {
+    fn drain(&self, SetDraining { host, order }: SetDraining) -> Result<Result<Draining, u32>> {
         if host != self.0.run.name {
             return Err(SetDraining::astray(&host, &self.0.run.name));
         }
         // A successor would not hear of a change that is made during the hand-over.
         let _call = self.0.admit()?;
         let mut drains = self.0.drains.lock();
-        if let Some((turn, draining)) = change
-            && turn.run == self.0.run.run
-            && drains.admit(turn.number)
-        {
-            self.set_draining(draining);
+        match order.map(|order| (drains.admit(order, self.0.run.run), order.draining)) {
+            Some((Ok(true), draining)) => self.set_draining(draining),
+            Some((Err(turn), _)) => return Ok(Err(turn)),
+            _ => {}
         }
-        let next = DrainTurn { run: self.0.run.run, number: drains.next_number() };
         // The table also has the leases that are still being mounted.
-        Ok((
-            Draining { host, draining: *self.0.draining.borrow(), leases: self.0.table.ids() },
-            next,
-        ))
+        Ok(Ok(Draining { host, draining: *self.0.draining.borrow(), leases: self.0.table.ids() }))
     }
 
     async fn prepare(self, Prepare { files, mounts }: Prepare) -> Result<()> {

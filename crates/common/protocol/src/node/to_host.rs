@@ -148,16 +148,19 @@ call!(HostStatus => HostReport, "mount/status", Binary, Host);
 pub struct SetDraining {
     /// Another host may have taken this one's address.
     pub host: String,
-    /// A turn from an earlier answer, and whether to drain. Without it the host only answers.
-    pub change: Option<(DrainTurn, bool)>,
+    /// Without it the host only answers.
+    pub order: Option<DrainOrder>,
 }
-call!(SetDraining => (Draining, DrainTurn), "mount/set-draining", Binary, Host);
+// The error is the turn that the order must quote.
+call!(SetDraining => Result<Draining, u32>, "mount/set-draining", Binary, Host);
 
-/// It changes nothing once a later one has been used, or the host has restarted.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct DrainTurn {
-    pub run: u64,
-    pub number: u64,
+pub struct DrainOrder {
+    pub draining: bool,
+    /// Shared by the copies of one request, of which only the first changes anything.
+    pub series: u64,
+    /// It is `None` for a caller that cannot quote one.
+    pub turn: Option<u32>,
 }
 
 impl SetDraining {

@@ -217,23 +217,16 @@ async fn a_drain_lists_a_lease_that_is_still_being_mounted() {
 #[tokio::test(start_paused = true)]
 async fn a_late_undo_ends_no_later_drain_even_after_an_upgrade() {
     let old = Rig::start().await;
-    assert!(!old.drain(false, 1).await.unwrap().draining);
-    for poll in 2..5000 {
+    assert!(!old.drain(false, 0).await.unwrap().draining);
+    for poll in 1..5000 {
         assert!(old.drain(true, poll).await.unwrap().draining);
     }
     let (host_state, _standstill) = old.host.hand_over(LEASE_TERM).await.unwrap();
     assert_eq!(kind(old.drain(false, 5000).await), ErrorKind::Unavailable);
-    assert_eq!(kind(old.drain(false, 1).await), ErrorKind::Unavailable);
+    assert_eq!(kind(old.drain(false, 0).await), ErrorKind::Unavailable);
 
     let host_state = HostState::decode(&host_state.encode()).unwrap();
     let new = Rig::inherit(old.session.clone(), Kernel::default(), Some(host_state)).await;
-    assert!(new.drain(false, 1).await.unwrap().draining);
+    assert!(new.drain(false, 0).await.unwrap().draining);
     assert!(!new.drain(false, 5000).await.unwrap().draining);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_drain_that_was_overtaken_changes_nothing() {
-    let rig = Rig::start().await;
-    assert!(!rig.drain(false, 2).await.unwrap().draining);
-    assert!(!rig.drain(true, 1).await.unwrap().draining);
 }

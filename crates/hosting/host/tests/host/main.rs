@@ -18,7 +18,7 @@ use forklog_core::{Env, Error, ErrorKind, LeaseId, Position, Result};
 use forklog_host::{Config, Host, HostState, Limits, Parts, Sandboxes};
 use forklog_protocol::api::Draining;
 use forklog_protocol::node::{
-    AfterFlush, DrainTurn, Flush, Grant, Heartbeat, HeartbeatReply, HostRun, Mount, Probe, Revoke,
+    AfterFlush, DrainOrder, Flush, Grant, Heartbeat, HeartbeatReply, HostRun, Mount, Probe, Revoke,
     ServerList, SetDraining,
 };
 use forklog_protocol::{Address, Call, Caller, Incoming, Net, Router, Servers, Transport};
@@ -233,10 +233,9 @@ impl Rig {
         assert_eq!(kind(self.mount(grant).await), ErrorKind::Fenced);
     }
 
-    async fn drain(&self, draining: bool, number: u64) -> Result<Draining> {
-        let call = |change| self.call(SetDraining { host: "host-0".into(), change });
-        let (_, turn) = call(None).await?;
-        Ok(call(Some((DrainTurn { number, ..turn }, draining))).await?.0)
+    async fn drain(&self, draining: bool, series: u64) -> Result<Draining> {
+        let order = Some(DrainOrder { draining, series, turn: None });
+        Ok(self.call(SetDraining { host: "host-0".into(), order }).await?.unwrap())
     }
 }
 
