@@ -104,12 +104,13 @@ def test_a_platform_keeps_its_variant(cluster: Cluster) -> None:
     assert "line 1" in refused["message"] and "variant" in refused["message"]
 
 
-def test_add_keeps_an_archives_xattrs_with_any_tar(cluster: Cluster) -> None:
+@pytest.mark.parametrize("mode", ["w", "w:gz"])
+def test_add_keeps_an_archives_xattrs_with_any_tar(cluster: Cluster, mode: str) -> None:
     cluster.image("", "--name=busybox")
     cluster.image(GNU_TAR, "--name=gnu")
     xattrs = {"security.capability": bytes([1, 0, 0, 2, 0, 0x20]) + bytes(14), "user.note": b"1"}
     directory = context("ARG IMAGE=gnu\nFROM $IMAGE\nADD tool.tar /")
-    with tarfile.open(directory / "tool.tar", "w:gz") as archive:
+    with tarfile.open(directory / "tool.tar", mode) as archive:
         member = tarfile.TarInfo("tool")
         member.size = 1
         member.pax_headers = {f"SCHILY.xattr.{name}": it.decode() for name, it in xattrs.items()}

@@ -9,7 +9,7 @@ import pytest
 from buckets import Bucket
 from harness import BINARY, TRIGGER, Scene, eventually, known_issue, promise, sh, within
 
-NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--groups=1"]
+NOBODY = ["setpriv", "--reuid=65534", "--regid=65534"]
 # It keeps every other page of a file dirty, so that each is a request of its own.
 SCATTERER = """#include <fcntl.h>
 #include <stdlib.h>
@@ -28,6 +28,7 @@ int main(int count, char **words) {
 
 def saves_end(scene: Scene, mode: int, group: int = -1) -> bool:
     """Whether they do beside three scattering programs, whose new files have these."""
+    nobody = [*NOBODY, "--clear-groups" if group < 0 else f"--groups={group}"]
     bucket, own = Bucket(scene), Path("own").absolute()
     cluster = bucket.up("c")
     shutil.copytree(cluster.directory / "nodes/host-0/credentials", own / "credentials")
@@ -39,11 +40,11 @@ def saves_end(scene: Scene, mode: int, group: int = -1) -> bool:
     words = ["host", "--name=own", "--listen=127.0.0.1:0", "--allow-unheard-syncfs"]
     words += [f"--credentials={own}/credentials", f"--mount-dir={own}/mounts"]
     words += [f"--servers={cluster.url}", f"--store={bucket.url('c')}"]
-    host = scene.spawn(*blind, *NOBODY, own / "forklog", *words, env=cluster.environment)
+    host = scene.spawn(*blind, *nobody, own / "forklog", *words, env=cluster.environment)
     resume = ["resume", cluster.create(), "--host=own", "--key=k"]
     eventually(lambda: cluster.run(*resume).code == 0)
     mount, pages = cluster.call(*resume), 2048 if TRIGGER else 8
-    beside = ["nsenter", "--mount", f"--target={host.pid}", *NOBODY, own / "scatter"]
+    beside = ["nsenter", "--mount", f"--target={host.pid}", *nobody, own / "scatter"]
     programs = [
         scene.spawn(*beside, f"{mount['path']}/{name}", pages, mode, group, stdout=subprocess.PIPE)
         for name in "abc"

@@ -98,6 +98,6 @@ def test_a_late_copy_of_an_undo_ends_no_later_drain(scene: Scene, cluster: Clust
     link, sent = scene.link(cluster.url), bytearray()
     link.watch = sent.extend
     cluster.call(*cluster.through(link.url), "cluster", "drain", "host-0", "--undo")
-    undo, _ = json.JSONDecoder().raw_decode(sent[sent.index(b'{"host"') :].decode("latin-1"))
+    undo, _ = json.JSONDecoder().raw_decode(sent[sent.rindex(b'{"host"') :].decode("latin-1"))
     cluster.call("cluster", "drain", "host-0", "--wait")
     promise(cluster.post("cluster/drain", json=undo).json()["draining"])
