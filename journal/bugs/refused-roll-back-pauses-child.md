@@ -6,9 +6,9 @@
 
 **Cause.** The pause starts before the resume is sent, since the child's place may be the only one.
 
-**Fix.** The pause starts once the resume is granted or queued, which `in_turn` now tells its caller. The renewals stop at the same moment. A pause that waited for the grant alone would have brought back the older bug. Being queued was not enough, as the second test showed: a call for a draining host is queued too. So the child's place must also be one that the call could use.
+**Fix.** The pause starts once the resume is granted or queued, which `in_turn` now tells its caller. The renewals stop at the same moment. A pause that waited for the grant alone would have brought back the older bug. Being queued was not enough, as the second test showed: a call for a draining host is queued too. We first gave the place up only if the call itself could use it. The independent test of that fix then had two roll-backs to each other's full hosts wait for each other. So a queued call now gives it up unless `hosts` shows that the named host is draining or dead.
 
-**What is left.** A roll-back that queues for any host or for the child's own, even one that is draining, and then runs out of time, has paused its child. It raises `Unavailable`, after which the caller repeats it.
+**What is left.** A roll-back that queues for room, and then runs out of time, has paused its child. It raises `Unavailable`, after which the caller repeats it.
 
 **Cost.** In a full cluster a roll-back takes one more turn of the queue.
 

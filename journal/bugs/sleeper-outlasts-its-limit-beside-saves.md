@@ -17,6 +17,6 @@ At 6 s each is in `nanosleep` with 2 s left, and its daemon is in `fsync`. Give 
 
 So one of them must be misjudged. To charge the sleep would give 0 to right solutions that poll a database as it starts. To excuse it gives time only to a command that uses no CPU.
 
-Under the adapters, [a sound store's latency](harbor-limits-count-ordinary-latency.md) is left out in the same way, up to nine times the limit.
+Under the adapters, [a sound store's latency](harbor-limits-count-ordinary-latency.md) is left out in the same way, up to nine times the limit. That made this bug worse: the independent test of that fix had a solution sleep for 18 s under a limit of 6 s and get 1, on a healthy store. The proof holds there too, since a test that waits on a socket for its database looks like an agent that waits on one for its model. We kept the fix, because without it right solutions get 0 with no fault and no intent. `test_saves_in_the_background_buy_a_sleeper_no_time` is its expected failure.
 
 **Tests.** In `scenarios/outcomes/test_unexcused_waits.py`, `test_a_daemons_saves_extend_no_time_limit` is an expected failure, and `test_a_command_that_sleeps_until_a_daemon_has_saved_is_not_timed_out` is its twin.

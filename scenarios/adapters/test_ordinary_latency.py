@@ -1,10 +1,10 @@
 """A sound store's latency is not charged to a framework's limits, and puts none off for ever."""
 
-from datetime import datetime
 from pathlib import Path
 
 from adapters.test_harbor_zeroes import TASK, TOOLS
-from harness import Cluster, Scene, promise, sh
+from forklog._clock import Clock
+from harness import TRIGGER, Cluster, Scene, known_issue, promise, sh
 from harness.labs import INSPECT, harbor_trial, in_lab, reward_of, verifier
 
 SAVE = "echo >> /tmp/f; sync /tmp/f"
@@ -41,29 +41,49 @@ def test_mini_swe_agents_limit_leaves_out_the_stores_ordinary_latency(scene: Sce
 def test_a_harbor_agent_that_saves_for_ever_keeps_its_zero(scene: Scene) -> None:
     sh(f"mkdir task; cd task; {verifier('false')}", Path())
     trial = harbor_trial(with_latency(scene), f"{TASK}[agent]\ntimeout_sec = 2\n", ENDLESS)
-    began, ended = (
-        datetime.fromisoformat(trial["agent_execution"][it]) for it in ("started_at", "finished_at")
-    )
-    promise((ended - began).total_seconds() < 30, ended - began)
     promise(trial["reward_valid"] and reward_of(trial) == 0, trial["exception_info"])
 
 
 def test_each_of_inspects_limits_ends_an_endless_loop_of_saves(scene: Scene) -> None:
     program = f"""
-        import contextlib, time
+        import contextlib
         from inspect_ai.util import LimitExceededError, time_limit, working_limit
-        answer, limits = {{}}, {{"time": time_limit, "working": working_limit}}
+        limits = {{"time": time_limit, "working": working_limit}}
         async def work(state):
-            began, limit = time.monotonic(), limits.get(state.input)
-            try:
+            limit = limits.get(state.input)
+            with contextlib.suppress(LimitExceededError, TimeoutError):
                 with (limit or contextlib.nullcontext)(2):
                     await sandbox().exec(["sh", "-c", {ENDLESS!r}], timeout=None if limit else 2)
-            except (LimitExceededError, TimeoutError):
-                answer[state.input] = time.monotonic() - began
-        log = evaluate("task", work, [Sample(it) for it in (*limits, "command")])
-        assert not any(it.error for it in log.samples)"""
-    answer = in_lab(with_latency(scene), INSPECT, program)
-    promise(len(answer) == 3 and max(answer.values()) < 30, answer)
+                raise AssertionError("the loop has ended by itself")
+        # A stall of this machine is a real outage, which rightly voids a sample.
+        samples = [Sample(it) for it in (*limits, "command")]
+        log = evaluate("task", work, samples, retry_on_error=2, fail_on_error=False)
+        answer = [it.error and it.error.message for it in log.samples]"""
+    promise((answer := in_lab(with_latency(scene), INSPECT, program)) == [None] * 3, answer)
+
+
+def test_latency_puts_a_limit_off_by_nine_times_its_length_at_most() -> None:
+    clock = Clock()
+    with clock.stopped():
+        left_of = clock.start_timer()
+        clock.latency += 50
+        promise([round(left_of(it)) for it in (2, 10)] == [20, 60])
+
+
+@known_issue(
+    harm="wrong answer",
+    text="Under the adapters, a command that only sleeps or waits for its model gets up to ten"
+    " times its limit on a healthy store, if a program beside it keeps saving.",
+    is_race=True,
+)
+def test_saves_in_the_background_buy_a_sleeper_no_time(scene: Scene) -> None:
+    """On a starved machine the loop counts as busy, and so buys nothing."""
+    beside = ENDLESS if TRIGGER else ":"
+    program = f"""
+        from forklog.mini_swe_agent import ForklogEnvironment
+        environment = ForklogEnvironment(image="task", network="none", timeout=6)
+        answer = environment.execute({{"command": "({beside}) & sleep 10; kill $!"}})"""
+    promise((answer := in_lab(with_latency(scene), program))["returncode"] == -1, answer)
 
 
 def test_grace_buys_no_time_for_a_computation_beside_saves(scene: Scene) -> None:

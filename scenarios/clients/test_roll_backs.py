@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -182,3 +183,14 @@ def test_the_lost_session_can_be_deleted_at_once(scene: Scene, by: str) -> None:
         error = raised(forklog.Held, deletes[by])
         has_tried.set()
     promise(not error, error)
+
+
+def test_roll_backs_to_each_others_full_hosts_both_end(scene: Scene) -> None:
+    cluster, hosts = scene.up("--host-arg=--capacity=1", hosts=2), ["host-0", "host-1"]
+    with (
+        cluster.client(timeout=30) as client,
+        client.spawn(cluster.create(), 2, hosts=hosts) as forks,
+        ThreadPoolExecutor() as pool,
+    ):
+        moves = [pool.submit(forks.roll_back, n, forks.parent, host=hosts[1 - n]) for n in (0, 1)]
+        promise(not any(it.exception() for it in moves) and forks[0].host == "host-1")

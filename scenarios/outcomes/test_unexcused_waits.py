@@ -93,7 +93,7 @@ def test_a_command_that_sleeps_until_a_daemon_has_saved_is_not_timed_out(scene: 
 @pytest.mark.heavy
 @known_issue(
     harm="wrong answer",
-    text="While a command keeps a thread busy, its waits in `fsync` count against its time limit"
+    text="While a command keeps a thread busy, its waits in `fsync` count against every limit,"
     " unless the store is failing, or is 250 ms slower than usual and has little to take.",
 )
 def test_a_slightly_slow_store_times_no_busy_command_out(scene: Scene) -> None:

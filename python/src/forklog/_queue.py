@@ -20,8 +20,8 @@ LEAVE_TIMEOUT = 2.0
 
 # A call that is shielded from cancellation leaves the queue once this event is set.
 GIVEN_UP = ContextVar[asyncio.Event | None]("GIVEN_UP", default=None)
-# It gets each answer that tells a call to wait for its turn.
-ON_QUEUED = ContextVar[Callable[[ForklogError], object] | None]("ON_QUEUED", default=None)
+# It is awaited each time that a call is told to wait for its turn.
+ON_QUEUED = ContextVar[Callable[[], Awaitable[None]] | None]("ON_QUEUED", default=None)
 
 _log = logging.getLogger("forklog")
 
@@ -74,14 +74,14 @@ async def in_turn(
                 error._has_queued = "since_ms" in terms
                 raise
             answer, queued = error, error._queued
-        if (on_queued := ON_QUEUED.get()) is not None:
-            on_queued(answer)
         terms["since_ms"], waited = queued["since_ms"], time.monotonic() - began
         if waited >= QUIET_FOR and not is_shown:
             _log.warning("%s is waiting, behind %d calls: %s", session, queued["ahead"], answer)
             is_shown = True
         left = float("inf") if wait.timeout is None else wait.timeout - waited
         try:
+            if (on_queued := ON_QUEUED.get()) is not None:
+                await on_queued()
             if left <= 0:
                 raise answer
             await pause(min(queued["retry_ms"] / 1000, left))

@@ -323,9 +323,9 @@ class AsyncWorkspaces(_Pausing):
             attempt.lost_mounts += 1
         abandon = functools.cache(lambda: self._abandon(lost))
 
-        def make_room(answer: ForklogError) -> None:
-            """Its place may be the only one, on its host or within its team's limit."""
-            if host in (None, "any", lost.host) or answer.code == "over_quota":
+        async def make_room() -> None:
+            """Its place may be the only one for this call, or for one that this waits for."""
+            if not abandon.cache_info().currsize and await self._takes_sessions(host):
                 abandon()
 
         outer = ON_QUEUED.set(make_room)
@@ -340,6 +340,14 @@ class AsyncWorkspaces(_Pausing):
             ON_QUEUED.reset(outer)
         abandon()
         return fork
+
+    async def _takes_sessions(self, host: str | None) -> bool:
+        """A call for a host that is draining or dead is queued too, and no free place helps it."""
+        if host not in (None, "any"):
+            with contextlib.suppress(ForklogError):
+                hosts = await self._client.hosts()
+                return any(it.name == host and it.live and not it.draining for it in hosts)
+        return True
 
     def _abandon(self, lost: AsyncWorkspace) -> None:
         """To wait for the pause would be to wait for a host that may be frozen."""
