@@ -159,10 +159,9 @@ impl ShardLeader {
     }
 
     fn waiter(&self, ticket: Ticket, obstacle: Obstacle, ahead: u64) -> Waiter {
-        let (shard, verdict, now) = (self.shard.id(), Verdict::Wait(obstacle), Instant::now());
+        let (verdict, now) = (Verdict::Wait(obstacle), Instant::now());
         Waiter {
             ticket,
-            shard,
             verdict,
             ahead,
             joined: now,

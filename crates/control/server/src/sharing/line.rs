@@ -32,7 +32,7 @@ pub struct Line {
     /// Those of the waiters that have not been let in.
     teams: BTreeMap<Namespace, TeamLine>,
     /// The places of those that have, and of the calls that are now getting their leases.
-    promised: Counts,
+    promised: BTreeMap<ShardId, Counts>,
     /// How many of those places are in each pool.
     promised_in: BTreeMap<PoolId, u64>,
     /// The hosts of each pool. A call names its own again whenever it asks.
@@ -48,7 +48,6 @@ struct TeamLine {
 #[derive(Clone)]
 pub struct Waiter {
     pub ticket: Ticket,
-    pub shard: ShardId,
     pub verdict: Verdict,
     /// How many calls of its team come first. Far back in the line it is an estimate.
     pub ahead: u64,
@@ -75,9 +74,22 @@ pub struct Length {
 pub struct Summary {
     pub heads: Vec<Ticket>,
     pub lengths: BTreeMap<Namespace, Length>,
-    pub promised: Counts,
+    pub promised: BTreeMap<ShardId, Counts>,
     pub promised_in: BTreeMap<PoolId, u64>,
     pub pools: BTreeMap<PoolId, HostSet>,
+}
+
+impl Summary {
+    /// The leases that a shard's leader may grant before it reports again.
+    pub fn imminent(&self) -> BTreeMap<ShardId, Counts> {
+        let mut all = self.promised.clone();
+        for ticket in self.heads.iter().filter(|it| it.stage == Stage::Chosen) {
+            let (counts, count) =
+                (all.entry(ticket.shard).or_default(), Count::of(ticket.count, ticket.role));
+            places::change(counts, ticket.namespace, count, u64::saturating_add);
+        }
+        all
+    }
 }
 
 impl Waiter {
@@ -107,7 +119,7 @@ impl Line {
 
     pub fn promise(&mut self, ticket: &Ticket, by: fn(u64, u64) -> u64) {
         let count = Count::of(ticket.count, ticket.role);
-        places::change(&mut self.promised, ticket.namespace, count, by);
+        places::change(self.promised.entry(ticket.shard).or_default(), ticket.namespace, count, by);
         if let Some(pool) = ticket.pool {
             let left = by(self.promised_in.remove(&pool).unwrap_or(0), ticket.count);
             self.promised_in.extend((left > 0).then_some((pool, left)));
@@ -162,7 +174,7 @@ impl Line {
     /// `calls_of` gives the length of a team's line in the whole cluster.
     pub fn sweep(&mut self, led: &[ShardId], calls_of: impl Fn(Namespace) -> u64) {
         let now = Instant::now();
-        let is_gone = |it: &&Waiter| now > it.due + LATENESS_MAX || !led.contains(&it.shard);
+        let is_gone = |it: &&Waiter| now > it.due + LATENESS_MAX || !led.contains(&it.ticket.shard);
         for id in Vec::from_iter(self.waiters.values().filter(is_gone).map(|it| it.ticket.id)) {
             self.remove(id);
         }

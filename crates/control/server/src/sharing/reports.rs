@@ -49,13 +49,10 @@ impl Node {
     }
 }
 
-pub async fn receive(node: Arc<Node>, Report { server, shards, line }: Report) -> Result<()> {
+pub async fn receive(node: Arc<Node>, Report { server, mut shards, line }: Report) -> Result<()> {
     let (roster, mut view) = (node.cluster.roster(), node.sharing.view.lock());
-    for (shard, counts) in shards {
-        if roster.leader_name(shard).is_some_and(|leader| *leader == server) {
-            view.shards.insert(shard, counts);
-        }
-    }
+    shards.retain(|(shard, _)| roster.leader_name(*shard) == Some(&server));
+    view.hear_counts(&server, &shards, &line);
     view.hear_line(server, line);
     Ok(())
 }
@@ -113,6 +110,7 @@ fn advance(node: &Node, tick: u64) -> Report {
         }
     }
     let line = view.line.summary();
+    view.hear_counts(node.name(), &shards, &line);
     view.line.pools.clone_from(&line.pools);
     Report { server: node.name().to_owned(), shards, line }
 }

@@ -57,6 +57,7 @@ impl ShardLeader {
         let since_ms = call.wait.and_then(|it| it.since_ms).map(|it| it.max(created_ms));
         Ok(Ticket {
             id: ticket_id(call.session, call.call_key.key),
+            shard: self.shard.id(),
             since_ms: since_ms.unwrap_or_else(|| now_ms(&self.node)),
             namespace: call.session.family.namespace(),
             count: call.count.into(),

@@ -31,11 +31,20 @@ pub struct View {
     /// Until a new leader has counted its leases, its predecessor's counts stand.
     pub shards: BTreeMap<ShardId, Counts>,
     peers: BTreeMap<String, (Instant, Summary)>,
+    last_reports: BTreeMap<ShardId, LastReport>,
     plan: Option<Plan>,
     recent: Recent,
     /// For each team that waits, and under `None` for the cluster: its leases, and since when it has
     /// had that many.
     unchanged: BTreeMap<Option<Namespace>, (u64, Instant)>,
+}
+
+/// What a shard's counts may lack if their leader is replaced.
+struct LastReport {
+    server: String,
+    imminent: Counts,
+    /// The server has since reported without the shard, and so without those calls.
+    is_withdrawn: bool,
 }
 
 pub struct Plan {
@@ -67,6 +76,18 @@ impl View {
 
     pub fn hear_line(&mut self, server: String, line: Summary) {
         self.peers.insert(server, (Instant::now(), line));
+    }
+
+    /// Takes the counts of all the shards that a server leads.
+    pub fn hear_counts(&mut self, server: &str, shards: &[(ShardId, Counts)], line: &Summary) {
+        self.last_reports.values_mut().for_each(|it| it.is_withdrawn |= it.server == server);
+        let mut imminent = line.imminent();
+        for (shard, counts) in shards {
+            self.shards.insert(*shard, counts.clone());
+            let (server, imminent) =
+                (server.to_owned(), imminent.remove(shard).unwrap_or_default());
+            self.last_reports.insert(*shard, LastReport { server, imminent, is_withdrawn: false });
+        }
     }
 
     /// Reads the counts of the shards that this server leads or has found closed, and gives them.
@@ -131,14 +152,18 @@ impl View {
 
     fn make_plan(&mut self, node: &Node) -> Plan {
         self.refresh(node);
-        let (own, mut counts) = (self.line.summary(), self.counts(node));
+        let own = self.line.summary();
+        let lines = self.peers.values().map(|(_, line)| line).chain([&own]);
+        let is_orphaned = |it: &&LastReport| {
+            it.is_withdrawn || it.server != node.name() && !self.peers.contains_key(&it.server)
+        };
+        let orphaned = self.last_reports.values().filter(is_orphaned).map(|it| &it.imminent);
+        let promised = lines.flat_map(|line| line.promised.values());
+        let counts = places::sum(promised.chain(orphaned).chain([&self.counts(node)]));
         let (mut tickets, mut lengths) = (BTreeMap::new(), BTreeMap::<_, Length>::new());
         // A call whose shard has moved may be in two lines, and this server's is then the newer.
         for line in self.peers.values().map(|(_, line)| line).chain([&own]) {
             tickets.extend(line.heads.iter().map(|ticket| (ticket.id, *ticket)));
-            for (namespace, count) in &line.promised {
-                places::change(&mut counts, *namespace, *count, u64::saturating_add);
-            }
             for (namespace, more) in &line.lengths {
                 let sum =
                     lengths.entry(*namespace).or_insert(Length { calls: 0, leases: 0, ..*more });
@@ -174,6 +199,10 @@ impl View {
             let is_stalled = self.is_stalled(Some(namespace), count.leases());
             let scope = Scope::new(limit, count.leases(), count.starts + count.silent, is_stalled);
             teams.insert(namespace, Team { scope, weight });
+        }
+        // Heartbeats stand in for an uncounted shard, and do not list its newest leases yet.
+        if !node.hosts.has_heard_all() && !self.are_all_counted(node) {
+            all.starts = node.hosts.capacity();
         }
         let is_stalled = self.is_stalled(None, all.placed);
         Room::new(

@@ -5,7 +5,7 @@
 use std::cell::{Cell, RefCell};
 
 use forklog_client::{Client, plain_spawn};
-use forklog_core::{Error, ErrorKind, LeaseId, Result, SessionId};
+use forklog_core::{Epoch, Error, ErrorKind, LeaseId, Result, SessionId};
 use forklog_ledger::leases;
 use forklog_protocol::api::{Resume, Resumed, Spawn, Wait};
 use forklog_sim::fleet::Fleet;
@@ -264,5 +264,50 @@ fn a_spawn_that_meets_a_dead_host_holds_nothing_until_all_its_children_are_live(
         for child in join(client.call(&call), outage).await.0.unwrap().children {
             client.sync(child.lease).await.unwrap();
         }
+    });
+}
+
+#[test]
+fn a_call_counts_although_its_server_restarts_before_reporting_it() {
+    with_seeds(0..6, PLACES as usize, async |rig| {
+        let (fleet, trainer) = (&rig.fleet, Trainer::new(rig, "team", Some(1), false).await);
+        let leader_of = |session: SessionId| {
+            let mut leaders = fleet.servers().into_iter().flat_map(|node| node.leaders());
+            leaders.find(|it| it.shard.id() == session.shard()).unwrap().node.name().to_owned()
+        };
+        let (running, older) = (trainer.team.start(0).await, trainer.create().await);
+        let mut younger = older;
+        while leader_of(younger) == leader_of(older) {
+            younger = trainer.create().await;
+        }
+        let wait = async |(session, delay): (SessionId, u32)| {
+            sleep(delay * SECOND).await;
+            let mounts = trainer.resume(Client::resume_call(session, Some("any"))).await;
+            sleep(20 * SECOND).await;
+            trainer.finish(mounts).await;
+        };
+        let disturb = async {
+            sleep(3 * SECOND).await;
+            trainer.finish(vec![running]).await;
+            while !is_current(fleet, LeaseId { session: older, epoch: Epoch(1) }).await {
+                sleep(SECOND / 1000).await;
+            }
+            let (world, dying) = (&fleet.world, leader_of(older));
+            let address = |name: &str| fleet.process(name).address;
+            let links = fleet.server_names().map(|it| (address(&dying), address(&it)));
+            world.net_weather.lock().blocked_calls.extend(links);
+            while trainer.team.mounts() == 0 {
+                sleep(SECOND / 1000).await;
+            }
+            fleet.restart(&dying);
+            world.net_weather.lock().blocked_calls.clear();
+            while fleet.servers().len() < crate::SERVERS {
+                sleep(SECOND / 1000).await;
+            }
+            // The next leader is slow to count the lease.
+            world.store_weather.lock().delay = SECOND / 2;
+        };
+        let calls = join_all([(older, 0), (younger, 1)].map(wait));
+        beside(trainer.watch_limit(), join(calls, disturb)).await;
     });
 }

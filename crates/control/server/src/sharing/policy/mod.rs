@@ -18,7 +18,7 @@ mod tests;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
 
-use forklog_core::{Namespace, SessionId};
+use forklog_core::{Namespace, SessionId, ShardId};
 use forklog_ledger::places::Role;
 pub use pools::{PoolId, Pools};
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,7 @@ use crate::soft_state::HostSet;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
     pub id: TicketId,
+    pub shard: ShardId,
     pub since_ms: u64,
     pub namespace: Namespace,
     pub count: u64,

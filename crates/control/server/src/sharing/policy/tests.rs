@@ -8,6 +8,7 @@ fn start(namespace: Namespace, count: u64) -> Ticket {
     let purpose = Purpose::Start { headroom: 0 };
     Ticket {
         id: 0,
+        shard: ShardId(0),
         since_ms: 0,
         namespace,
         count,
