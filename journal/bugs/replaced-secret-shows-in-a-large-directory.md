@@ -10,4 +10,8 @@ If the machine replaced the secret's directory itself, a daemon could still read
 
 **What is left.** A shared directory must take new names, so it cannot be a stand-in, and refusing it would refuse `--share ~` to anyone with a token in `~/.config`. forklog's own directories would cost every sandbox a mount for each entry of `/etc`. For these, and below a directory that is too large, there is only the watch, which does not look between commands. That test's last case is the expected failure.
 
+**Watching between commands would not close it.** With today's watch running, a shell that read the name in a loop got the secret in 10 of 10 replacements. Any watch acts after the file can be read.
+
+Nor can a mount. A cover stands on a directory entry, and a new directory's entries are all new. So some directory on the way down from the share must have the sandbox's own names, and if the replaced one is just below the share, that is the share itself, whose new names must reach the machine. Landlock's rules only allow, and stand on inodes. That leaves refusing such shares, or serving them through a file system of forklog's that filters by name. Neither was built.
+
 **Test.** `a_token_that_could_not_be_kept_hidden_is_refused` in `crates/cli/tests/commands/machine_changes.rs`.

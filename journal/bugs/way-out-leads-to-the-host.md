@@ -17,6 +17,8 @@
 
 The guard takes a thread for each container with a network. A process can have only one such filter, so where forklog itself runs under one, a sandbox has only its loopback and a container with a network fails to start.
 
-**What is left.** An address that a router or a cloud translates to the host's can be reached. The host sends the same packet whether that address leads back to it or to a stranger, and any outside proxy could do the same, so no rule on the way out can stop it. Docker's bridge does not either. `test_the_way_out_reaches_what_another_machine_sends_back` asserts that, and that a list stops it. Other nodes of the cluster are not the host.
+**What is left.** An address that a router or a cloud translates to the host's can be reached. The host sends the same packet whether that address leads back to it or to a stranger, and any outside proxy could do the same, so no rule on the way out can stop it. Docker's bridge does not either. `test_the_way_out_reaches_what_another_machine_sends_back` asserts that, and that a list stops it.
+
+That proof covers only translated addresses. `out` also reaches the cluster's other nodes, and that is a choice: a host knows its servers' addresses and could refuse them. It is what Docker's bridge does, their calls need a token, and a list stops it.
 
 **Tests.** `scenarios/confinement/test_host_addresses.py`, and `crates/cli/tests/remote/network.rs`. Several tests had used the host's own address to stand for the outside, and now name it or use a second namespace.

@@ -110,6 +110,16 @@ def test_a_command_that_stops_itself_keeps_its_time_limit(shell: Shell) -> None:
     shell.expect("status 2 124")
 
 
+def test_a_job_with_a_time_limit_gets_the_terminal_after_fg(shell: Shell) -> None:
+    script = Path("script").absolute()
+    script.write_text('read number; echo "is $((number + 1))"')
+    shell.type(f"${{ENTER% --}} --time-limit=300 -- sh {script} &\n")
+    stopped = ["pgrep", "--runstates=T", "-f", f"^sh {script}$"]
+    eventually(lambda: subprocess.run(stopped, capture_output=True).stdout)
+    shell.type("fg\n5\n")
+    shell.expect("is 6")
+
+
 def test_a_script_gets_the_terminal_back(shell: Shell) -> None:
     shell.type("sh -c '$ENTER head -n 1; echo done $((1 + 1)); read it; echo is $((it + 1))'\n1\n")
     shell.expect("done 2")

@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 import forklog
-from harness import Cluster, Result, Scene, promise
+from harness import TRIGGER, Cluster, Result, Scene, known_issue, promise
 from harness.processes import kill_and_await, listening_shim
 
 
@@ -59,3 +59,17 @@ def test_a_late_kill_ends_only_its_own_commands_daemons(scene: Scene, runtime: s
         cluster.post("exec/kill", json={"lease": mount.lease, "key": key}).raise_for_status()
     left = cluster.exec(mount, "ps").ok().out
     promise("sleep 901" in left and "sleep 902" not in left, left)
+
+
+@known_issue(
+    harm="other",
+    text="Two calls of `exec` with one key that both start before either has sent input are not"
+    " compared, so the command can read a part of each.",
+)
+def test_two_early_callers_cannot_mix_their_inputs(cluster: Cluster) -> None:
+    words = ["exec", cluster.container().lease, "--key=k", "--", "sh", "-c", "echo; cat"]
+    first, second = (cluster.start(*words, stdin=subprocess.PIPE, bufsize=0) for _ in range(2))
+    assert first.stdout and first.stdout.readline() and second.stdout and second.stdout.readline()
+    assert first.stdin and first.stdin.write(b"one\n") and first.stdout.readline()
+    done = Result.of(second, b"ONE\ntwo\n" if TRIGGER else b"one\ntwo\n")
+    promise(done.code == 125 * TRIGGER, done)

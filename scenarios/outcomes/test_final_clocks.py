@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 import forklog
-from harness import BINARY, TRIGGER, Cluster, Result, Scene, eventually, promise
+from harness import BINARY, TRIGGER, Cluster, Result, Scene, eventually, known_issue, promise
 from harness.processes import Marked, child_of, kill_and_await, listening_shim
 
 # It stands for a shell, and says whether the program that it has started in its terminal stops.
@@ -140,6 +140,17 @@ def test_a_command_that_moves_its_root_keeps_its_exit_code(cluster: Cluster) -> 
     assert done.code in (7, 125), done
     promise(done.code == 7, done)
     promise(cluster.enter(mount, "cat file").out == "first\n")
+
+
+@known_issue(
+    harm="other",
+    text="In root's sandbox, what a command mounts after `mount --make-rprivate /` is gone for the"
+    " next command.",
+)
+def test_a_private_mount_lasts_as_long_as_the_sandbox(cluster: Cluster) -> None:
+    mount, first = cluster.resume(), "mount --make-rprivate / &&" * TRIGGER
+    cluster.enter(mount, f"{first} mkdir /tmp/new && mount -t tmpfs new /tmp/new").ok()
+    promise(cluster.enter(mount, "mountpoint /tmp/new").code == 0)
 
 
 def test_a_mount_reaches_earlier_and_later_commands(cluster: Cluster) -> None:

@@ -7,6 +7,7 @@ import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -171,3 +172,25 @@ def test_an_answer_waits_for_its_reader_after_its_service_has_gone(cluster: Clus
         connection.sendall(b"?")
         time.sleep(42 * TRIGGER)
         promise(not is_reset(connection))
+
+
+def test_an_upload_waits_for_its_service_after_its_caller_has_gone(cluster: Cluster) -> None:
+    late = "until [ -e go ]; do sleep 1; done; wc -c >> sizes"
+    mount = listening(cluster, f"nc -ll -p 80 -e sh -c '{late}'", setup="touch work/sizes")
+    # Some fit in the host's socket, some end in each hop, and some hold their caller up.
+    sizes, results = range(200_000, 6_000_000, 200_000), mount.path / "work/sizes"
+
+    def upload(address: str, size: int) -> None:
+        with connect(address) as connection:
+            connection.settimeout(300)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_LINGER2, 1)
+            connection.sendall(bytes(size))
+
+    with cluster.client() as client, ThreadPoolExecutor(2 * len(sizes)) as pool:
+        addresses = [by_command(cluster, mount, 80), client.forward(mount.lease, 80).address]
+        uploads = [pool.submit(upload, it, size) for it in addresses for size in sizes]
+        time.sleep(55 * TRIGGER)
+        (mount.path / "work/go").touch()
+        within(60, lambda: len(results.read_text().split()) == len(uploads))
+    found = sorted(map(int, results.read_text().split()))
+    promise(found == sorted([*sizes] * 2), found)

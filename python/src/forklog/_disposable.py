@@ -9,9 +9,10 @@ import contextlib
 import dataclasses
 import os
 import re
+import time
 from collections.abc import Coroutine, Iterator, Mapping, Sequence
 from pathlib import PurePosixPath
-from signal import SIGKILL
+from signal import SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGKILL, SIGSEGV, SIGSYS, SIGTRAP
 from typing import Any, Self, Unpack, cast
 
 import anyio
@@ -38,7 +39,13 @@ LABEL_BYTES_MAX = 128
 READY = "forklog-entrypoint-has-finished"
 # A script that begins so shows that the entrypoint has reached its idle command. That then ignores
 # the usual signals, since it is not always process 1.
-BEFORE_IDLING = f"echo {READY};trap '' HUP INT QUIT USR1 USR2 ALRM TERM;exec "
+BEFORE_IDLING = f"echo {READY};trap '' HUP INT QUIT USR1 USR2 ALRM TERM;"
+# Any of these only keeps a container up, if it is what the first command has become.
+IDLE_PROGRAMS = {"(sleep)", "(tail)", "(cat)"}
+# Each command leads a session, so this names the first among others.
+LIST_LEADERS = """for it in /proc/[0-9]*/stat; do
+    read -r pid name state parent group session rest < "$it" && [ "$pid" = "$session" ] &&
+    echo "$pid $name"; done; :"""
 LIST_OTHERS = """for it in /proc/[0-9]*/stat; do
     [ "$it" != /proc/$$/stat ] && read -r line < "$it" && printf '%s\\n' "$line"; done; :"""
 # With its input open, a shell waits for ever.
@@ -46,8 +53,12 @@ SHELLS = ("sh", "bash", "/bin/sh", "/bin/bash")
 # Docker waits for no entrypoint, but its own start takes a second or so, and tasks rely on that.
 # One that never runs its command, as a supervisor does not, costs the whole of the first wait.
 ENTRYPOINT_WAIT, COMMAND_WAIT = 10.0, 1.0
+# The signals with which a program crashes, even as process 1.
+FAULTS = (SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP)
 # `docker run`, unlike Compose, waits for no health check.
 NO_HEALTHCHECK = {"test": ["NONE"]}
+# A command is killed with process 1, or cannot start just then.
+CODES_OF_A_DYING_CONTAINER = (128 + SIGKILL, 126)
 HEALTH_POLL_INTERVAL = 0.5
 MESSAGE_BYTES_MAX = 4096
 HOSTS_BYTES_MAX = 1 << 20
@@ -60,11 +71,12 @@ COMMANDS_AT_ONCE = 60
 
 def idling(*words: str) -> tuple[str, ...]:
     """The script has no spaces, since some entrypoints split their arguments again."""
-    return "sh", "-c", (BEFORE_IDLING + " ".join(words)).replace(" ", "${IFS}")
+    # The shell stays to reap orphans, as `sleep` would not. A SIGKILL to that does not end it.
+    idle = " ".join(words)
+    return "sh", "-c", f"{BEFORE_IDLING}{idle};exec {idle}".replace(" ", "${IFS}")
 
 
-# These are Harbor's own words. As process 1 a shell reaps orphans, and `sleep` does not.
-IDLE = idling("sh", "-c", "'sleep infinity'")
+IDLE = idling("sleep", "infinity")
 
 
 class CannotStart(RuntimeError):
@@ -132,6 +144,10 @@ class DisposableSession:
         self.has_ended, self._is_over = False, asyncio.Event()
         self._is_running = False
         self._is_fork = False
+        self._is_main_process_1 = False
+        self._is_main_idle = False
+        self._main_pid: int | None = None
+        self._next_look = 0.0
 
     @classmethod
     async def start(
@@ -302,6 +318,7 @@ class DisposableSession:
         self, patience: float | None, words: Sequence[str], options: ExecOptions
     ) -> CompletedCommand:
         with self.watching():
+            await self._look_at_main_again()
             options["key"] = key = key_or_fresh(None)
             running = asyncio.create_task(self._exec(words, options))
             held_up = self.disturbance.held_up
@@ -363,6 +380,8 @@ class DisposableSession:
                     raise Interrupted(refusal.message, "do not score it") from refusal
                 raise
             await self._note_waits(done)
+            if self._is_main_process_1 and done.returncode in CODES_OF_A_DYING_CONTAINER:
+                await self._hear_of_mains_end()
             return done
 
     async def _cut_short(self, running: asyncio.Task[CompletedCommand], key: str) -> None:
@@ -429,12 +448,47 @@ class DisposableSession:
         with contextlib.suppress(TimeoutError):
             async with self._clock.limit(ENTRYPOINT_WAIT if is_idle else COMMAND_WAIT):
                 await ready.wait()
+        self._is_main_process_1 = not self._is_fork and await self._parent_of_command() == b"0"
+        # Where signals can reach it, as under gVisor, the end of an idle one is passed over.
+        if not (ready.is_set() or self._is_fork or self._is_main_process_1):
+            leaders = _leaders(await self.require("/bin/sh", "-c", LIST_LEADERS, user=0, cwd="/"))
+            self._is_main_idle = not IDLE_PROGRAMS.isdisjoint(leaders.values())
+            # Only process 1 and its supervisors, which have its name, are older.
+            others = (pid for pid, name in leaders.items() if name != leaders.get(1, "(init)"))
+            self._main_pid = min(others, default=None)
+
+    async def _look_at_main_again(self) -> None:
+        """Its setup may end at any time, and any command of the task may then kill it."""
+        if self._is_main_idle or self._main_pid is None or time.monotonic() < self._next_look:
+            return
+        self._next_look = time.monotonic() + COMMAND_WAIT
+        # The task may have broken its own shell by now.
+        with contextlib.suppress(Invalid, TimedOut):
+            options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT)
+            done = await self._exec_within(None, ["/bin/sh", "-c", LIST_LEADERS], options)
+            self._is_main_idle |= _leaders(done.stdout).get(self._main_pid) in IDLE_PROGRAMS
+
+    async def _parent_of_command(self) -> bytes:
+        """It is 0 just while the entrypoint is process 1, and empty if the shell is broken."""
+        with contextlib.suppress(Invalid, TimedOut):
+            options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT, no_services=True)
+            done = await self.workspace.exec("/bin/sh", "-c", "echo $PPID", **options)
+            return done.stdout.strip()
+        return b""
+
+    async def _hear_of_mains_end(self) -> None:
+        """The end of process 1 kills every command, and the kernel reports it only after theirs."""
+        if self._main is not None and await self._parent_of_command() not in (b"0", b""):
+            await asyncio.wait([self._main], timeout=DEATH_WAIT)
+            if not self._main.done():
+                self._record(EntrypointEnded("its first command has ended"))
 
     async def _run_main(self, service: Service, begun: asyncio.Event, ready: asyncio.Event) -> None:
         """Under Docker its end is the container's, so the task then has no score."""
         wanted, revision = self._wanted, None
         servers, lease = self.client._servers, self.workspace.lease
-        first = None if wanted.has_init else ENTRYPOINT
+        # In a fork it may fail of the agent's files, and must not take the commands with it.
+        first = None if wanted.has_init or self._is_fork else ENTRYPOINT
         # These add what the session does not record.
         whole = StartupOptions(env=wanted.env, user=wanted.user, services={ENTRYPOINT: service})
         try:
@@ -448,6 +502,11 @@ class DisposableSession:
                 if done.exit is not None:
                     break
                 revision = found.revision
+            # Docker's process 1 would have ignored the agent's signal. An idle one is not missed.
+            has_failed = done.out_of_memory or done.signal in FAULTS
+            is_agents_doing = self._is_main_idle and not has_failed
+            if done.signal and not self._is_main_process_1 and (ready.is_set() or is_agents_doing):
+                return
             how = f"exited with {done.exit}: {done.output[-MESSAGE_BYTES_MAX:].strip()}"
             message = f"its first command, {service.command}, {how}"
             if self._is_fork or not self._is_running:
@@ -573,6 +632,10 @@ async def _find_or_make(client: AsyncClient, wanted: Container) -> BaseInfo:
         limits = with_host_addresses(LimitOptions(network="out"))
     built = await _recipes.build(client, wanted.recipe, wanted.architecture, limits)
     return await client.show_base(built)
+
+
+def _leaders(listing: bytes) -> dict[int, str]:
+    return {int(pid): name for pid, name in re.findall(r"(?m)^(\d+) (.*)$", os.fsdecode(listing))}
 
 
 def _describe(done: CompletedCommand) -> str:

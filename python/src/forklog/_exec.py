@@ -175,6 +175,9 @@ class AsyncProcess:
         return self
 
     async def __aexit__(self, kind: object, error: BaseException | None, trace: object) -> None:
+        # The host tells of a loss only once, and may have told a read that its caller gave up on.
+        last = self._polling
+        unheard = last and last.done() and not last.cancelled() and last.exception()
         self._stop_polling()
         try:
             if not self.ended:
@@ -183,6 +186,8 @@ class AsyncProcess:
             if error is None:
                 raise
             error.add_note(f"the command may still be running: {failure}")
+        if isinstance(unheard, Interrupted) and error is None:
+            raise unheard
 
     async def _start(self, options: StartOptions, stdin: bytes | None) -> None:
         """`stdin` is all of its input, or `None` if that comes later."""

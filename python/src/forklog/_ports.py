@@ -159,7 +159,10 @@ async def _splice(local: socket.socket, remote: aiohttp.ClientWebSocketResponse)
         await pass_on(b"")
         while not (await asyncio.wait(directions[1:], timeout=PROBE_INTERVAL))[0]:
             if local.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
-                raise ConnectionResetError
+                # It follows the bytes that are on their way, and the server then ends the stream.
+                error = {"kind": "interrupted", "message": "the caller has gone"}
+                await remote.send_json({"error": error})
+                return
 
     async def receive() -> None:
         async for data in _pieces(remote):

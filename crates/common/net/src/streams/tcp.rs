@@ -28,12 +28,18 @@ const FLUSH_PAUSE: Duration = Duration::from_millis(10);
 #[derive(Clone)]
 struct Half(Arc<TcpStream>, Arc<AtomicBool>);
 
+struct Outgoing {
+    half: Half,
+    has_finished: bool,
+}
+
 pub fn tcp_stream(socket: TcpStream) -> Result<Stream> {
     socket.set_nodelay(true).map_err(broken)?;
     // The connection is then reset even if this process is killed.
     SockRef::from(&socket).set_linger(Some(Duration::ZERO)).map_err(broken)?;
     let half = Half(Arc::new(socket), Arc::default());
-    Ok(Stream { sender: Box::new(half.clone()), receiver: Box::new(half) })
+    let sender = Box::new(Outgoing { half: half.clone(), has_finished: false });
+    Ok(Stream { sender, receiver: Box::new(half) })
 }
 
 /// As [`tcp_stream`], but it fails once its peer has gone. That does not suit a service, which may be gone
@@ -65,14 +71,14 @@ impl Half {
 }
 
 #[async_trait]
-impl Sender for Half {
+impl Sender for Outgoing {
     async fn send(&mut self, mut data: Bytes) -> Result<()> {
         while !data.is_empty() {
-            self.0.writable().await.map_err(broken)?;
-            match self.0.try_write(&data) {
+            self.half.0.writable().await.map_err(broken)?;
+            match self.half.0.try_write(&data) {
                 Err(cause) if cause.kind() == io::ErrorKind::WouldBlock => {}
                 Err(cause) => {
-                    self.1.fetch_or(cause.kind() != io::ErrorKind::BrokenPipe, Relaxed);
+                    self.half.1.fetch_or(cause.kind() != io::ErrorKind::BrokenPipe, Relaxed);
                     return Err(broken(cause));
                 }
                 Ok(len) => data.advance(len),
@@ -82,17 +88,18 @@ impl Sender for Half {
     }
 
     async fn finish(&mut self) -> Result<()> {
-        SockRef::from(&*self.0).shutdown(Shutdown::Write).map_err(broken)
+        self.has_finished = true;
+        SockRef::from(&*self.half.0).shutdown(Shutdown::Write).map_err(broken)
     }
 
     async fn close(&mut self, outcome: &Result<()>) {
-        match outcome {
-            Ok(()) => _ = SockRef::from(&*self.0).set_linger(None),
-            // A program has broken the connection, and what it had sent before still counts.
-            Err(Error { kind: ErrorKind::Interrupted, .. }) => {
-                let _ = timeout(CLOSING_TIMEOUT, self.flush()).await;
-            }
-            Err(_) => {}
+        // What a program had sent before it broke the connection still counts.
+        let was_broken = matches!(outcome, Err(Error { kind: ErrorKind::Interrupted, .. }));
+        if outcome.is_ok() || was_broken && self.has_finished {
+            let _ = SockRef::from(&*self.half.0).set_linger(None);
+        }
+        if was_broken {
+            let _ = timeout(CLOSING_TIMEOUT, self.half.flush()).await;
         }
     }
 }

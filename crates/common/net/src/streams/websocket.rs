@@ -29,7 +29,7 @@ use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::handshake::client::generate_key;
@@ -153,7 +153,7 @@ async fn stream_of(connection: Upgraded, role: Role) -> Stream {
             }
         });
     }
-    let receiver = Box::new(Arriving { messages, expects_heartbeats: false });
+    let receiver = Box::new(Arriving { messages, role, expects_heartbeats: false });
     Stream { sender: Box::new(Outgoing { sink, heartbeats }), receiver }
 }
 
@@ -192,6 +192,7 @@ impl Sender for Outgoing {
 
 struct Arriving {
     messages: SplitStream<Socket>,
+    role: Role,
     expects_heartbeats: bool,
 }
 
@@ -234,9 +235,16 @@ impl Receiver for Arriving {
     }
 
     /// Whatever reaches a closed socket resets it, and the kernel then drops what it has yet to send.
+    /// An end that still sends heartbeats has not read as far as the close.
     async fn linger(&mut self) {
-        let discard = async { while let Some(Ok(_)) = self.messages.next().await {} };
-        let _ = timeout(CLOSING_TIMEOUT, discard).await;
+        let mut deadline = Instant::now() + CLOSING_TIMEOUT;
+        while let Ok(Some(Ok(message))) = timeout_at(deadline, self.messages.next()).await
+            && Instant::now() < deadline
+        {
+            if message.is_pong() && self.role == Role::Client {
+                deadline = Instant::now() + CLOSING_TIMEOUT;
+            }
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::time::Duration;
 
 use rustix::process::{Pid, WaitOptions, WaitStatus, wait};
 use tokio::signal::unix::{SignalKind, signal};
@@ -12,6 +13,7 @@ use tokio::sync::watch;
 
 /// Far more than can exit between a container's end and the runtime's report of its start.
 const LOGGED_MAX: usize = 256;
+const ADOPTION_PAUSE: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 struct Log {
@@ -50,6 +52,16 @@ impl Children {
     /// Call it before starting a process. Ids are reused, so earlier exits must not count.
     pub fn later_exits(&self) -> Exits {
         Exits { log: self.0.clone(), earlier: self.0.borrow().count }
+    }
+}
+
+/// Returns once `process` is this one's child, or has gone.
+pub async fn adopted(process: Pid) {
+    let own = format!("\nPPid:\t{}\n", std::process::id());
+    while std::fs::read_to_string(format!("/proc/{process}/status"))
+        .is_ok_and(|it| !it.contains(&own))
+    {
+        tokio::time::sleep(ADOPTION_PAUSE).await;
     }
 }
 

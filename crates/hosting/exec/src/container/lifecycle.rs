@@ -107,6 +107,8 @@ pub struct Containers {
     told_damage: Arc<AtomicU64>,
     /// What the next command must be told.
     loss: parking_lot::Mutex<Option<Error>>,
+    /// How many losses a caller has heard of.
+    told_losses: AtomicU64,
     /// Whether there has ever been such a loss.
     has_lost: AtomicBool,
     /// Whether the session's working directory has been made.
@@ -131,6 +133,7 @@ impl Containers {
             current,
             told_damage: Arc::default(),
             loss,
+            told_losses: AtomicU64::new(0),
             has_lost: AtomicBool::new(false),
             has_workdir: Mutex::default(),
             has_volumes: Mutex::default(),
@@ -401,7 +404,20 @@ impl Containers {
 
     /// Fails once after processes that earlier commands left were lost, since later ones rely on them.
     pub fn tell_loss(&self) -> Result<()> {
-        self.loss.lock().take().map_or(Ok(()), Err)
+        let Some(loss) = self.loss.lock().take() else { return Ok(()) };
+        self.told_losses.fetch_add(1, Relaxed);
+        Err(loss)
+    }
+
+    pub fn told_losses(&self) -> u64 {
+        self.told_losses.load(Relaxed)
+    }
+
+    /// A caller has been sent the loss that befell a command, at whose start `before` had been told.
+    pub fn note_told(&self, before: u64) {
+        if self.told_losses() == before {
+            let _ = self.tell_loss();
+        }
     }
 
     pub async fn stop(&self) {
@@ -466,6 +482,8 @@ impl Containers {
             let is_gvisor = runtime.is_gvisor();
             if !is_gvisor {
                 let init = started.0;
+                // The init will die with its parent, and crun returns before its own last process has gone.
+                tokio::time::timeout(STOP_TIMEOUT, children::adopted(init)).await?;
                 tokio::task::spawn_blocking(move || bundle::finish_mounts(init, &points)).await??;
             }
             let gofer = is_gvisor.then(|| children::find(GOFER)).flatten();

@@ -198,6 +198,7 @@ impl Commands {
         let progress = while_wanted(async { Ok(command.progress(from, patience).await) }).await?;
         if !progress.as_ref().is_ok_and(|it| it.outcome.is_none()) {
             self.table.lock().note_sent(key);
+            command.earlier_losses.get().inspect(|before| self.containers.note_told(**before));
         }
         progress
     }

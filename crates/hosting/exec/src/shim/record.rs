@@ -160,7 +160,8 @@ impl Record {
             return Ok(());
         }
         // Whoever repeats a command that had ended need not be the one who relies on the container.
-        state.is_death_untold &= count != Some(&RUNNING);
+        // Nor does whoever kills one ask how it ended.
+        state.is_death_untold &= count != Some(&RUNNING) || name == KillCommand::NAME;
         Err(Error::interrupted("the lease's shim was killed, and its commands with it")
             .with_hint("do not score them; a new key gets a new container"))
     }

@@ -13,6 +13,7 @@
 use super::sys::{self, Fd, Pid, Result, SIGCHLD, SIGCONT, SIGTSTP, SIGTTIN, SIGTTOU, signal_bit};
 
 const OUTPUT: Fd = 1;
+const LOOK_INTERVAL_MS: u32 = 100;
 
 /// The supervisor calls this. It stops with its group, which is how the joiner hears of that.
 pub fn leave_callers_group() -> Result {
@@ -37,6 +38,8 @@ pub struct Job {
     is_watched: bool,
     /// Whether the caller's group has been told to stop, and not yet to go on.
     is_suspended: bool,
+    /// Whether the command is stopped for want of the terminal, while its caller runs on.
+    wants_terminal: bool,
     has_lent: bool,
 }
 
@@ -59,6 +62,7 @@ impl Job {
             is_timed,
             is_watched,
             is_suspended: false,
+            wants_terminal: false,
             has_lent: false,
         };
         if is_alone {
@@ -98,6 +102,7 @@ impl Job {
             {
                 sys::kill(self.callers, signal);
             }
+            SIGTTIN | SIGTTOU => self.wants_terminal = self.terminal >= 0,
             // Ctrl-Z has reached only the command, and the caller's shell must hear of it.
             SIGTSTP if self.has_lent && self.is_watched && !self.is_timed => {
                 self.take_back();
@@ -109,6 +114,15 @@ impl Job {
             }
             _ => {}
         }
+    }
+
+    /// A shell sends no signal when it brings a running job forward. Returns when to look again.
+    pub fn look_at_terminal(&mut self) -> Option<u32> {
+        if self.wants_terminal && self.lend() {
+            self.wants_terminal = false;
+            sys::kill_group(self.commands, SIGCONT);
+        }
+        self.wants_terminal.then_some(LOOK_INTERVAL_MS)
     }
 
     /// Returns whether the command has the terminal now.

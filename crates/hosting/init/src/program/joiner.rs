@@ -58,7 +58,7 @@ fn try_join(caller: Fd, is_timed: bool, sandbox: Option<(Fd, usize)>) -> Result 
             job.pass_on(signal);
         }
         match sys::changed_child(Some(supervisor), sys::WSTOPPED).map(|it| it.map(|it| it.change)) {
-            Ok(None) => sys::poll(&mut [Polled::readable(signals.0)], None),
+            Ok(None) => sys::poll(&mut [Polled::readable(signals.0)], job.look_at_terminal()),
             Ok(Some(Change::Stopped(signal))) => {
                 // A stopped supervisor would keep no time limit.
                 sys::kill(supervisor, sys::SIGCONT);

@@ -1,0 +1,71 @@
+"""What an entrypoint's being process 1 does to a task's commands."""
+
+from pathlib import Path
+
+import pytest
+
+from adapters.test_tasks_as_under_docker import under_inspect
+from harness import TRIGGER, Cluster, Scene, known_issue, promise
+from harness.labs import INSPECT, in_lab
+
+UNTIL_TOLD = "echo $$ > /tmp/pid; until [ -e /tmp/end ]; do usleep 50000; done; exit 1"
+NEVER_REAPS = known_issue(
+    harm="wrong answer",
+    text="If an image's own entrypoint reaps no orphans, they count towards the limit on processes,"
+    " and after 4,096 no command can fork. Compose's `init: true` avoids that.",
+)
+IS_NOT_PROCESS_1 = known_issue(
+    harm="wrong answer",
+    text="In a fork of a trial, or under gVisor, the entrypoint is not process 1, so an agent's"
+    " stray signal can end a service that Docker would spare.",
+)
+
+
+def test_no_command_is_scored_that_the_entrypoints_end_has_killed(cluster: Cluster) -> None:
+    cluster.image("", "--name=task", Cmd=["sh", "-c", UNTIL_TOLD])
+    answer = under_inspect(cluster, "tty: false", "touch /tmp/end; sleep 60")
+    promise("its first command" in str(answer), answer)
+
+
+def test_gvisors_idle_command_may_be_killed(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runsc")
+    cluster.image("", "--name=task", Cmd=["sh", "-c", "exec /bin/sleep infinity"])
+    answer = under_inspect(cluster, "tty: false", "sleep 2", "killall sleep && sleep 3", ":")
+    promise(answer is True, answer)
+
+
+@pytest.mark.parametrize("idle", ["infinity", pytest.param("999", marks=NEVER_REAPS)])
+def test_orphans_do_not_use_up_the_processes(scene: Scene, idle: str) -> None:
+    cluster = scene.up("--runtime=runc", "--host-arg=--container-processes=64")
+    cluster.image("", "--name=task", Entrypoint=["sh", "-c", 'exec "$@"', "sh"])
+    orphans = f"for _ in $(seq {80 if TRIGGER else 8}); do (true &) && usleep 20000 || exit; done"
+    answer = under_inspect(cluster, f"command: sleep {idle}", orphans)
+    assert isinstance(answer, bool), answer
+    promise(answer)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "touch /tmp/end; while kill -0 $(cat /tmp/pid); do sleep 1; done",
+        pytest.param(
+            f"kill -{9 * TRIGGER} $(cat /tmp/pid); sleep 5; kill -0 $(cat /tmp/pid)",
+            marks=IS_NOT_PROCESS_1,
+        ),
+    ],
+    ids=["it ends", "it is signalled"],
+)
+def test_a_command_succeeds_beside_a_forks_entrypoint(cluster: Cluster, script: str) -> None:
+    cluster.image("", "--name=task", Cmd=["sh", "-c", UNTIL_TOLD])
+    Path("compose.yaml").write_text("services: {default: {image: task, network_mode: none}}")
+    wait = "until [ -s /tmp/pid ]; do usleep 50000; done;"
+    program = f"""
+        from forklog.inspect_ai import ForklogSandbox
+        async def work(state):
+            global answer
+            box = sandbox().as_type(ForklogSandbox)
+            await box.exec(["sh", "-c", "{wait} rm /tmp/pid"])
+            await box.restore(await box.checkpoint(), entrypoint=True)
+            answer = (await box.exec(["sh", "-c", {wait + script!r}])).returncode
+        assert not evaluate("compose.yaml", work).error"""
+    promise(in_lab(cluster, INSPECT, program) == 0)
