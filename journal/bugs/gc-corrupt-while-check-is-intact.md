@@ -13,3 +13,5 @@
 **Test.** `test_gc_fails_only_for_what_check_names` in `scenarios/stores/test_committed_bases.py`.
 
 **Cost.** None, since the failed pass freed nothing either.
+
+**What the first fix missed.** Its independent test damaged a committed base, whose tree lies in its session's family. A family with no sessions left is now passed over too. `test_gc_passes_over_a_damaged_commit_that_is_deleted` shows it.

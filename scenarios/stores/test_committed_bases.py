@@ -51,3 +51,28 @@ def test_gc_fails_only_for_what_check_names(scene: Scene) -> None:
         cluster.call("export", "new", "tree")
         cluster.call("delete", "new")
     assert cluster.call("gc")["bytes_stored"] == 0
+
+
+def test_gc_passes_over_a_damaged_commit_that_is_deleted(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster = bucket.up("c")
+    root = cluster.base()
+    source = written(cluster, cluster.create(root), "head -c 900K /dev/urandom > first")
+    before = set(packs_of(bucket, source))
+    old = cluster.call("commit", source, "--name=old")["base"]
+    tree = max(set(packs_of(bucket, source)) - before)
+    session = written(cluster, cluster.create(old), "head -c 900K /dev/urandom > second")
+    cluster.call("commit", session, "--name=new")
+    cluster.call("delete", session)
+    cluster.call("gc")
+    bucket.delete(tree)
+    assert old in cluster.run("check").out
+    for it in (old, source):
+        cluster.call("delete", it)
+    cluster.call("cluster", "down")
+    cluster.call("cluster", "up")
+    promise(cluster.run("gc").code == 0)
+    cluster.call("export", "new", "tree")
+    for it in ("new", root):
+        cluster.call("delete", it)
+    assert cluster.call("gc")["bytes_stored"] == 0

@@ -93,7 +93,12 @@ impl<'a> Claims<'a> {
 
     /// Whether only other families' pins are left of a base. A session's hold always has a point.
     pub(crate) fn is_deleted_base(&self) -> bool {
-        self.base.is_none() && self.family.is_none() && self.holds().all(|it| it.point.is_none())
+        self.base.is_none()
+            && match &self.family {
+                // A committed base's tree lies in the family of its session.
+                Some(family) => family.sessions_left == 0,
+                None => self.holds().all(|it| it.point.is_none()),
+            }
     }
 
     /// What open uploads and other families hold.
