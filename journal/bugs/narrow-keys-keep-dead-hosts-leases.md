@@ -12,7 +12,7 @@
 
 **What failed.** At first only a host's own proofs had the trial, and the test still mounted a session there. A server had proved itself to the host, which stands for both directions. The host now makes the trial before it accepts a proof too.
 
-**What is left.** Keys that are narrowed under a running node are found out only when they are needed.
+**What is left.** Keys that are narrowed under a running node are found out only when they are needed. A host that may write there and not delete joins all the same. It loses no lease, but its empty signs stay until it has died.
 
 **Tests.** `scenarios/stores/test_narrow_keys.py`.
 

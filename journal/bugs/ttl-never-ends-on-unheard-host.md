@@ -8,7 +8,7 @@
 
 **Fix.** An expiry promises both to save and to free the session, and here it cannot do both. So it waits for the host for as long as nobody needs the session. A `resume`, `merge` or `delete` does not wait: it takes a lease whose expiry is committed, if the host has been unheard for 7 s and does not answer. The ending is that of a lost host, so a bare fork is `held` until a resume. A leader now keeps a running term however silent its host is, and a new leader learns it at the first such call.
 
-**A second fix.** An independent test found `delete --label` still `held`, since clients look at `live` first. Listings now show such a lease as not live, and teach a new leader its term too.
+**A second fix.** An independent test found `delete --label` still `held`, since clients look at `live` first. Listings now show such a lease as not live, and teach a new leader its term too. And the first fix took only a silent host, not one behind a firewall that rejects. Our tests dropped packets, and only the finder's own script showed that.
 
 **What was rejected.** Letting the lease lapse at its expiry would drop unsaved writes in every long outage of the servers, although nobody was waiting for those sessions.
 

@@ -8,6 +8,8 @@
 
 **Fix.** Before an import or a pull takes a live base's name, and before a base is deleted, the server looks whether it is an image from before format 4 that was neither committed nor imported `--from` another. If so it writes one row that keeps all the base's names. A client may then give such a name only to the image of that very name. A pull that finds the base which has the name already succeeds, and changes nothing.
 
+**A second fix.** An independent test found two ways round. A client that pulled the image under its own name became its only puller, and a name that an admin had moved was free. No client is now the only puller of an old name, and a name that is about to move gets a row of its own. Only the second has a test here, since the stored sample's name is no reference.
+
 **A wrong guess.** We had meant to ask whether a pull made the base. Only the hash of its key says so, and the key has the image's id, which is stored nowhere.
 
 **What was rejected.** Recording the reference of a pull that finds the same base would hand the name to anyone who can push a copy of the image.

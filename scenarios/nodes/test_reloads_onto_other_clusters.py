@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from buckets import Bucket, Node
-from harness import BINARY, TRIGGER, Scene, eventually, promise
+from harness import BINARY, TRIGGER, Scene, eventually, known_issue, promise
 
 
 @pytest.mark.parametrize("other", ["copy", "unrelated"])
@@ -46,17 +46,21 @@ def test_only_a_hosts_own_servers_vouch_for_its_reload(scene: Scene, other: str)
     assert host.stop() == 0
 
 
-def test_a_host_with_new_keys_can_be_told_of_servers_that_moved(scene: Scene) -> None:
+def reload_with_moved_servers(scene: Scene, has_unsaved_write: bool) -> None:
     bucket, config, log = Bucket(scene), Path("host.toml").absolute(), Path("extra.log")
     cluster, keys = bucket.up("live"), Path(shutil.copy(bucket.store.keys_file, "keys")).absolute()
     config.write_text(f'[host]\nservers = ["{cluster.address("server-0")}"]\n')
     words = ["host", "--name=extra", "--listen=127.0.0.1:0", "--mount-dir=extra"]
     words += [f"--credentials={cluster.directory}/nodes/host-0/credentials", f"--config={config}"]
     words += [f"--store={bucket.url('live')}", f"--store-credentials={keys}"]
+    words += ["--timeout=8"] * has_unsaved_write
     with log.open("w") as file:
         host = scene.spawn(BINARY, *words, stderr=file, env=cluster.environment)
     eventually(lambda: "extra" in cluster.cli("cluster", "status"))
+    mount = cluster.resume(host="extra")
     cluster.call("cluster", "kill", "server-0")
+    if has_unsaved_write:
+        (mount.path / "file").write_text("unsaved")
     moved = Node.server(cluster, "server-0", bucket.url("live"))
     eventually(moved.is_ready)
     keys.write_text(keys.read_text() + "\n" * TRIGGER)
@@ -68,3 +72,16 @@ def test_a_host_with_new_keys_can_be_told_of_servers_that_moved(scene: Scene) ->
 
     eventually(lambda: is_reloaded() or "could not hand over" in log.read_text())
     promise(is_reloaded(), log.read_text())
+
+
+def test_a_host_with_new_keys_can_be_told_of_servers_that_moved(scene: Scene) -> None:
+    reload_with_moved_servers(scene, False)
+
+
+@known_issue(
+    harm="crash or hang",
+    text="Once every server has a new address, a host with unsaved writes refuses the reload that"
+    " names them. Its saves wait until a server runs at an old address.",
+)
+def test_a_host_with_unsaved_writes_can_be_told_of_servers_that_moved(scene: Scene) -> None:
+    reload_with_moved_servers(scene, TRIGGER)

@@ -63,3 +63,10 @@ def test_only_an_admin_gives_such_a_name_to_another_image_even_once_it_is_delete
     Path("empty").mkdir()
     promise(cluster.run("--json", "import", "empty", "--name=task", env=client).kind == "denied")
     promise(pull(b"newer", cluster.environment) == "ok")
+
+
+def test_such_a_name_stays_kept_once_an_admin_has_moved_it(scene: Scene) -> None:
+    cluster, words = upgraded(Bucket(scene)), ["import", "empty", "--name=task", "--from=task"]
+    Path("empty").mkdir()
+    cluster.call(*words)
+    promise(cluster.run("--json", *words, env=as_new_client(cluster)).kind == "denied")

@@ -104,9 +104,30 @@ fn all_names_of(base: BaseId) -> String {
     format!("base {base}")
 }
 
-/// Keeps every name that such a base has.
-pub fn keep_old_names(txn: &mut Txn, base: BaseId) {
-    txn.set(all_names_of(base), &PulledName { pulled: String::new(), only_puller: None });
+fn old_name(namespace: Namespace, name: &str) -> String {
+    format!("old {}", qualified(namespace, shortest(name)))
+}
+
+/// Keeps every name that such a base has. One that is `moving` stays kept wherever it goes.
+pub fn keep_old_names(txn: &mut Txn, base: BaseId, moving: Option<&str>) {
+    let own = moving.map(|name| old_name(base.0.namespace(), name));
+    for key in own.into_iter().chain([all_names_of(base)]) {
+        txn.set(key, &PulledName { pulled: String::new(), only_puller: None });
+    }
+}
+
+/// The last base of a name that is kept so.
+async fn base_of_old_name(
+    from: &impl Reader,
+    (namespace, name): (Namespace, &str),
+) -> Result<Option<BaseId>> {
+    let base = match bases::identify(from, &Spelling::new(namespace, name)?).await {
+        Err(error) if error.kind == ErrorKind::NotFound => return Ok(None),
+        base => base?,
+    };
+    let is_kept = from.row::<PulledName>(all_names_of(base)).await?.is_some()
+        || from.row::<PulledName>(old_name(namespace, name)).await?.is_some();
+    Ok(is_kept.then_some(base))
 }
 
 /// The base for which `name` is kept from `author` by [`keep_old_names`]. Nothing says which image
@@ -123,11 +144,7 @@ pub async fn old_keeper(
     {
         return Ok(None);
     }
-    match bases::identify(from, &Spelling::new(namespace, name)?).await {
-        Ok(base) => Ok(from.row::<PulledName>(all_names_of(base)).await?.map(|_| base)),
-        Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(error),
-    }
+    base_of_old_name(from, (namespace, name)).await
 }
 
 pub fn kept_since_upgrade(name: &str) -> Error {
@@ -173,7 +190,8 @@ pub async fn keep_name(
 ) -> Result<()> {
     let (key, pulled) = (qualified(namespace, shortest(name)), shortest(reference).to_owned());
     let old = txn.row::<PulledName>(key.clone()).await?.filter(|it| it.pulled == pulled);
-    let is_alone = old.as_ref().is_none_or(|it| it.only_puller == author.token);
+    let is_alone = old.as_ref().is_none_or(|it| it.only_puller == author.token)
+        && base_of_old_name(&*txn, (namespace, name)).await?.is_none();
     let row = PulledName { pulled, only_puller: author.token.filter(|_| is_alone) };
     if old.as_ref() != Some(&row) {
         txn.set(key, &row);

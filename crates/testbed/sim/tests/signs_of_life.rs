@@ -250,7 +250,7 @@ fn a_term_on_an_unheard_host_ends_only_unrenewed_and_for_a_caller_who_needs_the_
             let lease = rig.client.call(&resume).await.unwrap().lease;
             let position = async || rig.client.call(&Show { session }).await.unwrap().position;
             let (before, (workspace, _)) = (position().await, rig.fleet.mount_of(lease).unwrap());
-            rig.part_hosts_from_servers(false);
+            rig.part_hosts_from_servers(seed >= 8);
             workspace.make(1, b"new", NewFile::new(0o100_644, OWNER)).await.unwrap();
             if has_new_leaders {
                 rig.fleet.server_names().for_each(|name| rig.fleet.restart(&name));
@@ -303,9 +303,25 @@ fn a_restarted_host_is_known_to_be_lost_before_its_first_heartbeat() {
         let rig = Rig::start(&world, 1).await;
         let calls = rig.servers().map(|server| (Address("host-0".into()), server));
         world.net_weather.lock().blocked_calls.extend(calls);
+        rig.client.call(&Save { lease: rig.leases[0] }).await.unwrap();
         rig.fleet.restart("host-0");
-        sleep(SECOND).await;
+        sleep(SECOND / 100).await;
         let refusal = rig.client.call(&Save { lease: rig.leases[0] }).await.unwrap_err();
         assert_eq!(refusal.cause, Some(EndCause::HostLost));
+    });
+}
+
+#[test]
+fn a_cut_off_host_that_was_found_dead_is_live_again_once_it_gives_a_sign() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, 1).await;
+        rig.part_hosts_from_servers(false);
+        world.store_weather.lock().cut_off.insert(Address("host-0".into()));
+        for is_live in [false, true] {
+            sleep(30 * SECOND).await;
+            let shown = rig.client.call(&Show { session: rig.leases[0].session }).await;
+            assert_eq!(shown.unwrap().holder.unwrap().live, is_live);
+            *world.store_weather.lock() = Default::default();
+        }
     });
 }

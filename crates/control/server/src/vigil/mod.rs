@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM, SIGN_OF_LIFE_AFTER};
 use forklog_core::retry::{delete_each, hedge};
-use forklog_core::{Listed, overdue_after};
+use forklog_core::{Error, Listed, Result, overdue_after};
 use forklog_protocol::node::{Heartbeat, SignOfLife};
 use futures::future::join3;
 use parking_lot::Mutex;
@@ -193,20 +193,26 @@ impl Node {
             }
             sleep(TRIAL_CHECK_INTERVAL).await;
         }
-        // The callers for all of a host's leases share a listing, if it began after they asked.
-        let (asked, listed) = (Instant::now(), vigil.0.lock().watch(run).listed.clone());
+        self.read_signs_of(run, Duration::ZERO).await.is_ok()
+            && vigil.has_had_its_chance(run, alive)
+    }
+
+    /// The callers for all of a host's leases share a listing, if it began less than `age` before they
+    /// asked.
+    pub(crate) async fn read_signs_of(&self, run: u64, age: Duration) -> Result<()> {
+        let (asked, listed) = (Instant::now(), self.vigil.0.lock().watch(run).listed.clone());
         let look = async {
             let mut listed = listed.lock().await;
-            if *listed <= Some(asked) {
+            if listed.is_none_or(|began| began + age <= asked) {
                 let (began, prefix) = (Instant::now(), SignOfLife::prefix_of(run));
                 let list = || self.store.list(&prefix);
-                vigil.note_signs(&hedge(STORE_TIMEOUT, overdue_after(0), list).await.ok()?);
+                self.vigil.note_signs(&hedge(STORE_TIMEOUT, overdue_after(0), list).await?);
                 *listed = Some(began);
             }
-            Some(())
+            Ok(())
         };
-        tokio::time::timeout(STORE_TIMEOUT, look).await == Ok(Some(()))
-            && vigil.has_had_its_chance(run, alive)
+        let late = |_| Error::unavailable("the store does not list a host's signs of life");
+        tokio::time::timeout(STORE_TIMEOUT, look).await.map_err(late)?
     }
 }
 

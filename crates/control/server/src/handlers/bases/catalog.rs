@@ -143,7 +143,7 @@ async fn delete_base(
         return leader.confirmed(Ok(first)).await;
     }
     let id = leader.confirmed(bases::identify(&leader.shard, &spelling(&call.base)?).await).await?;
-    leader.keep_old_names_of(id).await?;
+    leader.keep_old_names_of(id, None).await?;
     leader.repair_mirrors().await?;
     // Asking first spares a base that is in use the loss of its mirrors.
     if leader.shard.row::<Base>(id).await?.is_some() {

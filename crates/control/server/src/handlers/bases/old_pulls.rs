@@ -12,12 +12,12 @@ use crate::ShardLeader;
 impl ShardLeader {
     pub(super) async fn keep_old_name(&self, namespace: Namespace, name: &str) -> Result<()> {
         match bases::holder_of(&self.shard, namespace, name).await? {
-            Some(id) => self.keep_old_names_of(id).await,
+            Some(id) => self.keep_old_names_of(id, Some(name)).await,
             None => Ok(()),
         }
     }
 
-    pub(super) async fn keep_old_names_of(&self, id: BaseId) -> Result<()> {
+    pub(super) async fn keep_old_names_of(&self, id: BaseId, moving: Option<&str>) -> Result<()> {
         let Some(base) = self.shard.row::<Base>(id).await? else { return Ok(()) };
         if !origins::may_be_old_pull(&self.shard, &base).await? {
             return Ok(());
@@ -29,7 +29,7 @@ impl ShardLeader {
             Ok(Some(_)) | Err(_) => {}
         }
         let mut txn = self.begin(id.0).await?;
-        origins::keep_old_names(&mut txn, id);
+        origins::keep_old_names(&mut txn, id, moving);
         finish(txn, Ok(())).await
     }
 }

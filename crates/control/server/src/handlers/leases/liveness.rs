@@ -71,10 +71,15 @@ impl ShardLeader {
     /// lapse: the host may yet return and save, so only a call that needs the session ends the lease.
     pub(crate) async fn has_outstayed(&self, lease: LeaseId, host: &HostRun) -> Result<bool> {
         let Self { node, holders, .. } = self;
-        Ok(self.is_expired_and_unheard(lease).await?
-            && matches!(node.check_host(&host.address, FINDING_LASTS).await, Finding::Silent)
-            && !(node.mounts.is_heavy() || node.is_answering(&host.address))
-            && !holders.is_live(lease))
+        if !self.is_expired_and_unheard(lease).await? {
+            return Ok(false);
+        }
+        let finding = node.check_host(&host.address, FINDING_LASTS).await;
+        let may_be_reached = matches!(finding, Finding::Answered(_))
+            || node.mounts.is_heavy()
+            || node.is_answering(&host.address)
+            || holders.is_live(lease);
+        Ok(!may_be_reached)
     }
 
     async fn is_expired_and_unheard(&self, lease: LeaseId) -> Result<bool> {
@@ -89,6 +94,10 @@ impl ShardLeader {
 
     /// What callers are shown as `live`. By it they foresee whether the session would be `Held`.
     pub(crate) async fn shows_live(&self, session: &Session) -> Result<bool> {
+        // A host that is not missed, because it was never heard or was found dead, may still give signs.
+        if let Some(holder) = session.holder.as_ref().filter(|_| !self.is_live(session)) {
+            self.node.read_signs_of(holder.host.run, FINDING_LASTS).await?;
+        }
         Ok(self.is_live(session) && !self.is_expired_and_unheard(session.lease()).await?)
     }
 
