@@ -60,8 +60,8 @@ pub async fn set_terms(txn: &mut Txn, session: SessionId, new: Terms) -> Result<
 /// before is kept in case this lease never has any.
 pub async fn begin_terms(txn: &mut Txn, lease: LeaseId, new: Terms, now: Timestamp) -> Result<()> {
     let former = terms(txn, lease.session).await?.owner;
-    // A first lease needs no row, which spares a spawn one for each child.
-    if former != new.owner && lease.epoch > FIRST_EPOCH {
+    // A first lease seldom needs a row, which spares a spawn one for each child.
+    if former != new.owner.filter(|_| lease.epoch > FIRST_EPOCH) {
         Answer::of_owner_before(lease).record(txn, &former.map(|it| (it.uid, it.gid)), now);
     }
     set_terms(txn, lease.session, new).await
@@ -69,11 +69,9 @@ pub async fn begin_terms(txn: &mut Txn, lease: LeaseId, new: Terms, now: Timesta
 
 /// The owner that a session had before `lease`, which is its current or last one.
 pub async fn owner_before(from: &impl Reader, lease: LeaseId) -> Result<Option<Owner>> {
-    if lease.epoch <= FIRST_EPOCH {
-        return Ok(None);
-    }
     match Answer::of_owner_before(lease).lookup::<Option<(u32, u32)>>(from).await? {
         Some(former) => Ok(former.map(|(uid, gid)| Owner { uid, gid })),
+        None if lease.epoch <= FIRST_EPOCH => Ok(None),
         None => Ok(terms(from, lease.session).await?.owner),
     }
 }

@@ -5,6 +5,7 @@
 //! while the place is still counted. Therefore no number of deaths and moves takes a team past it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use forklog_core::{Epoch, LeaseId, Namespace, SessionId};
@@ -61,13 +62,17 @@ struct Place {
 enum Standing {
     Running,
     Silent(Instant),
-    /// Its lease is over. The session last had or asked for one at this time.
+    /// Its lease ended at this time.
     Kept(Instant),
+    /// Its session last asked to move at this time. That call now holds what it can use of the cluster.
+    Claimed(Instant),
 }
 
 #[derive(Default)]
 struct State {
     places: BTreeMap<SessionId, Place>,
+    /// The keys of `places` that are no starts.
+    continuations: BTreeSet<SessionId>,
     in_delivery: BTreeSet<SessionId>,
     /// The leases that a transaction has begun to end, and when.
     ending: BTreeMap<LeaseId, Instant>,
@@ -131,6 +136,10 @@ impl Places {
     pub fn grant(&self, LeaseId { session, epoch }: LeaseId, role: Role, is_moved: bool) {
         let mut state = self.state.lock();
         if state.places.get(&session).is_none_or(|place| place.epoch <= epoch) {
+            // A fork whose family has no other lease stands for its trial, as after a `roll_back`.
+            let is_alone = state.places.range(family_of(session)).all(|(it, _)| *it == session);
+            let is_heir = role == Role::Continuation && session.number > 1 && is_alone;
+            let role = if is_heir { Role::Start } else { role };
             state.insert(session, Place { epoch, role, is_moved, standing: Standing::Running });
         }
     }
@@ -154,10 +163,15 @@ impl Places {
 
     /// The session is asking to move, so a place that is kept for it stays so.
     pub(super) fn keep_longer(&self, session: SessionId) {
-        let places = &mut self.state.lock().places;
-        if let Some(Place { standing: Standing::Kept(since), .. }) = places.get_mut(&session) {
-            *since = Instant::now();
+        let mut state = self.state.lock();
+        if state.places.get(&session).is_some_and(|place| place.has_ended()) {
+            state.set(session, Standing::Claimed(Instant::now()));
         }
+    }
+
+    pub(super) fn is_silent(&self, session: SessionId) -> bool {
+        let state = self.state.lock();
+        state.places.get(&session).is_some_and(|it| matches!(it.standing, Standing::Silent(_)))
     }
 
     pub fn deliver(&self, sessions: Vec<SessionId>) -> Delivery<'_> {
@@ -183,7 +197,7 @@ impl Places {
 
     /// The session will not come back for a place that was kept for it.
     pub fn give_up(&self, session: SessionId) {
-        self.state.lock().remove(session);
+        self.state.lock().free(session);
     }
 
     pub(super) async fn until_endings(&self) {
@@ -212,7 +226,7 @@ impl Places {
         state.ending.remove(&lease);
         match (state.is_running(lease), may_move) {
             (true, true) => state.set(lease.session, Standing::Kept(Instant::now())),
-            (true, false) => state.remove(lease.session),
+            (true, false) => state.free(lease.session),
             (false, _) => {}
         }
         state.deleted.remove(&lease)
@@ -223,7 +237,9 @@ impl Places {
         let (state, mut forgotten) = (&mut *self.state.lock(), Vec::new());
         for (session, Place { epoch, standing, .. }) in state.places.clone() {
             match standing {
-                Standing::Kept(since) if since.elapsed() > KEPT_FOR => state.remove(session),
+                Standing::Kept(since) | Standing::Claimed(since) if since.elapsed() > KEPT_FOR => {
+                    state.free(session)
+                }
                 Standing::Silent(since) if since.elapsed() > SILENCE_MAX => {
                     state.remove(session);
                     forgotten.push(LeaseId { session, epoch });
@@ -240,7 +256,7 @@ impl Places {
             |(&session, &Place { epoch, standing, .. }): (&SessionId, &Place)| match standing {
                 Standing::Running => Some((LeaseId { session, epoch }, false)),
                 Standing::Silent(_) => Some((LeaseId { session, epoch }, true)),
-                Standing::Kept(_) => None,
+                Standing::Kept(_) | Standing::Claimed(_) => None,
             };
         self.state.lock().places.iter().filter_map(describe).collect()
     }
@@ -272,10 +288,18 @@ impl Drop for Delivery<'_> {
     }
 }
 
+fn family_of(session: SessionId) -> RangeInclusive<SessionId> {
+    SessionId { number: 0, ..session }..=SessionId { number: u64::MAX, ..session }
+}
+
 impl Place {
+    fn has_ended(self) -> bool {
+        matches!(self.standing, Standing::Kept(_) | Standing::Claimed(_))
+    }
+
     fn count(self) -> Count {
         match self.standing {
-            Standing::Silent(_) => Count { silent: 1, ..Count::default() },
+            Standing::Silent(_) | Standing::Claimed(_) => Count { silent: 1, ..Count::default() },
             Standing::Running | Standing::Kept(_) => Count::of(1, self.role),
         }
     }
@@ -284,7 +308,7 @@ impl Place {
 impl State {
     fn is_running(&self, lease: LeaseId) -> bool {
         let place = self.places.get(&lease.session);
-        place.is_some_and(|it| it.epoch == lease.epoch && !matches!(it.standing, Standing::Kept(_)))
+        place.is_some_and(|it| it.epoch == lease.epoch && !it.has_ended())
     }
 
     fn set(&mut self, session: SessionId, standing: Standing) {
@@ -295,9 +319,21 @@ impl State {
         self.remove(session);
         change(&mut self.totals, session.family.namespace(), place.count(), u64::saturating_add);
         self.places.insert(session, place);
+        self.continuations.extend((place.role == Role::Continuation).then_some(session));
+    }
+
+    /// A trial may go on in a fork, which then counts as its start.
+    fn free(&mut self, session: SessionId) {
+        let role =
+            self.places.get(&session).map(|it| it.role).filter(|it| *it != Role::Continuation);
+        self.remove(session);
+        if let Some((role, &heir)) = role.zip(self.continuations.range(family_of(session)).next()) {
+            self.insert(heir, Place { role, ..self.places[&heir] });
+        }
     }
 
     fn remove(&mut self, session: SessionId) {
+        self.continuations.remove(&session);
         if let Some(place) = self.places.remove(&session) {
             change(
                 &mut self.totals,

@@ -78,7 +78,10 @@ impl ShardLeader {
         };
         let Wait { headroom, for_running_trial, .. } = call.wait.unwrap_or_default();
         Ok(match for_running_trial || headroom == 0 && parent.is_some() {
-            true => Purpose::Continue { parent },
+            // A parent on a dead host is in nobody's way.
+            true => Purpose::Continue {
+                parent: parent.filter(|it| !self.holders.places.is_silent(*it)),
+            },
             false => Purpose::Start { headroom: headroom.into() },
         })
     }
@@ -140,8 +143,13 @@ impl Applicant<'_> {
         {
             return Err(refusal.clone());
         }
-        let most = hosts.capacity_max.filter(|_| self.wait.is_some());
+        let most = (self.wait.is_some() && !hosts.hosts.is_empty()).then_some(hosts.capacity);
         let whose = "the hosts that could take it have";
-        check(most, has_parent && hosts.is_whole_cluster, whose, " places", "add hosts")
+        check(most, has_parent && hosts.is_whole_cluster, whose, " places", "add hosts").map_err(
+            |error| match hosts.has_heard_all {
+                true => error,
+                false => Error::unavailable(format!("{error}, of those heard so far")),
+            },
+        )
     }
 }

@@ -79,7 +79,7 @@ pub enum Verdict {
 pub enum Obstacle {
     Quota,
     Cluster,
-    /// The cluster has room for the call, but not for the headroom that it names.
+    /// The cluster has room for the call, but not for the headroom that its team's trials need.
     Headroom,
     Hosts,
 }
@@ -163,6 +163,10 @@ impl Ticket {
         if let Purpose::Start { headroom } = self.purpose { headroom } else { 0 }
     }
 
+    fn with_parent(&self) -> u64 {
+        self.count + u64::from(self.parent().is_some())
+    }
+
     fn parent(&self) -> Option<SessionId> {
         if let Purpose::Continue { parent } = self.purpose { parent } else { None }
     }
@@ -214,7 +218,7 @@ impl Scope {
     /// Says whether room has begun to gather for it.
     fn hold_for(&mut self, ticket: &Ticket, headroom: u64, idle: u64) -> bool {
         // A call that is too large for the hosts that are up must not stop everyone until more are.
-        let is_too_large = ticket.count + u64::from(ticket.parent().is_some()) > self.size;
+        let is_too_large = ticket.with_parent() > self.size;
         if is_too_large || self.gate == Gate::Closed || !self.is_open_to(ticket) {
             return false;
         }
@@ -344,11 +348,12 @@ impl Room {
             .is_some_and(|it| ticket.count > if passes { it.free } else { it.free_unbarred })
         {
             Err(Obstacle::Hosts)
-        } else if !cluster.is_open_to(ticket)
-            || !cluster.has_places_for(ticket, margin + idle)
-            || !cluster.leaves(0, ticket, margin)
-        {
+        } else if !cluster.is_open_to(ticket) || !cluster.has_places_for(ticket, margin + idle) {
             Err(Obstacle::Cluster)
+        } else if !cluster.leaves(0, ticket, margin) {
+            // While its own team's trials are in its way, it gains nothing by holding back others.
+            let own = Scope { starts: self.team(ticket).starts, ..cluster };
+            Err(if own.leaves(0, ticket, 0) { Obstacle::Cluster } else { Obstacle::Headroom })
         } else if !is_lone && !cluster.leaves(ticket.headroom(), ticket, margin) {
             Err(Obstacle::Headroom)
         } else {
@@ -385,7 +390,9 @@ impl Room {
         };
         let gathers = match obstacle {
             Obstacle::Cluster => self.cluster.hold_for(ticket, 0, self.pools.idle),
-            Obstacle::Hosts => ticket.pool.is_some_and(|it| self.pools.hold(it, ticket.count)),
+            Obstacle::Hosts => {
+                ticket.pool.is_some_and(|it| self.pools.hold(it, ticket.with_parent()))
+            }
             Obstacle::Quota => {
                 self.team(ticket).hold_for(ticket, ticket.headroom(), 0);
                 false

@@ -34,8 +34,9 @@ pub struct Survey {
     pub id: u64,
     pub hosts: HostSet,
     pub is_whole_cluster: bool,
-    /// Their capacity if all were up. It is `None` while some may not have been heard yet.
-    pub capacity_max: Option<u64>,
+    /// Their capacity if all were up.
+    pub capacity: u64,
+    pub has_heard_all: bool,
     pub cluster_capacity: u64,
     /// What placement would say, if none of them is up.
     pub refusal: Option<Error>,
@@ -155,7 +156,8 @@ impl State {
             id: able.iter().fold(0, |id, host| id.wrapping_add(host.hash)),
             hosts: Arc::new(able.iter().map(|host| host.hash).collect()),
             is_whole_cluster: is_any_up && !others.iter().any(|host| host.is_live()),
-            capacity_max: (self.has_heard_all() && !able.is_empty()).then_some(capacity),
+            capacity,
+            has_heard_all: self.has_heard_all(),
             cluster_capacity: self.by_name.values().map(Host::places).sum(),
             refusal: (!is_any_up).then(|| self.refusal(wanted, demand)),
         }

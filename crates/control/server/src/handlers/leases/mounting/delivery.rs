@@ -48,6 +48,8 @@ impl Request<'_> {
         let all = Vec::from_iter(assignments.iter().map(Assignment::lease));
         let holders = &self.leader.holders;
         let _delivery = holders.places.deliver(all.iter().map(|it| it.session).collect());
+        // An earlier copy's lease may have been listed since, and a program may be writing in it.
+        let listed = Vec::from_iter(all.iter().copied().filter(|it| !holders.is_arriving(*it)));
         let groups = by_host(assignments);
         for group in groups.iter().filter(|_| !self.leader.node.mounts.is_heavy()) {
             let mut files = group[0].grant.files.clone();
@@ -61,12 +63,12 @@ impl Request<'_> {
 
         let mut offered = Vec::new();
         let outcome = self.mount_all(&mut placement, groups, moving, &mut offered).await;
-        if outcome.is_err() && moving == Moving::Allowed {
-            self.give_back(offered.into_iter().map(|(lease, _)| lease).collect()).await;
-        } else {
-            // Only now do their terms begin, so none runs out while a sibling is being mounted.
-            offered.into_iter().for_each(|(lease, is_mounted)| holders.offered(lease, is_mounted));
-        }
+        let gives_back = outcome.is_err() && moving == Moving::Allowed;
+        let (own, others): (Vec<_>, Vec<_>) =
+            offered.into_iter().partition(|(lease, _)| gives_back && !listed.contains(lease));
+        // Only now do their terms begin, so none runs out while a sibling is being mounted.
+        others.into_iter().for_each(|(lease, is_mounted)| holders.offered(lease, is_mounted));
+        self.give_back(own.into_iter().map(|(lease, _)| lease).collect()).await;
         let mut mounts = match outcome {
             // The end of that lease is committed by now, so a repeat gives its siblings' mounts.
             Err(error) if error.kind == ErrorKind::Fenced && placement.places.len() > 1 => {

@@ -85,7 +85,7 @@ impl<'a> Request<'a> {
         };
         for lease in (0..placement.places.len()).map(|index| placement.lease(index)) {
             let session = view.row::<Session>(lease.session).await?;
-            if session.is_some_and(|it| it.lease() == lease && it.holder.is_some()) {
+            if session.is_some_and(|it| it.lease() == lease) {
                 self.terms.owner = leases::terms(&view, lease.session).await?.owner;
                 break;
             }
@@ -102,11 +102,9 @@ impl<'a> Request<'a> {
         wait: Option<Wait>,
     ) -> Result<Admission<'a>> {
         let (leader, view) = (self.leader, self.leader.shard.view());
-        let (mut given_back, mut undisclosed) = (Vec::new(), Vec::new());
+        let (mut given_back, mut held) = (Vec::new(), None);
         let count = match self.call_key.lookup::<Placement>(&view).await? {
             Some(placement) => {
-                let mut is_disclosed =
-                    placement.disclosed_to.moving(self.attempt) != Moving::Allowed;
                 for index in 0..placement.places.len() {
                     let lease = placement.lease(index);
                     match view.row::<Session>(lease.session).await?.filter(|it| it.lease() == lease)
@@ -114,14 +112,10 @@ impl<'a> Request<'a> {
                         Some(it) if placement.is_given_up(&view, &it).await? => {
                             given_back.push(it.id)
                         }
-                        Some(Session { holder: Some(holder), head, .. }) => {
-                            is_disclosed |= head > holder.acquired;
-                            undisclosed.push(lease);
-                        }
+                        Some(it) if it.holder.is_some() => held = Some(it.id),
                         _ => {}
                     }
                 }
-                undisclosed.retain(|_| !is_disclosed);
                 given_back.len() as u32
             }
             None => {
@@ -133,14 +127,14 @@ impl<'a> Request<'a> {
         drop(view);
         let Self { call_key, wanted, are_away, .. } = *self;
         let (fork, given_back) = (fork.map(|(_, limits)| limits), given_back.pop());
+        // A spawn that has some of its places has started, and must not wait for its own leases to end.
+        let wait =
+            wait.map(|it| Wait { for_running_trial: it.for_running_trial || held.is_some(), ..it });
         let call = Applicant { call_key, session, fork, count, given_back, wanted, are_away, wait };
-        let admission = leader.admit(call).await;
-        match &admission {
-            Ok(admission) => self.pass = admission.pass.clone(),
-            // Spawns that waited with a part of their places could wait for each other.
-            Err(_) => self.give_back(undisclosed).await,
-        }
-        admission
+        let admission = leader.admit(call).await?;
+        let role = held.and_then(|it| leader.holders.places.role_of(it));
+        self.pass = Pass { role: role.unwrap_or(admission.pass.role), ..admission.pass.clone() };
+        Ok(admission)
     }
 
     /// Every host would refuse an owner for an image, but only once the call had used its key. The
@@ -185,6 +179,10 @@ impl<'a> Request<'a> {
             moving: Moving::Allowed,
         };
         for (mut session, host) in all.into_iter().zip(hosts) {
+            if session.id != from.session {
+                // A child keeps its owner although this lease is given back.
+                leases::set_terms(txn, session.id, Terms { ttl_ms: None, ..self.terms }).await?;
+            }
             let old = session.holder.as_ref();
             plan.revoked.extend(old.map(|old| (old.host.address.clone(), session.lease())));
             plan.assignments.push(
