@@ -168,7 +168,11 @@ def _machine() -> list[Command]:
         _bash("its cgroup is the mounted one", is_mounted),
         _bash("limits are read-only", f"echo 1000 >/sys/fs/cgroup/{files['processes']}"),
         *(_bash(f"the mount {it}", f"findmnt -no FSTYPE,OPTIONS {it}") for it in points),
-        _bash("masks", "findmnt -rno TARGET | grep '^/proc/[a-z]\\|^/sys/[^f]\\|^/sys/fi' | sort"),
+        _bash(
+            "masks",
+            "findmnt -rno TARGET | grep '^/proc/\\|^/sys/[^f]\\|^/sys/fi'"
+            " | grep -vx /proc/1/fd | sort",
+        ),
         _bash("devices", "cd /dev; stat -c '%N %A %t:%T' $(ls | grep -v 'init\\|forklog')"),
         _bash("Docker's marks", "ls /.dockerenv; readlink /etc/mtab"),
         _bash("sysctls", f"sysctl {sysctls} kernel.shmmax; sysctl -w net.core.somaxconn=9"),

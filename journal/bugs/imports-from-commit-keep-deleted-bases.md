@@ -11,3 +11,5 @@
 **Test.** `test_imports_from_a_committed_base_let_earlier_ones_go` in `scenarios/stores/test_committed_bases.py`. `crates/control/gc/tests/model/series.rs` stops the last import's pass at every point, deletes and collects all the rest, and then finishes or drops the pass.
 
 **Cost.** A series keeps the whole of each committed base behind it while it has any session's data.
+
+**Still open.** The independent test of the fix made a new commit for each import. Each import then inherits the pins of all the earlier commits, and a base of 4 MiB kept 14.6 after six rounds. No fix was tried. `test_imports_from_ever_new_commits_let_earlier_ones_go` is expected to fail.

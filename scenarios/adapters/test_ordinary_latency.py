@@ -55,9 +55,8 @@ def test_each_of_inspects_limits_ends_an_endless_loop_of_saves(scene: Scene) -> 
                 with (limit or contextlib.nullcontext)(2):
                     await sandbox().exec(["sh", "-c", {ENDLESS!r}], timeout=None if limit else 2)
                 raise AssertionError("the loop has ended by itself")
-        # A stall of this machine is a real outage, which rightly voids a sample.
         samples = [Sample(it) for it in (*limits, "command")]
-        log = evaluate("task", work, samples, retry_on_error=2, fail_on_error=False)
+        log = evaluate("task", work, samples, fail_on_error=False)
         answer = [it.error and it.error.message for it in log.samples]"""
     promise((answer := in_lab(with_latency(scene), INSPECT, program)) == [None] * 3, answer)
 

@@ -53,6 +53,8 @@ def test_only_the_command_that_meets_damage_is_interrupted(scene: Scene, run) ->
 )
 def test_damaged_accounts_interrupt_at_once(scene: Scene, place: str, before: int) -> None:
     cluster, mount = damaged(scene, place, before)
+    if before > 1 << 20:
+        promise(cluster.exec(mount, "true", "--json", "--timeout=20").kind == "ok")
     script = f"cat /{place} > /dev/null" if before > 1 << 20 else "true"
     done = cluster.exec(mount, script, "--json", "--timeout=20")
     promise(done.kind == ("interrupted" if TRIGGER else "ok"), done)

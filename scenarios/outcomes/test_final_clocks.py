@@ -135,6 +135,7 @@ def test_a_busy_timeout_under_gvisor_voids_no_later_command(gvisor: Cluster) -> 
 def test_a_command_that_moves_its_root_keeps_its_exit_code(cluster: Cluster) -> None:
     move = "pivot_root /tmp/new /tmp/new/old" if TRIGGER else ":"
     script = f"mkdir /tmp/new && mount -t tmpfs new /tmp/new && mkdir /tmp/new/old && {{ {move}"
+    promise(cluster.enter(cluster.resume(), f"{script}; exit 7; }}").code == 7)
     mount = cluster.resume()
     done = cluster.enter(mount, f"mount --make-rprivate / && {script} && exit 7; }}")
     assert done.code in (7, 125), done

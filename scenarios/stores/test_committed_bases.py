@@ -4,7 +4,7 @@ import os
 from pathlib import Path
 
 from buckets import Bucket
-from harness import TRIGGER, Scene, promise
+from harness import TRIGGER, Scene, known_issue, promise
 from stores.test_check_lists import packs_of, written
 
 
@@ -76,3 +76,27 @@ def test_gc_passes_over_a_damaged_commit_that_is_deleted(scene: Scene) -> None:
     for it in ("new", root):
         cluster.call("delete", it)
     assert cluster.call("gc")["bytes_stored"] == 0
+
+
+@known_issue(
+    harm="other",
+    text="A series of imports, each `--from` a new committed base, keeps the data of all the"
+    " earlier commits.",
+)
+def test_imports_from_ever_new_commits_let_earlier_ones_go(scene: Scene) -> None:
+    cluster, earlier = scene.up(shards=4 if TRIGGER else 1), []
+    root = cluster.base()
+    Path("tree").mkdir()
+    Path("tree/unchanged").write_bytes(os.urandom(2 << 20))
+    for _ in range(4):
+        (tools := Path("tree/tools").absolute()).write_bytes(os.urandom(2 << 20))
+        while (session := cluster.create(root)).startswith("s-0-") and TRIGGER:
+            cluster.call("delete", session)
+        committed = cluster.call(
+            "commit", written(cluster, session, f"cp {tools} ."), "--name=tools"
+        )["base"]
+        imported = cluster.call("import", "tree", f"--from={committed}")["base"]
+        for it in (session, committed, *earlier):
+            cluster.call("delete", it)
+        earlier, stored = [imported], cluster.call("gc")["bytes_stored"]
+    promise(stored < 7 << 20, stored)
