@@ -1,5 +1,6 @@
 """A sound store's latency is not charged to a framework's limits, and puts none off for ever."""
 
+from datetime import datetime
 from pathlib import Path
 
 from adapters.test_harbor_zeroes import TASK, TOOLS
@@ -41,24 +42,29 @@ def test_mini_swe_agents_limit_leaves_out_the_stores_ordinary_latency(scene: Sce
 def test_a_harbor_agent_that_saves_for_ever_keeps_its_zero(scene: Scene) -> None:
     sh(f"mkdir task; cd task; {verifier('false')}", Path())
     trial = harbor_trial(with_latency(scene), f"{TASK}[agent]\ntimeout_sec = 2\n", ENDLESS)
+    began, ended = (
+        datetime.fromisoformat(trial["agent_execution"][it]) for it in ("started_at", "finished_at")
+    )
+    promise((ended - began).total_seconds() < 30, ended - began)
     promise(trial["reward_valid"] and reward_of(trial) == 0, trial["exception_info"])
 
 
 def test_each_of_inspects_limits_ends_an_endless_loop_of_saves(scene: Scene) -> None:
     program = f"""
-        import contextlib
+        import contextlib, time
         from inspect_ai.util import LimitExceededError, time_limit, working_limit
-        limits = {{"time": time_limit, "working": working_limit}}
+        answer, limits = {{}}, {{"time": time_limit, "working": working_limit}}
         async def work(state):
-            limit = limits.get(state.input)
-            with contextlib.suppress(LimitExceededError, TimeoutError):
+            began, limit = time.monotonic(), limits.get(state.input)
+            try:
                 with (limit or contextlib.nullcontext)(2):
                     await sandbox().exec(["sh", "-c", {ENDLESS!r}], timeout=None if limit else 2)
-                raise AssertionError("the loop has ended by itself")
-        samples = [Sample(it) for it in (*limits, "command")]
-        log = evaluate("task", work, samples, fail_on_error=False)
-        answer = [it.error and it.error.message for it in log.samples]"""
-    promise((answer := in_lab(with_latency(scene), INSPECT, program)) == [None] * 3, answer)
+            except (LimitExceededError, TimeoutError):
+                answer[state.input] = time.monotonic() - began
+        log = evaluate("task", work, [Sample(it) for it in (*limits, "command")])
+        assert not any(it.error for it in log.samples)"""
+    answer = in_lab(with_latency(scene), INSPECT, program)
+    promise(len(answer) == 3 and max(answer.values()) < 30, answer)
 
 
 def test_latency_puts_a_limit_off_by_nine_times_its_length_at_most() -> None:

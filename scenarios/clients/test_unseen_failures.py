@@ -13,12 +13,13 @@ import forklog
 from harness import Cluster, Result, Scene, eventually, promise
 
 
-@pytest.mark.parametrize("host_counts_some", [False, True])
-def test_a_callers_only_server_times_out_no_command(scene: Scene, host_counts_some: bool) -> None:
-    """The host sees nothing of a follower's death."""
+@pytest.mark.parametrize("fault", ["dead", "dead after a stall", "frozen"])
+def test_a_callers_only_server_times_out_no_command(scene: Scene, fault: str) -> None:
+    """The host sees nothing of a follower's death, and only the start of its leader's freeze."""
     cluster = scene.up("--runtime=runc", servers=2)
     leader = cluster.call("cluster", "status")["shards"][0]["leader"]
-    [server] = {"server-0", "server-1"} - {leader}
+    verbs = ("freeze", "thaw") if fault == "frozen" else ("kill", "restart")
+    [server] = [leader] if fault == "frozen" else {"server-0", "server-1"} - {leader}
     url, wait = cluster.address(server), "until [ -e /go ]; do sleep 0.1; done"
     script = f"echo; touch /began-$$; {wait}; head -c 4000000 /dev/zero"
     with cluster.client(url, token=cluster.admin_token) as client, ThreadPoolExecutor() as pool:
@@ -28,13 +29,13 @@ def test_a_callers_only_server_times_out_no_command(scene: Scene, host_counts_so
         done = pool.submit(Result.of, cluster.start(*words, "sh", "-c", script))
         waited = pool.submit(workspace.exec, "sh", "-c", script, time_limit=6)
         eventually(lambda: len(list(workspace.path.glob("began-*"))) == 2)
-        if host_counts_some:
+        if "stall" in fault:
             with cluster.frozen("host-0"):
                 time.sleep(2.6)
-        cluster.call("cluster", "kill", server)
+        cluster.call("cluster", verbs[0], server)
         (workspace.path / "go").touch()
         time.sleep(12)
-        cluster.call("cluster", "restart", server)
+        cluster.call("cluster", verbs[1], server)
         seen = done.result().code, type(waited.exception()).__name__
     promise(seen[0] in (0, 125) and seen[1] in ("NoneType", "Interrupted"), seen)
 

@@ -23,6 +23,8 @@ impl Drains {
         let start = run as u32 >> 1;
         let turn = match order.turn.map(|it| it.wrapping_sub(start)) {
             Some(known) if (1..=self.turns_given).contains(&known) => known,
+            // Its request may have been carried out, and undone, before the restart.
+            Some(_) if order.turn != Some(0) => return Ok(false),
             quoted => {
                 self.turns_given += 1;
                 quoted.map_or(Ok(self.turns_given), |_| Err(start + self.turns_given))?
@@ -53,5 +55,12 @@ mod tests {
         };
         let [drain, undo] = [true, false].map(|it| send(it, 0).unwrap_err());
         assert_eq!([send(false, undo), send(true, drain)], [Ok(true), Ok(false)]);
+    }
+
+    #[test]
+    fn a_turn_from_before_a_restart_earns_no_new_one() {
+        let order = |turn| DrainOrder { draining: true, series: 1, turn: Some(turn) };
+        let turn = Drains::default().admit(order(0), 7).unwrap_err();
+        assert_eq!(Drains::default().admit(order(turn), 99), Ok(false));
     }
 }

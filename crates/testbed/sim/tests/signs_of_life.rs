@@ -137,7 +137,7 @@ fn a_firewall_that_rejects_everything_for_four_seconds_ends_no_lease() {
 
 #[test]
 fn a_host_that_dies_unheard_loses_its_leases_and_leaves_nothing_in_the_store() {
-    for seed in 0..8 {
+    for (seed, heals_at_once) in (0..8).flat_map(|seed| [(seed, false), (seed, true)]) {
         World::run(seed, async |world| {
             let rig = Rig::start(&world, 2).await;
             rig.part_hosts_from_servers(seed % 2 == 0);
@@ -148,7 +148,13 @@ fn a_host_that_dies_unheard_loses_its_leases_and_leaves_nothing_in_the_store() {
             assert_eq!(refusal.kind, ErrorKind::Fenced, "seed {seed}");
             println!("seed {seed}: fenced after {:.1?}", killed.elapsed());
             assert!(killed.elapsed() < 22 * SECOND);
-            // This comes before the healing, which lets late heartbeats of the dead host through.
+            if heals_at_once {
+                rig.heal();
+                // A cut that drops packets then lets a late heartbeat through, which has its allowance.
+                sleep(if seed % 2 == 0 { 10 * SECOND } else { 26 * SECOND }).await;
+                rig.client.call(&Save { lease: rig.leases[1] }).await.unwrap();
+                return assert_eq!(rig.stored_signs().await, 0, "seed {seed}");
+            }
             sleep(10 * SECOND).await;
             let listed = world.bucket.list(SignOfLife::PREFIX).await.unwrap();
             let signs =
@@ -238,7 +244,7 @@ fn of_two_parted_servers_the_one_that_reaches_every_host_ends_up_leading() {
 /// The host has a write that it cannot save while it is cut off.
 #[test]
 fn a_term_on_an_unheard_host_ends_only_unrenewed_and_for_a_caller_who_needs_the_session() {
-    for seed in 0..12 {
+    for seed in 0..16 {
         World::run(seed, async |world| {
             let (is_needed, has_new_leaders) = (seed % 2 == 0, seed % 4 < 2);
             let rig = Rig::start(&world, 1).await;
@@ -250,7 +256,7 @@ fn a_term_on_an_unheard_host_ends_only_unrenewed_and_for_a_caller_who_needs_the_
             let lease = rig.client.call(&resume).await.unwrap().lease;
             let position = async || rig.client.call(&Show { session }).await.unwrap().position;
             let (before, (workspace, _)) = (position().await, rig.fleet.mount_of(lease).unwrap());
-            rig.part_hosts_from_servers(seed >= 8);
+            rig.part_hosts_from_servers(seed >= 12);
             workspace.make(1, b"new", NewFile::new(0o100_644, OWNER)).await.unwrap();
             if has_new_leaders {
                 rig.fleet.server_names().for_each(|name| rig.fleet.restart(&name));

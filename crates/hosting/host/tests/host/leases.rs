@@ -217,6 +217,11 @@ async fn a_drain_lists_a_lease_that_is_still_being_mounted() {
 #[tokio::test(start_paused = true)]
 async fn a_late_undo_ends_no_later_drain_even_after_an_upgrade() {
     let old = Rig::start().await;
+    let undo = |turn| SetDraining {
+        host: "host-0".into(),
+        order: Some(DrainOrder { draining: false, series: 6000, turn: Some(turn) }),
+    };
+    let stale = old.call(undo(0)).await.unwrap().unwrap_err();
     assert!(!old.drain(false, 0).await.unwrap().draining);
     for poll in 1..5000 {
         assert!(old.drain(true, poll).await.unwrap().draining);
@@ -227,6 +232,7 @@ async fn a_late_undo_ends_no_later_drain_even_after_an_upgrade() {
 
     let host_state = HostState::decode(&host_state.encode()).unwrap();
     let new = Rig::inherit(old.session.clone(), Kernel::default(), Some(host_state)).await;
+    assert!(new.call(undo(stale)).await.unwrap().unwrap().draining);
     assert!(new.drain(false, 0).await.unwrap().draining);
     assert!(!new.drain(false, 5000).await.unwrap().draining);
 }
