@@ -14,4 +14,4 @@ Having the host keep `enter` out until a server says that the lease stays was re
 
 **Cost.** For the moment of a mount, a session shows no holder while another resume of it is `held`.
 
-**What is left.** By reading, one narrower way remains, now that no refusal names such a lease either. A new leader does not know which leases were being mounted, so it lists one that the repeat of an unanswered spawn could still move.
+**What was left.** [A repeat could still move a lease](repeat-moves-a-listed-lease.md) that a new leader had listed.

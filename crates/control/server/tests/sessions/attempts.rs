@@ -8,7 +8,7 @@ use bytes::Bytes;
 use forklog_client::Client;
 use forklog_core::ErrorKind::*;
 use forklog_core::limits::LEASE_TERM;
-use forklog_core::{ErrorKind, Position, Result, SessionId};
+use forklog_core::{EndCause, ErrorKind, Position, Result, SessionId};
 use forklog_protocol::api::*;
 use forklog_protocol::{Address, Attempt, Attempted, Call, Net, Servers, Transport};
 use forklog_server::Collection;
@@ -154,6 +154,27 @@ async fn only_a_caller_that_heard_nothing_gets_a_dead_leaders_mount_moved() {
     let moved = rig.ok(copy(&call, 7, 2, 1)).await;
     assert_ne!(moved.host, first.host);
     assert_eq!(rig.ok(call).await, moved);
+}
+
+/// A program may have taken the lease from a listing, and may be writing in its mount.
+#[tokio::test(start_paused = true)]
+async fn a_lease_that_a_new_leader_has_listed_moves_only_once_it_has_lapsed() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let call = rig.resume(session, None);
+    let unheard = rig.ok(copy(&call, 7, 0, 0)).await;
+    rig.restart_server().await;
+    assert_eq!(rig.ok(Show { session }).await.holder.unwrap().lease, unheard.lease);
+
+    rig.set_health(&unheard.host, Health::Firewalled);
+    assert_eq!(rig.refused(copy(&call, 7, 1, 1)).await, Unavailable);
+    assert_eq!(rig.ok(Show { session }).await.holder.unwrap().lease, unheard.lease);
+
+    rig.set_health(&unheard.host, Health::Killed);
+    sleep(2 * LEASE_TERM).await;
+    assert_ne!(rig.ok(copy(&call, 7, 2, 2)).await.host, unheard.host);
+    let ended = rig.call(Pause { lease: unheard.lease }).await.unwrap_err();
+    assert_eq!(ended.cause, Some(EndCause::HostLost));
 }
 
 #[tokio::test(start_paused = true)]

@@ -62,7 +62,7 @@ impl Request<'_> {
         }
 
         let mut offered = Vec::new();
-        let outcome = self.mount_all(&mut placement, groups, moving, &mut offered).await;
+        let outcome = self.mount_all(&mut placement, groups, moving, &listed, &mut offered).await;
         let gives_back = outcome.is_err() && moving == Moving::Allowed;
         let (own, others): (Vec<_>, Vec<_>) =
             offered.into_iter().partition(|(lease, _)| gives_back && !listed.contains(lease));
@@ -87,6 +87,7 @@ impl Request<'_> {
         placement: &mut Placement,
         groups: Vec<Vec<Assignment>>,
         moving: Moving,
+        listed: &[LeaseId],
         offered: &mut Vec<(LeaseId, bool)>,
     ) -> Result<Vec<Resumed>> {
         let is_fixed = moving == Moving::Never || matches!(self.wanted, Wanted::Named([_]));
@@ -109,7 +110,7 @@ impl Request<'_> {
             let error = match moving {
                 Moving::Allowed => {
                     failed.push(host.clone());
-                    match self.relocate(placement, group, &failed, cause).await {
+                    match self.relocate(placement, group, listed, &failed, cause).await {
                         Ok(assignments) => {
                             calls.extend(by_host(assignments).into_iter().map(start));
                             continue;
@@ -121,11 +122,7 @@ impl Request<'_> {
                     self.end_those_lost(&group).await.err().unwrap_or(cause)
                 }
                 Moving::Never if !cause.is_retryable() => cause,
-                Moving::Never | Moving::NotYet => {
-                    let sessions = placement.sessions();
-                    Error::unavailable(format!("{} could not mount: {cause}", host.name))
-                        .with_hint(format!("if it is dead, take over {sessions} with a new key"))
-                }
+                Moving::Never | Moving::NotYet => stuck_on(host, placement, &cause),
             };
             first_error.get_or_insert(error);
         }
@@ -155,10 +152,12 @@ impl Request<'_> {
     }
 
     /// Takes the leases from a host that failed. Either all get another host, or all are ended.
+    /// One that may have been `listed` ends as any lease in use does, and so not before it has lapsed.
     async fn relocate(
         &self,
         placement: &mut Placement,
         mut group: Vec<Assignment>,
+        listed: &[LeaseId],
         failed: &[HostRun],
         cause: Error,
     ) -> Result<Vec<Assignment>> {
@@ -192,8 +191,17 @@ impl Request<'_> {
                 lost = Some(leases::fenced(assignment.grant.lease));
                 continue;
             };
-            self.leader.holders.forget(session.lease());
-            leases::withdraw(&mut txn, &mut session).await?;
+            if listed.contains(&session.lease()) {
+                match self.leader.vacate(&mut txn, &mut session).await {
+                    Err(it) if it.kind == ErrorKind::Held => {
+                        return Err(stuck_on(host, placement, &cause));
+                    }
+                    vacated => vacated?,
+                }
+            } else {
+                self.leader.holders.forget(session.lease());
+                leases::withdraw(&mut txn, &mut session).await?;
+            }
             if let Some(hosts) = &hosts {
                 let moved = self.reassign(&mut txn, &mut session, hosts[number].clone()).await?;
                 assignments.push(Assignment { tries: assignment.tries + 1, ..moved });
@@ -243,4 +251,9 @@ impl Request<'_> {
         let (node, to) = (self.leader.node.clone(), to.clone());
         tokio::spawn(async move { drop(timeout(HINT_TIMEOUT, node.call_host(&to, &hint)).await) });
     }
+}
+
+fn stuck_on(host: &HostRun, placement: &Placement, cause: &Error) -> Error {
+    Error::unavailable(format!("{} could not mount: {cause}", host.name))
+        .with_hint(format!("if it is dead, take over {} with a new key", placement.sessions()))
 }
