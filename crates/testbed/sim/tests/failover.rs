@@ -89,6 +89,11 @@ impl Rig {
         self.terms().values().filter(|(_, leader)| leader == name).count()
     }
 
+    fn members_known_to(&self, name: &str) -> Vec<String> {
+        let server = self.fleet.servers().into_iter().find(|it| it.name() == name).unwrap();
+        server.cluster_state().servers.into_iter().map(|it| it.name).collect()
+    }
+
     fn cut(&self, others: impl IntoIterator<Item = String>, outward: bool, inward: bool) {
         let cuts = &mut self.fleet.world.net_weather.lock().cuts;
         for other in others.into_iter().filter(|other| other != VICTIM) {
@@ -381,4 +386,23 @@ fn a_refusal_is_recorded_if_a_server_sent_the_call_to_two_leaders() {
         assert_eq!(first.kind, ErrorKind::NotFound);
         assert_eq!(refusal(2, "second").await, first);
     });
+}
+
+/// Its peers have never heard it as a member, so they give it the time that a new run gets.
+#[test]
+fn a_server_that_is_cut_off_as_it_joins_drops_nobody() {
+    for seed in 0..20 {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 3).await;
+            rig.cut(rig.fleet.server_names(), true, true);
+            sleep(10 * SECOND).await;
+            rig.mend();
+            while rig.members_known_to(VICTIM).len() < 3 {
+                sleep(SECOND / 1000).await;
+            }
+            rig.cut(rig.fleet.server_names(), true, true);
+            sleep(10 * SECOND).await;
+            assert_eq!(rig.members_known_to(VICTIM), ["server-1", "server-2"], "seed {seed}");
+        });
+    }
 }

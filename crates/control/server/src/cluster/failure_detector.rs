@@ -20,6 +20,8 @@ const WORRYING: u32 = 3;
 const FAILED: u32 = 6;
 /// A server that reaches nobody is probably the one cut off, so it lets the others act first.
 const FAILED_IF_ALONE: u32 = 12;
+/// The others may never have heard a new member, and then take that long themselves.
+const NEW_MEMBER: u32 = FAILED_IF_ALONE + FAILED;
 /// Of two servers that have lost each other, one that has lost a host too waits this much longer.
 const HANDICAP: u32 = 2;
 /// Time for a live member to read a doubt and clear it.
@@ -74,11 +76,14 @@ impl PeerState {
     }
 }
 
+#[derive(Default)]
 struct Peer {
     run: u64,
     link: PeerState,
     /// Pings in a row that failed outright, as they do when nothing listens.
     refusals: u32,
+    /// The last of them found that nothing listens, which is no sign that this server is cut off.
+    is_vacant: bool,
     report: Option<Report>,
 }
 
@@ -112,8 +117,8 @@ pub struct FailureDetector {
     /// How many hosts this server hears, if another shows through the store that it is not heard.
     pub hosts_served: Option<u32>,
     was_member: bool,
-    /// As of the last tick.
-    is_in_roster: bool,
+    /// Ticks in a row for which this server has been in the roster.
+    member_for: u32,
     pub is_leaving: bool,
 }
 
@@ -135,7 +140,7 @@ impl FailureDetector {
             hosts_reached: 0,
             hosts_served: None,
             was_member,
-            is_in_roster: false,
+            member_for: 0,
             is_leaving,
         }
     }
@@ -143,12 +148,14 @@ impl FailureDetector {
     pub fn heard_peer(&mut self, name: &str, report: Report) {
         if let Some(peer) = self.peers.get_mut(name).filter(|peer| peer.run == report.run) {
             peer.link.heard();
-            (peer.report, peer.refusals) = (Some(report), 0);
+            (peer.report, peer.refusals, peer.is_vacant) = (Some(report), 0, false);
         }
     }
 
-    pub fn refused_by(&mut self, name: &str) {
-        self.peers.get_mut(name).into_iter().for_each(|peer| peer.refusals += 1);
+    pub fn refused_by(&mut self, name: &str, is_vacant: bool) {
+        if let Some(peer) = self.peers.get_mut(name) {
+            (peer.refusals, peer.is_vacant) = (peer.refusals + 1, is_vacant);
+        }
     }
 
     pub fn heard_store(&mut self, has_probed: bool) {
@@ -221,8 +228,7 @@ impl FailureDetector {
         self.peers
             .retain(|name, peer| roster.members.get(name).is_some_and(|now| now.run == peer.run));
         for (name, member) in roster.members.iter().filter(|(_, member)| **member != self.me) {
-            let new =
-                Peer { run: member.run, link: PeerState::default(), refusals: 0, report: None };
+            let new = Peer { run: member.run, ..Peer::default() };
             self.peers.entry(name.clone()).or_insert(new).link.tick();
         }
         self.store.tick();
@@ -234,9 +240,12 @@ impl FailureDetector {
         self.doubted =
             (roster.revision, if has_stood { self.doubted.1.saturating_add(1) } else { 0 });
         let is_member = self.is_member(roster);
-        if std::mem::replace(&mut self.is_in_roster, is_member) && !is_member && !self.is_leaving {
+        if self.member_for > 0 && !is_member && !self.is_leaving {
             tracing::warn!("this server was dropped from the cluster");
+            // Its probation starts now. If it was frozen, it has counted no silence at all.
+            self.peers.values_mut().for_each(|peer| peer.link.sound = peer.link.sound.min(1));
         }
+        self.member_for = if is_member { self.member_for.saturating_add(1) } else { 0 };
         self.was_member |= is_member;
         let is_shut_out = roster.members.len() == 1 && self.is_cut_off_outsider(roster);
         self.shut_out_for = if is_shut_out { self.shut_out_for.saturating_add(1) } else { 0 };
@@ -268,6 +277,7 @@ impl FailureDetector {
         let is_failed = |peer: &Peer| {
             let is_unfit = peer.report.as_ref().is_some_and(|said| said.is_unfit);
             let limit = match (is_trusted, peer.refusals >= WORRYING) {
+                (false, _) if self.member_for <= NEW_MEMBER && !peer.is_vacant => u32::MAX,
                 (false, _) => FAILED_IF_ALONE,
                 // Before its first answer, a new run must accept every host and prove its store.
                 (true, false) if peer.report.is_none() => FAILED_IF_ALONE,
@@ -333,5 +343,49 @@ impl FailureDetector {
     fn is_in_touch(&self) -> bool {
         let links = self.peers.values().map(|peer| &peer.link);
         links.chain(self.hosts.values()).any(|link| link.sound > 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn tick_and_hear_all(detector: &mut FailureDetector, roster: &Roster) {
+        detector.tick(roster);
+        detector.heard_store(true);
+        for (name, member) in &roster.members {
+            let report = Report {
+                run: member.run,
+                revision: roster.revision,
+                leads: Vec::new(),
+                is_unfit: false,
+                damaged: BTreeMap::new(),
+                holds_renewals: false,
+                doubts_log: false,
+            };
+            detector.heard_peer(name, report);
+        }
+    }
+
+    /// A frozen server counts no ticks. The simulation cannot show that, since its timers go on.
+    #[test]
+    fn a_server_that_was_dropped_while_frozen_joins_only_on_new_answers() {
+        let member = |name: &str| Member { address: Address(name.into()), run: 7 };
+        let mut roster = Roster::new(1).unwrap();
+        roster.members.extend(["a", "b", "c"].map(|name| (name.to_owned(), member(name))));
+        let mut detector = FailureDetector::new("c".into(), member("c"));
+        (0..100).for_each(|_| tick_and_hear_all(&mut detector, &roster));
+
+        roster.members.remove("c");
+        roster.revision += 1;
+        // The answers to its last pings have been waiting for it to wake.
+        tick_and_hear_all(&mut detector, &roster);
+        for tick in 0..100 {
+            assert_ne!(detector.judge(&roster), Some(Verdict::Join), "tick {tick}");
+            detector.tick(&roster);
+            detector.heard_store(true);
+        }
+        (0..PROBATION).for_each(|_| tick_and_hear_all(&mut detector, &roster));
+        assert_eq!(detector.judge(&roster), Some(Verdict::Join));
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::retry::retry;
-use forklog_core::{Error, ErrorKind, Result, Service, ShardId, membership_thread};
+use forklog_core::{Error, ErrorCode, ErrorKind, Result, Service, ShardId, membership_thread};
 use forklog_protocol::node::HostStatus;
 use forklog_protocol::{Address, call};
 use futures::future::{join, join_all, ready};
@@ -146,7 +146,9 @@ async fn ping_members(node: Arc<Node>) {
             cluster.detector.lock().heard_peer(name, report);
             cluster.catch_up(revision).await;
         }
-        Ok(Err(_)) => cluster.detector.lock().refused_by(name),
+        Ok(Err(error)) => {
+            cluster.detector.lock().refused_by(name, error.is(ErrorCode::NotListening));
+        }
         Err(_) => {}
     };
     let mut pings = Vec::new();
