@@ -100,7 +100,7 @@ impl Http {
         let body = pieces.try_flatten().inspect_ok(move |piece| {
             progress.note();
             // The last piece is thus left out, so the store's answer shows as progress too.
-            sent.fetch_max(offset, Relaxed);
+            sent.bytes.fetch_max(offset, Relaxed);
             offset += piece.len() as u64;
         });
         let request = self.client.request(head.method, head.uri.to_string()).headers(head.headers);

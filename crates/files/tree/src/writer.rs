@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use forklog_core::flow::Progress;
+use forklog_core::flow::{Progress, Sent};
 use forklog_core::limits::PACK_BYTES_MAX;
 use forklog_core::{ChunkHash, ChunkRef, Error, PackId, Result, UploadId, compute};
 use futures::future::{BoxFuture, Shared, select_all, try_join_all};
@@ -65,8 +64,7 @@ struct State {
 
 struct Sealed {
     bytes: PackBytes,
-    /// How much of it has been sent, in its best try.
-    sent: Arc<AtomicU64>,
+    sent: Arc<Sent>,
     /// `None` until it starts, and after it fails.
     attempt: Option<Attempt>,
 }
@@ -134,7 +132,7 @@ impl PackWriter {
         let state = self.unstored.0.lock();
         state.stored_bytes
             + state.reused_bytes
-            + state.sealed.values().map(|it| it.sent.load(Relaxed)).sum::<u64>()
+            + state.sealed.values().map(|it| it.sent.bytes.load(Relaxed)).sum::<u64>()
     }
 
     pub fn chunks(&self) -> &Chunks {
@@ -242,6 +240,16 @@ impl PackWriter {
         try_join_all(attempts).await.map(drop)
     }
 
+    /// Returns once each pack that has so far failed to be stored is durable.
+    pub async fn flush_failed(&self) -> Result<()> {
+        let attempts = {
+            let state = &mut *self.unstored.0.lock();
+            let all = self.attempts(state).into_iter().zip(state.sealed.values());
+            Vec::from_iter(all.filter(|it| it.1.sent.has_failed.load(Relaxed)).map(|it| it.0))
+        };
+        try_join_all(attempts).await.map(drop)
+    }
+
     pub(crate) async fn append(&self, encoded: &Encoded) -> Result<ChunkRef> {
         let unstored_max =
             if self.is_bulk { UNSTORED_PACKS_MAX_IN_BULK } else { UNSTORED_PACKS_MAX };
@@ -269,7 +277,7 @@ impl PackWriter {
         if !state.open.is_empty() {
             let pack = mem::take(&mut state.open);
             let bytes: PackBytes = Arc::new(LazyLock::new(Box::new(|| pack.finish())));
-            let sent = Arc::<AtomicU64>::default();
+            let sent = Arc::<Sent>::default();
             let attempt = Some(self.start(state.open_id, bytes.clone(), sent.clone()));
             state.sealed.insert(state.open_id, Sealed { bytes, sent, attempt });
             state.open_id.index += 1;
@@ -284,10 +292,12 @@ impl PackWriter {
         state.sealed.iter_mut().map(running).collect()
     }
 
-    fn start(&self, pack: PackId, bytes: PackBytes, sent: Arc<AtomicU64>) -> Attempt {
+    fn start(&self, pack: PackId, bytes: PackBytes, sent: Arc<Sent>) -> Attempt {
         let (packs, unstored) = (self.chunks.packs().clone(), self.unstored.clone());
         let task = tokio::spawn(async move {
-            let outcome = Progress::count_sent(sent, packs.write(pack, Bytes::clone(&bytes))).await;
+            let write = packs.write(pack, Bytes::clone(&bytes));
+            let outcome = Progress::count_sent(sent.clone(), write).await;
+            sent.has_failed.fetch_or(outcome.is_err(), Relaxed);
             let State { sealed, stored_bytes, .. } = &mut *unstored.0.lock();
             match outcome {
                 Ok(()) => {

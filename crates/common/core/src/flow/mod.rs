@@ -28,6 +28,6 @@ pub use budget::{Backoff, Budget};
 pub use limiter::{Limiter, Permit, Transfer};
 pub use pace::Pace;
 pub use priority::{Demand, Interest, Priority};
-pub use progress::Progress;
+pub use progress::{Progress, Sent};
 pub use stats::{FlowStats, Link};
 pub use turnstile::Turnstile;

@@ -5,7 +5,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,7 +13,15 @@ use tokio::time::{Instant, timeout_at};
 
 tokio::task_local! {
     static WATCHER: Progress;
-    static SENT: Arc<AtomicU64>;
+    static SENT: Arc<Sent>;
+}
+
+/// What has become of the tries of one upload.
+#[derive(Default)]
+pub struct Sent {
+    /// The furthest that any has got.
+    pub bytes: AtomicU64,
+    pub has_failed: AtomicBool,
 }
 
 #[derive(Clone, Default)]
@@ -42,16 +50,13 @@ impl Progress {
         WATCHER.try_get().unwrap_or_default()
     }
 
-    /// Runs `upload`, which raises `sent` to the furthest that any try of it has got.
-    pub fn count_sent<F: Future>(
-        sent: Arc<AtomicU64>,
-        upload: F,
-    ) -> impl Future<Output = F::Output> {
+    /// Runs `upload`, which keeps `sent` up to date.
+    pub fn count_sent<F: Future>(sent: Arc<Sent>, upload: F) -> impl Future<Output = F::Output> {
         SENT.scope(sent, upload)
     }
 
-    /// The count that this task's upload should raise.
-    pub fn sent() -> Arc<AtomicU64> {
+    /// The record that this task's upload should keep.
+    pub fn sent() -> Arc<Sent> {
         SENT.try_get().unwrap_or_default()
     }
 

@@ -7,6 +7,7 @@ mod thin;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -16,7 +17,7 @@ use parking_lot::Mutex;
 
 use self::thin::ThinPack;
 pub use self::thin::thin_key;
-use crate::flow::{Interest, Limiter, Link, Priority, Transfer};
+use crate::flow::{Interest, Limiter, Link, Priority, Progress, Transfer};
 use crate::limits::PACK_BYTES_MAX;
 use crate::{
     ChunkRef, Condition, Error, ErrorKind, Freshness, Object, Outages, PackId, Packs, PutOutcome,
@@ -250,6 +251,7 @@ impl StorePacks {
                 }
             }
         };
+        let put = || put().inspect_err(|_| Progress::sent().has_failed.store(true, Relaxed));
         let interest = &Interest::new(Priority::Waited, pack.upload);
         self.writes.run(Transfer { bytes: len, interest }, |()| len, put).await
     }

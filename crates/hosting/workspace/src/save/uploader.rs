@@ -104,6 +104,8 @@ impl Uploader {
         queue.is_awaited = true;
         let uploader = self.clone();
         self.shared.spawn(async move {
+            // No save can end before those, so a caller would mistake more uploads for progress.
+            persist(|| uploader.writer.flush_failed()).await?;
             let _chunking = uploader.chunking.lock().await;
             let count = {
                 let queue = &mut *uploader.queue.lock();
