@@ -16,4 +16,4 @@
 
 **Tests.** `test_later_writes_fail_no_sync` in `scenarios/outcomes/test_slow_stores.py`, `crates/client/tests/patience.rs` and `python/tests/test_progress.py`.
 
-**Cost.** A store that refuses just one pack looks like a link on which it is overtaken, and the backlog grows meanwhile. Beside a writer of up to 8 MB/s, a `sync` with a timeout of 4 s then took almost 3 minutes to give up.
+**Cost.** A store that refused just one pack then [kept a caller waiting for minutes](busy-writer-holds-sync-of-refused-pack.md).

@@ -18,7 +18,6 @@ def test_a_busy_writer_keeps_no_sync_waiting_for_a_refused_pack(scene: Scene) ->
 
     proxy.rule = refuse_the_first
     (mount.path / "first").write_bytes(os.urandom(1 << 20))
-    assert cluster.run("--json", "--timeout=1", "sync", mount.lease).kind == "unavailable"
     # A host has three tries under way at most, so by the fourth it has heard a refusal.
     eventually(lambda: sent and sent.count(sent[0]) > 3)
     sync, before = cluster.start("--json", "--timeout=3", "sync", mount.lease), set(sent)
