@@ -7,6 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use forklog_core::{BaseId, ChunkRef, Error, ErrorKind, Result, Snapshot, UploadId};
 use forklog_disk::{Catalog, Digest, GitOwner, ImportOptions, PathFilter, Progress, Selection};
+use forklog_protocol::Archive;
 use forklog_protocol::api::{BeginImport, FinishImport, ImportBegun, TouchImport};
 use forklog_protocol::api::{
     DIGESTS_MAX, FinishLocalImport, ImportedFiles, IndexImport, ShareImport,
@@ -95,16 +96,17 @@ impl Client {
 
         // The key may have made the base earlier, or in a race with this call.
         let first = self.call(&ImportedFiles { base, key: begin.key }).await?;
+        let is_first = |files: &_| first.is_none_or(|first| Archive::are_same(&first, files));
         let is_same = match (first, read.get().and_then(|files| files.get()), kind) {
-            (_, Some(files), _) => first.is_none_or(|first| first == *files),
+            (_, Some(files), _) => is_first(files),
             // A script may remove what it has imported, and then be run again.
             _ if path.try_exists().is_ok_and(|exists| !exists) => true,
             (None, ..) => self.has_files_of(base, at, build).await?,
-            (Some(first), _, Source::Directory) => {
-                forklog_disk::digests_of_directory(&path).await?.contains(&first)
+            (.., Source::Directory) => {
+                forklog_disk::digests_of_directory(&path).await?.iter().any(is_first)
             }
-            (Some(first), _, Source::Image(selection)) => {
-                forklog_disk::digests_of_image(&path, selection).await?.contains(&first)
+            (.., Source::Image(selection)) => {
+                forklog_disk::digests_of_image(&path, selection).await?.iter().any(is_first)
             }
         };
         if !is_same {

@@ -24,6 +24,14 @@ pub enum Archive {
     Read([u8; 32]),
 }
 
+impl Archive {
+    /// Whether two digests of imports stand for the same files. Either half shows that, since an
+    /// archive's halves are made by two rules, and earlier releases knew only the first.
+    pub fn are_same(one: &[u8; 32], other: &[u8; 32]) -> bool {
+        one[..16] == other[..16] || one[16..] == other[16..]
+    }
+}
+
 impl Author {
     /// `token` gives the digest of the caller's token.
     pub fn of(caller: Caller, token: impl FnOnce() -> [u8; 16]) -> Self {

@@ -52,7 +52,7 @@ pub async fn check_repeat(from: &impl Reader, base: BaseId, author: Author) -> R
     match (first.archive, author.archive) {
         // The server that has the archive asks again once it has read it.
         (Some(_), Archive::Unread) => Ok(()),
-        (Some(first), Archive::Read(now)) if first == now => Ok(()),
+        (Some(first), Archive::Read(now)) if Archive::are_same(&first, &now) => Ok(()),
         (Some(_), Archive::Read(_)) => Err(other_files()),
         _ if first.token.is_none() || first.token == author.token => Ok(()),
         _ => Err(Error { message: "another token has used this key".into(), ..other_files() }),

@@ -14,24 +14,26 @@ use forklog_core::{Result, Timestamp, compute};
 use forklog_tree::{Ino, Inode};
 use futures::TryStreamExt;
 
-use self::blocks::{Block, Blocks};
+pub(crate) use self::blocks::{Block, Blocks};
 use crate::draft::Draft;
 use crate::import::{Part, draft_of};
 use crate::root::Root;
 use crate::scan::{Found, scan};
 use crate::{Digest, Xattrs, batches, in_parallel};
 
+const BLOCK_BYTES: u64 = 64 << 10;
+
 pub(super) struct DirectoryDigest {
     names: Hasher,
     /// They stand apart, since it depends on a file's holes whether the scan reads them or a part does.
     xattrs: BTreeMap<Ino, Digest>,
-    data: Blocks,
+    data: Blocks<BLOCK_BYTES>,
 }
 
 pub(super) struct PartDigest {
     ino: Ino,
     xattrs: Option<Digest>,
-    blocks: Vec<Block>,
+    blocks: Vec<Block<BLOCK_BYTES>>,
 }
 
 impl DirectoryDigest {

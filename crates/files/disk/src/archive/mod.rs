@@ -3,6 +3,7 @@
 //! The `tar` crate handles header blocks. It does not handle the extensions here, because it cuts
 //! a pax value at a line break and reads an extension of any size into memory.
 
+mod digest;
 mod export;
 mod headers;
 mod layers;
@@ -14,10 +15,11 @@ mod unpacked;
 use forklog_core::{ChunkRef, Error, Reservation, Result};
 use tokio::io::AsyncRead;
 
+pub(crate) use self::digest::FilesDigest;
 pub use self::export::{ArchiveOptions, ArchivePlan};
 pub use self::listing::{Body, Listed};
 pub(crate) use self::listing::{EXTENT_COST_BYTES, Lister};
-pub(crate) use self::read::{FilesDigest, Reader, unreadable};
+pub(crate) use self::read::{Reader, unreadable};
 pub(crate) use self::unpacked::Unpacked;
 use super::image::decompressed;
 use super::sharing::{Digest, Shared};

@@ -11,8 +11,8 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio_util::io::InspectReader;
 
 use super::pax::{self, parse};
-use super::{BLOCK_BYTES, malformed, padding};
-use crate::{Digest, cleaned, components};
+use super::{BLOCK_BYTES, FilesDigest, malformed, padding};
+use crate::{cleaned, components};
 
 /// For all the extensions of one member.
 const EXTENSION_BYTES_MAX: u64 = 1 << 20;
@@ -58,28 +58,6 @@ pub(crate) struct Reader<'a, R> {
     files: Option<&'a mut FilesDigest>,
 }
 
-/// Stands for the files of an archive. It leaves out their times and the form of their headers,
-/// which differ between two archives of one directory.
-#[derive(Default)]
-pub(crate) struct FilesDigest(Box<blake3::Hasher>);
-
-impl FilesDigest {
-    pub fn finish(&self) -> Digest {
-        self.0.finalize().into()
-    }
-
-    fn add(&mut self, member: &Member) {
-        let Member { path, kind, mode, uid, gid, rdev, link, size, data, records, .. } = member;
-        let is_acl = |key: &[u8]| pax::ACL_KEYS.iter().any(|(it, _)| it.as_bytes() == key);
-        let xattrs =
-            records.iter().filter(|(key, _)| pax::xattr_name(key).is_some() || is_acl(key));
-        let xattrs = Vec::from_iter(xattrs.map(|(key, value)| (&key[..], &value[..])));
-        let fields =
-            (&path[..], kind.as_byte(), mode, uid, gid, rdev, &link[..], size, data, xattrs);
-        self.0.update(&postcard::to_stdvec(&fields).expect("they have known lengths"));
-    }
-}
-
 /// The runs of a sparse file, as offsets and lengths in turn.
 type SparseMap = Vec<u64>;
 
@@ -102,7 +80,7 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
         self.position = self.position.saturating_add(len);
         let files = &mut self.files;
         InspectReader::new((&mut self.input).take(len), move |bytes| {
-            files.iter_mut().for_each(|files| _ = files.0.update(bytes));
+            files.iter_mut().for_each(|files| files.add_data(bytes));
         })
     }
 

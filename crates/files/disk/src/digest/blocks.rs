@@ -8,10 +8,8 @@ use forklog_tree::Ino;
 
 use crate::Digest;
 
-const BLOCK_BYTES: u64 = 64 << 10;
-
 /// What a stretch of a file has of one block.
-pub struct Block {
+pub struct Block<const BYTES: u64> {
     offset: u64,
     contents: Contents,
 }
@@ -23,21 +21,21 @@ enum Contents {
 }
 
 #[derive(Default)]
-pub struct Blocks {
+pub struct Blocks<const BYTES: u64> {
     hasher: Hasher,
     /// The file, the number and the bytes so far of a block that comes in pieces.
     open: Option<((Ino, u64), Vec<u8>)>,
 }
 
-impl Block {
+impl<const BYTES: u64> Block<BYTES> {
     /// `data` lies at `offset` in a file of that `size`.
     pub fn all_of(mut data: &[u8], mut offset: u64, size: u64) -> Vec<Self> {
         let mut blocks = Vec::new();
         while !data.is_empty() {
-            let room = BLOCK_BYTES - offset % BLOCK_BYTES;
+            let room = BYTES - offset % BYTES;
             let (bytes, rest) = data.split_at(data.len().min(room as usize));
             let end = offset + bytes.len() as u64;
-            let contents = match room == BLOCK_BYTES && end == size.min(offset + room) {
+            let contents = match room == BYTES && end == size.min(offset + room) {
                 true => Contents::Whole(digest_of(bytes)),
                 false => Contents::Partial(bytes.to_vec()),
             };
@@ -48,10 +46,10 @@ impl Block {
     }
 }
 
-impl Blocks {
+impl<const BYTES: u64> Blocks<BYTES> {
     /// They must come in order.
-    pub fn add(&mut self, ino: Ino, Block { offset, contents }: Block) {
-        let place = (ino, offset / BLOCK_BYTES);
+    pub fn add(&mut self, ino: Ino, Block { offset, contents }: Block<BYTES>) {
+        let place = (ino, offset / BYTES);
         if self.open.as_ref().is_some_and(|(open, _)| *open != place) {
             self.close();
         }
@@ -59,7 +57,7 @@ impl Blocks {
             Contents::Whole(digest) => self.add_whole(place, digest),
             Contents::Partial(piece) => {
                 let (_, bytes) = self.open.get_or_insert((place, Vec::new()));
-                bytes.resize((offset % BLOCK_BYTES) as usize, 0);
+                bytes.resize((offset % BYTES) as usize, 0);
                 bytes.extend(piece);
             }
         }

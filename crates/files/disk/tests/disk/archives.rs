@@ -248,3 +248,12 @@ async fn xattrs_that_linux_cannot_hold_are_neither_stored_nor_exported() {
         "# file: file\nuser.kept\n\n"
     );
 }
+
+#[tokio::test]
+async fn an_archives_digest_starts_as_in_0_6() {
+    let archive = crate::layouts::layer(&[crate::layouts::file("a", "hi")]);
+    let digest = digest_archive(&archive[..], &Reservation::unlimited()).await.unwrap();
+    // These are the path, type, mode, ids, device, link, size, runs and xattrs, and then the data.
+    let old = blake3::hash(b"\x01a0\xa4\x03\0\0\0\0\x02\x01\0\x02\0hi");
+    assert_eq!(digest[..16], old.as_bytes()[..16]);
+}
