@@ -10,6 +10,6 @@
 
 **Test.** `test_imports_from_a_committed_base_let_earlier_ones_go` in `scenarios/stores/test_committed_bases.py`. `crates/control/gc/tests/model/series.rs` stops the last import's pass at every point, deletes and collects all the rest, and then finishes or drops the pass.
 
-**Cost.** A series keeps the whole of each committed base behind it while it has any session's data.
+**A new commit for each import.** The independent test of the fix tried that. Each import inherited the pins of all the earlier commits, and a base of 4 MiB kept 14.6 after six rounds. The pass now walks those committed bases, newest first, and pins only those whose trees have bytes that it still needs from other shards. If any byte is left over, as when a tree is damaged, it pins them all. Going by the session's family alone would be wrong, since a commit can hold data that its session merged from another. `test_imports_from_ever_new_commits_let_earlier_ones_go` shows it, and the model now has two needed commits and two that must go.
 
-**Still open.** The independent test of the fix made a new commit for each import. Each import then inherits the pins of all the earlier commits, and a base of 4 MiB kept 14.6 after six rounds. No fix was tried. `test_imports_from_ever_new_commits_let_earlier_ones_go` is expected to fail.
+**Cost.** A series keeps the whole of each committed base that it takes a session's data from. A pass over a base with several behind it reads their trees.

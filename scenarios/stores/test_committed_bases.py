@@ -4,7 +4,7 @@ import os
 from pathlib import Path
 
 from buckets import Bucket
-from harness import TRIGGER, Scene, known_issue, promise
+from harness import TRIGGER, Scene, promise
 from stores.test_check_lists import packs_of, written
 
 
@@ -78,11 +78,6 @@ def test_gc_passes_over_a_damaged_commit_that_is_deleted(scene: Scene) -> None:
     assert cluster.call("gc")["bytes_stored"] == 0
 
 
-@known_issue(
-    harm="other",
-    text="A series of imports, each `--from` a new committed base, keeps the data of all the"
-    " earlier commits.",
-)
 def test_imports_from_ever_new_commits_let_earlier_ones_go(scene: Scene) -> None:
     cluster, earlier = scene.up(shards=4 if TRIGGER else 1), []
     root = cluster.base()

@@ -133,6 +133,17 @@ impl Marks {
         self.packs.range(packs).map(|(pack, live)| (pack.index, live.bytes())).collect()
     }
 
+    /// The parts of `run` that are not marked.
+    pub(crate) fn lacking(&self, run: &Run) -> Vec<Run> {
+        let marked = self.packs.get(&run.pack).map_or(&[][..], |live| &live.ranges);
+        let marked = &marked[marked.partition_point(|it| it.end <= run.range.start)..];
+        let marked = marked.iter().take_while(|it| it.start < run.range.end);
+        let starts = [run.range.start].into_iter().chain(marked.clone().map(|it| it.end));
+        let gaps = starts.zip(marked.map(|it| it.start).chain([run.range.end]));
+        let gaps = gaps.map(|(start, end)| start..end).filter(|it| !it.is_empty());
+        gaps.map(|range| Run { pack: run.pack, range }).collect()
+    }
+
     pub fn none(uploads: RangeInclusive<UploadId>) -> Self {
         Self { uploads, packs: BTreeMap::new(), ranges: 0 }
     }
@@ -192,6 +203,31 @@ impl Live {
         if self.ranges.get(first) != Some(&joined) {
             self.ranges.splice(touched, [joined]);
             self.chunks += 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use forklog_core::ShardId;
+
+    use super::*;
+
+    #[test]
+    fn what_is_lacking_is_exactly_what_is_not_marked() {
+        let family = FamilyId { shard: ShardId(0), number: 1 };
+        let pack = PackId { upload: UploadId { family, number: 1 }, index: 0 };
+        for bits in 0..1_u32 << 7 {
+            let (is_marked, mut marks) =
+                (|at: &u32| bits >> at & 1 == 1, Marks::none(uploads_from(family, 0)));
+            for at in (0..7).filter(is_marked) {
+                marks.packs.entry(pack).or_default().add(at..at + 1);
+            }
+            for range in (0..7).flat_map(|start| (start + 1..8).map(move |end| start..end)) {
+                let lacking = marks.lacking(&Run { pack, range: range.clone() });
+                let lacking = lacking.into_iter().flat_map(|it| it.range);
+                assert!(lacking.eq(range.filter(|at| !is_marked(at))));
+            }
         }
     }
 }

@@ -4,12 +4,12 @@
 //! so, a nightly import would keep every night's files for as long as the newest base lasts.
 //!
 //! Data in another shard is a session's, and is kept only by a base that was committed from it. No pin
-//! is narrowed across shards, so a base that has such data pins the whole of each committed one instead.
+//! is narrowed across shards, so a base that has such data pins the whole of committed ones that have it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_core::limits::PACK_BYTES_MAX;
-use forklog_core::{Error, FamilyId, Reservation, Result, ShardId, UploadId};
+use forklog_core::{Error, ErrorKind, FamilyId, Reservation, Result, ShardId, UploadId};
 use forklog_ledger::pins::{self, Pin, Run, Use};
 use forklog_ledger::{Reader, Writer, begin};
 use forklog_log::View;
@@ -31,14 +31,17 @@ impl Collector {
         if wide.is_empty() {
             return Ok(());
         }
-        let family = |shard, number| FamilyId { shard: ShardId(shard), number };
-        let (first, last) = (family(0, 0), family(u16::MAX, u64::MAX));
-        let all = *uploads_from(first, 0).start()..=*uploads_from(last, 0).end();
-        let mut marker = Marker::new(&self.chunks, job, all.clone(), all, usize::MAX);
+        let mut marker = self.marker_of_all(job);
         marker.add_root(base.root).await?;
-        let mut shared = runs_by_family(marker.finish(&[]).await?, base.id.0);
-        if shared.keys().any(|owner| owner.shard != self.shard.id()) {
+        let marks = marker.finish(&[]).await?;
+        let far = marks.packs.iter().filter(|it| it.0.upload.family.shard != self.shard.id());
+        let far = Vec::from_iter(far.flat_map(|(&pack, live)| {
+            live.ranges.iter().map(move |range| Run { pack, range: range.clone() })
+        }));
+        let mut shared = runs_by_family(marks, base.id.0);
+        if !far.is_empty() {
             let committed = committed_bases(&view, wide.clone()).await?;
+            let committed = self.enough_for(far, committed, job).await?;
             wide.retain(|owner, _| !committed.contains_key(owner));
             if wide.is_empty() || committed.is_empty() {
                 return Ok(());
@@ -62,6 +65,44 @@ impl Collector {
             txn.commit().await?;
         }
         Ok(())
+    }
+
+    fn marker_of_all<'a>(&'a self, job: &'a Reservation) -> Marker<'a> {
+        let family = |shard, number| FamilyId { shard: ShardId(shard), number };
+        let (first, last) = (family(0, 0), family(u16::MAX, u64::MAX));
+        let all = *uploads_from(first, 0).start()..=*uploads_from(last, 0).end();
+        Marker::new(&self.chunks, job, all.clone(), all, usize::MAX)
+    }
+
+    /// The newest of these bases whose trees together have every byte of `missing`. Unless that is
+    /// shown of some, it is all of them.
+    async fn enough_for(
+        &self,
+        mut missing: Vec<Run>,
+        bases: BTreeMap<FamilyId, Pin>,
+        job: &Reservation,
+    ) -> Result<BTreeMap<FamilyId, Pin>> {
+        let mut chosen = BTreeMap::new();
+        for (owner, pin) in bases.iter().rev().filter(|_| bases.len() > 1) {
+            let mut marker = self.marker_of_all(job);
+            let rest = async {
+                for hold in &pin.holds {
+                    marker.add_root(hold.snapshot_ref.root).await?;
+                }
+                let marks = marker.finish(&[]).await?;
+                Ok::<_, Error>(Vec::from_iter(missing.iter().flat_map(|run| marks.lacking(run))))
+            };
+            match rest.await {
+                Ok(rest) if rest != missing => missing = rest,
+                Err(error) if error.kind != ErrorKind::Corrupt => return Err(error),
+                _ => continue,
+            }
+            chosen.insert(*owner, pin.clone());
+            if missing.is_empty() {
+                return Ok(chosen);
+            }
+        }
+        Ok(bases)
     }
 
     /// Only a pin that is still wide shows that all of its base is still there.

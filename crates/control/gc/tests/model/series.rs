@@ -26,6 +26,8 @@ use crate::world::{CACHE_BYTES, NOW, Stopping, chunks};
 
 const NEEDED: FamilyId = FamilyId { shard: ShardId(1), number: 1 };
 const UNNEEDED: FamilyId = FamilyId { shard: ShardId(1), number: 2 };
+const ALSO_NEEDED: FamilyId = FamilyId { shard: ShardId(1), number: 3 };
+const REPLACED: FamilyId = FamilyId { shard: ShardId(1), number: 4 };
 
 struct Series {
     store: Arc<MemoryStore>,
@@ -118,10 +120,13 @@ async fn run(stops: usize, narrows_first: bool, goes_on: bool) -> Result<bool> {
     let series = Series { store: store.clone(), shard };
     let (tools, tool) = series.base(&[], &[], Some(NEEDED)).await?;
     let (other, _) = series.base(&[], &[], Some(UNNEEDED)).await?;
-    let (first, dropped) = series.base(&[&tools], &[tool], None).await?;
-    let (second, kept) = series.base(&[&first], &[tool], None).await?;
+    let (old, old_tool) = series.base(&[], &[], Some(REPLACED)).await?;
+    let (first, dropped) = series.base(&[&tools, &old], &[tool, old_tool], None).await?;
+    let (second, kept) = series.base(&[&first], &[tool, old_tool], None).await?;
+    let (new, new_tool) = series.base(&[], &[], Some(ALSO_NEEDED)).await?;
     let (aside, taken) = series.base(&[&other], &[], None).await?;
-    let (last, _) = series.base(&[&second, &aside], &[tool, kept, taken], None).await?;
+    let (last, _) =
+        series.base(&[&second, &aside, &new], &[tool, new_tool, kept, taken], None).await?;
 
     let mut released = {
         let mut pass = pin!(maybe_done(series.sweep(last.id.0)));
@@ -136,7 +141,10 @@ async fn run(stops: usize, narrows_first: bool, goes_on: bool) -> Result<bool> {
                 series.delete_and_collect(&[], Some(last.id)).await?;
             }
             series
-                .delete_and_collect(&[&tools, &other, &first, &second, &aside], Some(last.id))
+                .delete_and_collect(
+                    &[&tools, &other, &old, &new, &first, &second, &aside],
+                    Some(last.id),
+                )
                 .await
         });
         let released = loop {
@@ -151,7 +159,7 @@ async fn run(stops: usize, narrows_first: bool, goes_on: bool) -> Result<bool> {
         released
     };
     released.extend(series.delete_and_collect(&[], None).await?);
-    assert!(!released.contains(&NEEDED));
+    assert_eq!(released, [UNNEEDED, REPLACED].into());
     let is_pinned = !pins::list(&series.shard, other.id.0, None, 1).await?.is_empty();
     assert!(!(is_pinned && released.contains(&UNNEEDED)), "it has pinned a base that is gone");
     for data in [kept, taken] {
@@ -159,7 +167,7 @@ async fn run(stops: usize, narrows_first: bool, goes_on: bool) -> Result<bool> {
     }
     assert!(store.get(&dropped.pack.key()).await?.is_none());
     released.extend(series.delete_and_collect(&[&last], None).await?);
-    assert_eq!(released, [NEEDED, UNNEEDED].into());
+    assert_eq!(released, [NEEDED, UNNEEDED, ALSO_NEEDED, REPLACED].into());
     series.shard.resign();
     Ok(true)
 }
