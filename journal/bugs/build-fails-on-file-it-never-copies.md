@@ -10,8 +10,10 @@
 
 **Variables and symlinks.** Those at first still had the whole context read. The plan now fills in each variable that the file's own `ARG` or `ENV` sets, since the later instruction wins over the image. Both clients follow the symlinks that a source meets, with the context as the root, and send only the way and its end.
 
-**What is left.** A variable that only the image can supply still has the whole context read. The plan could open an image that the cluster has, but its name may move before the build reads it, and the build would then silently lack what a wildcard should match. An image that has yet to be pulled cannot be opened at all. The cure is for the build to ask for its context after its `FROM`s, which is another protocol. `test_a_source_with_an_images_variable_needs_no_other_file` is the expected failure.
+**An image's variables.** The plan names the images whose variables it lacks. A client reads them with `show-base`, after a pull if need be, and asks again. The name may move before the build reads it, and a wildcard would then silently match nothing. So the build is given the same variables, and is `interrupted` if the image has others.
 
-**Test.** `test_only_what_the_steps_name_is_read` in `scenarios/builds/test_contexts.py`.
+**What is left.** With a platform, the build chooses between two names by what the cluster has, which the plan cannot see. Both clients would have to repeat that choice, and one that chose wrongly would fail every build, so those still read the whole context. `test_a_source_with_a_platforms_variable_needs_no_other_file` is the expected failure.
 
-**Cost.** None.
+**Tests.** `test_only_what_the_steps_name_is_read` in `scenarios/builds/test_contexts.py`, and `scenarios/builds/test_image_variables.py`.
+
+**Cost.** Such a build makes two more calls. Its pull comes before its first step, and shows no note.

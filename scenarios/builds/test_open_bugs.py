@@ -16,13 +16,23 @@ def test_a_step_outlives_its_own_sigterm(cluster: Cluster) -> None:
 
 @known_issue(
     harm="other",
-    text="If a source of `COPY` has a variable that only its image can supply, the whole context is"
-    " read, and a file that changes meanwhile fails the build.",
+    text="Under gVisor, a `RUN` that sends SIGTERM to its own shell, as `kill 0` does, fails with"
+    " 143.",
 )
-def test_a_source_with_an_images_variable_needs_no_other_file(scene: Scene) -> None:
+def test_a_step_outlives_its_own_sigterm_under_gvisor(scene: Scene) -> None:
+    test_a_step_outlives_its_own_sigterm(scene.up("--runtime=runsc"))
+
+
+@known_issue(
+    harm="other",
+    text="If a build gives a platform, and a source of `COPY` has a variable that only its image"
+    " can supply, the whole context is read. A file that changes meanwhile then fails the build.",
+)
+def test_a_source_with_a_platforms_variable_needs_no_other_file(scene: Scene) -> None:
     (cluster, proxy), writes = scene.up_behind_proxy(), []
     build(cluster, context("FROM scratch\nENV A=a"), name="image").ok()
-    directory = context(f"FROM image\nCOPY {'$A' if TRIGGER else 'a'} /", "touch a")
+    start = f"FROM {'--platform=$BUILDPLATFORM' * TRIGGER} image"
+    directory = context(f"{start}\nCOPY $A /", "touch a")
     (directory / "log").write_bytes(log := os.urandom(20_000))
     proxy.rule = lambda write: writes.append(write.body)
     build(cluster, directory).ok()

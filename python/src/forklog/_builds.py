@@ -54,6 +54,26 @@ async def logins_for(servers: Servers, images: Sequence[str]) -> dict[str, dict[
     return logins
 
 
+async def env_of(
+    servers: Servers, images: Sequence[str], build: Mapping[str, Any]
+) -> dict[str, list[str]]:
+    """The variables of these images. One that the cluster lacks is pulled, as `build` would."""
+    found = {}
+    for image in images:
+        # The build tells of any failure here, with its line.
+        with contextlib.suppress(ForklogError):
+            try:
+                shown = await servers.call("show-base", {"base": image})
+            except NotFound:
+                pull = {"reference": image, "name": image, "login": build["logins"].get(image)}
+                pull |= {"spares_name": True, "refresh_git_index": build["refresh_git_index"]}
+                await servers.call("pull", pull)
+                shown = await servers.call("show-base", {"base": image})
+            if shown.get("image"):
+                found[image] = shown["image"]["env"]
+    return found
+
+
 def packer(rules: Rules, sources: Rules | None) -> Callable[[Path], Iterator[bytes]]:
     """The server has made `rules` of `.dockerignore`, and `sources` of what the steps name."""
 

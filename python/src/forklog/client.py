@@ -190,6 +190,9 @@ class AsyncClient:
         body["logins"] = await _builds.logins_for(self._servers, plan["images"])
         if plan["context"] is None:
             return await _builds.follow(self._servers, body, on_event)
+        if found := await _builds.env_of(self._servers, plan.get("needs_env", []), body):
+            body["image_env"] = found
+            plan = await self._call("build/plan", {**asked, "image_env": found})
         pack = _builds.packer(plan["context"], plan["sources"])
         context = await self._import(top, pack, {"verbatim": "true", "no_share": "true"}, None)
         try:

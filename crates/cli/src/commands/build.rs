@@ -10,7 +10,8 @@ use forklog_build::{ContextFilter, Named};
 use forklog_client::{Client, Import, delete_each, fresh_key, stopped_after};
 use forklog_core::{Error, ErrorKind, Result};
 use forklog_protocol::api::{Build, BuildEvent, BuildEventKind, Built, CachedStep, DeleteBase};
-use forklog_protocol::api::{Deleted, ImageChanges, ListBuildCache, Login, PlanBuild, ShowBase};
+use forklog_protocol::api::{Deleted, ImageChanges, ListBuildCache, Login, PlanBuild};
+use forklog_protocol::api::{Pull, ShowBase};
 use forklog_registry::docker_login;
 use serde_json::json;
 
@@ -68,14 +69,22 @@ fn argument(text: &str) -> Result<(String, Option<String>), &'static str> {
 
 impl BuildArgs {
     pub async fn run(self, cx: &Context) -> Result<Report> {
-        let (asked, client) = (self.read_files()?, cx.client()?);
-        let plan = client.call(&asked).await?;
-        let Some(name) = self.name.filter(|_| !self.dry_run) else {
+        let (mut asked, client) = (self.read_files()?, cx.client()?);
+        let mut plan = client.call(&asked).await?;
+        let Some(name) = self.name.clone().filter(|_| !self.dry_run) else {
             return Ok(Report::lines(&plan, &plan.instructions));
         };
         let mut logins = BTreeMap::new();
-        for image in plan.images {
+        for image in plan.images.clone() {
             logins.extend(login_for(&client, &image).await?.map(|login| (image, login)));
+        }
+        for image in &plan.needs_env {
+            // The build tells of any failure here, with its line.
+            let env = self.env_of(&client, image, logins.get(image)).await;
+            asked.image_env.extend(env.map(|env| (image.clone(), env)));
+        }
+        if !asked.image_env.is_empty() {
+            plan = client.call(&asked).await?;
         }
         let mut context = None;
         if let Some(rules) = plan.context {
@@ -96,7 +105,7 @@ impl BuildArgs {
             };
             context = Some(client.import(&self.dir, import).await?.to_string());
         }
-        let PlanBuild { dockerfile, dockerignore, args, target, platform } = asked;
+        let PlanBuild { dockerfile, dockerignore, args, target, platform, image_env } = asked;
         let build = Build {
             key: fresh_key(),
             dockerfile,
@@ -107,6 +116,7 @@ impl BuildArgs {
             args,
             target,
             platform,
+            image_env,
             no_cache: self.no_cache,
             limits: self.limits.into(),
             logins,
@@ -121,6 +131,31 @@ impl BuildArgs {
             note(format_args!("warning: the context is still stored, as base {base}: {error}"));
         }
         built.map(|built| Report::new(&built, built.base))
+    }
+
+    /// The variables of an image, which is pulled if the cluster lacks it.
+    async fn env_of(
+        &self,
+        client: &Client,
+        image: &str,
+        login: Option<&Login>,
+    ) -> Option<Vec<String>> {
+        let show = ShowBase { base: image.into() };
+        let mut shown = client.call(&show).await;
+        if shown.as_ref().is_err_and(|error| error.kind == ErrorKind::NotFound) {
+            let pull = Pull {
+                reference: image.into(),
+                name: Some(image.into()),
+                platform: None,
+                refresh_git_index: self.refresh_git_index,
+                no_share: false,
+                spares_name: true,
+                login: login.cloned(),
+            };
+            client.call_long(&pull).await.ok()?;
+            shown = client.call(&show).await;
+        }
+        Some(shown.ok()?.image?.env)
     }
 
     fn read_files(&self) -> Result<PlanBuild> {
@@ -141,6 +176,7 @@ impl BuildArgs {
             args: given.filter_map(|(name, value)| Some((name, value?))).collect(),
             target: self.target.clone(),
             platform: self.platform.clone(),
+            image_env: BTreeMap::new(),
         })
     }
 }

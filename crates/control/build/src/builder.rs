@@ -127,7 +127,7 @@ impl<'a> Builder<'a> {
 
     fn plan(&self) -> Result<Plan> {
         let Build { dockerfile, args, target, platform, .. } = self.call.clone();
-        Plan::new(&PlanBuild { dockerfile, dockerignore: None, args, target, platform })
+        Plan::new(&PlanBuild { dockerfile, args, target, platform, ..PlanBuild::default() })
     }
 
     fn described(&self, Made { base, cached }: Made) -> Result<Built> {
@@ -261,6 +261,11 @@ impl<'a> Builder<'a> {
             };
             images.insert(index, image);
             let settings = self.persist(|| settings_of(&base)).await?;
+            let planned = inputs.base_name().and_then(|name| self.call.image_env.get(name));
+            if planned.is_some_and(|env| *env != settings.config.env) {
+                let error = Error::interrupted("the image changed while the context was sent");
+                return Err(at_line(stage.from.place.line, error.with_hint("build again")));
+            }
             let mut scope = Scope::new(settings, inherited, plan.file.escape, &budget);
             for Written { place, what } in &stage.steps {
                 let was_cached = steps.last() == Some(&true);

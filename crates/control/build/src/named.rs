@@ -5,9 +5,13 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
+use forklog_protocol::api::PlanBuild;
+use forklog_tree::ImageSettings;
+
 use crate::dockerfile::{Budget, Copy, Expander, Instruction, Setting, Source, Variables, is_url};
 use crate::patterns::ContextFilter;
 use crate::plan::{Origin, Plan, bytes_of, define};
+use crate::steps::first_variables;
 
 /// Past this many symlinks in all, as in a loop of them, the whole context is sent.
 const LINKS_MAX: usize = 1000;
@@ -22,22 +26,32 @@ pub fn in_context(copy: &Copy) -> impl Iterator<Item = &str> {
     })
 }
 
-/// All the sources with their variables filled in, unless an image may supply one of those.
-pub fn sources_of(plan: &Plan, given: &Variables) -> Option<Vec<String>> {
-    let (budget, escape) = (&Budget::default(), plan.file.escape);
-    let expand = |word: &str, known: &Variables| {
-        let is_known = variables_in(word).all(|name| name.is_some_and(|it| known.contains_key(it)));
-        is_known.then(|| Expander { escape, variables: Some(known), budget }.word(word).ok())?
-    };
-    let (mut sources, mut passed_on) = (Vec::new(), BTreeMap::<usize, Variables>::new());
+/// All the sources with their variables filled in, unless an unknown image may supply one of those.
+pub fn sources_of(plan: &Plan, call: &PlanBuild) -> Option<Vec<String>> {
+    let (budget, escape, given) = (&Budget::default(), plan.file.escape, &call.args);
+    let (mut sources, mut passed_on) = (Vec::new(), BTreeMap::<usize, (Variables, bool)>::new());
     for (&index, inputs) in &plan.stages {
-        let mut known = match &inputs.from {
-            Origin::Stage(earlier) => passed_on[earlier].clone(),
-            _ => Variables::new(),
+        let env = inputs.base_name().and_then(|name| call.image_env.get(name));
+        let (mut known, knows_all) = match (&inputs.from, env) {
+            (Origin::Stage(earlier), _) => passed_on[earlier].clone(),
+            (Origin::Image(_), None) => (Variables::new(), false),
+            (_, env) => {
+                let mut settings = ImageSettings::default();
+                settings.config.env = env.cloned().unwrap_or_default();
+                let bytes = settings.config.env.iter().map(|it| it.len() + KEEPING_WORK).sum();
+                budget.spend(bytes).ok()?;
+                (first_variables(&mut settings), true)
+            }
+        };
+        let expand = |word: &str, known: &Variables| {
+            let is_known = knows_all
+                || variables_in(word).all(|name| name.is_some_and(|it| known.contains_key(it)));
+            is_known.then(|| Expander { escape, variables: Some(known), budget }.word(word).ok())?
         };
         for step in &plan.file.stages[index].steps {
             let set = |known: &mut Variables, name: &str, value| match value {
                 Some(value) => define(known, name, value, budget).ok(),
+                None if knows_all => None,
                 None => {
                     known.remove(name);
                     Some(())
@@ -72,7 +86,7 @@ pub fn sources_of(plan: &Plan, given: &Variables) -> Option<Vec<String>> {
         }
         if plan.is_continued(index) {
             budget.spend(KEEPING_WORK * bytes_of(&known)).ok()?;
-            passed_on.insert(index, known);
+            passed_on.insert(index, (known, knows_all));
         }
     }
     Some(sources)

@@ -38,6 +38,14 @@ pub enum Origin {
 }
 
 impl Inputs {
+    /// The name of the base that it starts from. With a platform, that depends on what the cluster has.
+    pub fn base_name(&self) -> Option<&String> {
+        match (&self.from, &self.platform) {
+            (Origin::Image(image), None) => Some(image),
+            _ => None,
+        }
+    }
+
     fn origins(&self) -> impl Iterator<Item = &Origin> {
         [&self.from].into_iter().chain(self.copies.values())
     }
@@ -53,11 +61,15 @@ pub fn describe_plan(call: &PlanBuild) -> Result<BuildPlan> {
     }));
     let rules = ignore_rules(call.dockerignore.as_deref().unwrap_or_default())?;
     ContextFilter::new(&rules)?;
+    let sources = sources_of(&plan, call);
+    let needed = plan.stages.values().filter(|_| sources.is_none()).filter_map(Inputs::base_name);
+    let needed = BTreeSet::from_iter(needed.filter(|it| !call.image_env.contains_key(*it)));
     Ok(BuildPlan {
         instructions: plan.places().map(|place| place.text.clone()).collect(),
         images: images.into_iter().collect(),
         context: plan.first_use_of_context().map(|_| rules),
-        sources: sources_of(&plan, &call.args).and_then(|sources| source_rules(&sources)),
+        sources: sources.and_then(|sources| source_rules(&sources)),
+        needs_env: needed.into_iter().cloned().collect(),
     })
 }
 

@@ -24,6 +24,9 @@ pub struct PlanBuild {
     pub args: BTreeMap<String, String>,
     pub target: Option<String>,
     pub platform: Option<String>,
+    /// The `env` that `show-base` gives for images that an earlier answer had in `needs_env`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub image_env: BTreeMap<String, Vec<String>>,
 }
 call!(PlanBuild => BuildPlan, "build/plan", Json, Write);
 
@@ -38,6 +41,9 @@ pub struct BuildPlan {
     /// Rules that send only what the steps name. If a symlink matches one that sends, or is on the way
     /// to a match, what it leads to is needed too. It is null if a step may name anything.
     pub sources: Option<Vec<ContextRule>>,
+    /// The images whose variables a source may need, if `sources` is null for want of them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub needs_env: Vec<String>,
 }
 
 /// Each path starts as sent, and the rules are taken in order. A rule applies if it applied to the
@@ -89,6 +95,10 @@ pub struct Build {
     pub target: Option<String>,
     /// Such as `linux/arm64`, for each `FROM` that names none.
     pub platform: Option<String>,
+    /// What `build/plan` was given, if the context has only its `sources`. The build is `interrupted`
+    /// if one of these images has other variables by now.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub image_env: BTreeMap<String, Vec<String>>,
     /// Takes every step afresh, and caches the new results.
     #[serde(default)]
     pub no_cache: bool,

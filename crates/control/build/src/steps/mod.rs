@@ -24,7 +24,7 @@ use self::editor::Editor;
 pub use self::ownership::Chmod;
 use self::ownership::{Overrides, owner_in};
 use self::run::Run;
-pub use self::scope::Scope;
+pub use self::scope::{Scope, first_variables};
 pub use self::sessions::{Session, Sessions};
 use crate::Digest;
 use crate::builder::Builder;

@@ -34,12 +34,7 @@ impl<'a> Scope<'a> {
         escape: char,
         budget: &'a Budget,
     ) -> Self {
-        if !settings.config.env.iter().any(|it| it.starts_with("PATH=")) {
-            settings.config.set_variable("PATH", DEFAULT_PATH);
-        }
-        let pairs = settings.config.env.iter().filter_map(|it| it.split_once('='));
-        let variables =
-            pairs.map(|(name, value)| (name.into(), value.into())).chain(inherited).collect();
+        let variables = first_variables(&mut settings).into_iter().chain(inherited).collect();
         Self { settings, variables, has_own_cmd: false, escape, budget }
     }
 
@@ -186,6 +181,15 @@ impl<'a> Scope<'a> {
             add: copy.is_add.then(|| self.variables.clone()),
         })
     }
+}
+
+/// Those of a stage that starts from an image, which gets a `PATH` if it has none.
+pub fn first_variables(settings: &mut ImageSettings) -> Variables {
+    if !settings.config.env.iter().any(|it| it.starts_with("PATH=")) {
+        settings.config.set_variable("PATH", DEFAULT_PATH);
+    }
+    let pairs = settings.config.env.iter().filter_map(|it| it.split_once('='));
+    pairs.map(|(name, value)| (name.into(), value.into())).collect()
 }
 
 fn fitted(value: String, room: &mut usize) -> Result<String> {
