@@ -2,14 +2,19 @@
 
 from datetime import datetime
 from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
 
 from adapters.test_harbor_zeroes import TASK, TOOLS
 from forklog._clock import Clock
 from harness import TRIGGER, Cluster, Scene, known_issue, promise, sh
 from harness.labs import INSPECT, harbor_trial, in_lab, reward_of, verifier
 
+pytestmark = pytest.mark.usefixtures("ahead_of_others")
+
 SAVE = "echo >> /tmp/f; sync /tmp/f"
-# Each takes at least 60 ms, which is within its price.
+# Each takes at least 60 ms, and twice that behind another commit.
 SAVES = f"for n in $(seq 200); do {SAVE}; done"
 ENDLESS = f"while :; do {SAVE}; done"
 
@@ -73,6 +78,28 @@ def test_latency_puts_a_limit_off_by_nine_times_its_length_at_most() -> None:
         left_of = clock.start_timer()
         clock.latency += 50
         promise([round(left_of(it)) for it in (2, 10)] == [20, 60])
+
+
+def test_a_slow_store_uses_up_the_same_grace_and_a_queue_does_not(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    now = 0
+    monkeypatch.setattr("forklog._clock.time", SimpleNamespace(monotonic=lambda: now))
+    clock = Clock()
+    left_of = clock.start_timer()
+    with clock.stopped():
+        now += 500
+    now += 30
+    clock.excuse(10, 20)
+    promise([left_of(it) for it in (1, 3, 10)] == [-19, 0, 10])
+
+
+def test_a_store_that_takes_longer_than_the_price_extends_no_grace(scene: Scene) -> None:
+    cluster = with_latency(scene)
+    cluster.call("cluster", "faults", "--latency-ms=150")
+    with cluster.client() as client, pytest.raises(TimeoutError) as end:
+        client.resume(client.create("task")).exec("sh", "-c", ENDLESS, time_limit=1, grace=20)
+    promise(end.value.waited_seconds - end.value.outage_seconds < 20.01, end.value.waited_seconds)
 
 
 @known_issue(

@@ -5,10 +5,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
+
 from adapters.test_harbor_scores import agent
 from adapters.test_harbor_zeroes import SEPARATE, TASK, TOOLS, rewards_of
 from harness import TRIGGER, Cluster, Request, Scene, eventually, known_issue, promise, sh
 from harness.labs import INSPECT, harbor_trial, in_lab, reward_of, verifier
+
+pytestmark = pytest.mark.usefixtures("ahead_of_others")
 
 SAVE = "dd if=/dev/urandom of=/tmp/f bs=200k count=1 conv=fsync 2> /dev/null"
 # If each upload takes 0.7 s, these take over 28 s, and their price is about one.

@@ -19,8 +19,13 @@ GRACE_FACTOR = 9
 
 
 def grace_for(limit: float | None) -> float:
-    """How much of the store's ordinary latency a limit of so many seconds leaves out."""
+    """For how long a limit of so many seconds leaves out waits for the store in full."""
     return GRACE_FACTOR * (limit or 0)
+
+
+def left_out(limit: float | None, excused: float, waited: float) -> float:
+    """How much of all that was `waited` a limit leaves out. The excused part uses up grace too."""
+    return max(excused, min(waited, grace_for(limit)))
 
 
 class Clock:
@@ -29,7 +34,7 @@ class Clock:
         self.latency = 0.0
         """The waits that are not excused, and that each limit leaves out up to its grace."""
         self.on_excuse: Callable[[float, float], object] | None = None
-        self._stops, self._stopped_at = 0, 0.0
+        self._stops, self._stopped_at, self._stood = 0, 0.0, 0.0
 
     def read(self) -> float:
         return (self._stopped_at if self._stops else time.monotonic()) - self.excused
@@ -43,10 +48,12 @@ class Clock:
 
     def start_timer(self) -> Callable[[float], float]:
         """The result tells how much is left of a limit of so many seconds, which starts now."""
-        began, before = self.read(), self.latency
+        began, latency, slow_before = self.read(), self.latency, self.excused - self._stood
 
         def left_of(limit: float) -> float:
-            return began + limit + min(self.latency - before, grace_for(limit)) - self.read()
+            slow = self.excused - self._stood - slow_before
+            grace = left_out(limit, slow, slow + self.latency - latency) - slow
+            return began + limit + grace - self.read()
 
         return left_of
 
@@ -59,7 +66,9 @@ class Clock:
             yield
         finally:
             self._stops -= 1
-            self.excuse(time.monotonic() - self._stopped_at)
+            if not self._stops:
+                self._stood += (seconds := time.monotonic() - self._stopped_at)
+                self.excuse(seconds)
 
     async def as_latency(self, work: Awaitable[T]) -> T:
         """Counts a wait for the store that no host sees, but not beside one that a host reports."""

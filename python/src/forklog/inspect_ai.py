@@ -45,7 +45,7 @@ from inspect_ai.util._limit import _TimeLimit, _WorkingLimit, time_limit_tree, w
 from inspect_ai.util._sandbox.docker.config import COMPOSE_DOCKERFILE_YAML, COMPOSE_GENERIC_YAML
 
 from . import _compose
-from ._clock import grace_for
+from ._clock import grace_for, left_out
 from ._disposable import Container, DisposableSession
 from ._disturbance import Disturbance
 from ._exec import ExecOptions
@@ -90,8 +90,8 @@ class _Limits:
 
     def __init__(self) -> None:
         self._context = contextvars.copy_context()
-        # Each open limit has the latency that it has left out so far.
-        self._open = dict[_TimeLimit | _WorkingLimit, float]()
+        # Each open limit has the time that was excused under it, and all that it has left out.
+        self._open = dict[_TimeLimit | _WorkingLimit, tuple[float, float]]()
         self._unreported, self._reported_at = 0.0, time.monotonic()
 
     def note_callers(self) -> None:
@@ -99,21 +99,24 @@ class _Limits:
         self._context = contextvars.copy_context()
         for limit in (time_limit_tree.get(), working_limit_tree.get()):
             while limit is not None:
-                self._open.setdefault(limit, 0.0)
+                self._open.setdefault(limit, (0.0, 0.0))
                 limit = limit.parent
 
     def put_off(self, seconds: float, latency: float) -> None:
-        self._open = {it: given for it, given in self._open.items() if it._end_time is None}
-        left = {it: max(grace_for(it.limit) - given, 0) for it, given in self._open.items()}
+        self._open = {it: counts for it, counts in self._open.items() if it._end_time is None}
+        due = {
+            it: max(left_out(it.limit, excused + seconds, given + seconds + latency) - given, 0)
+            for it, (excused, given) in self._open.items()
+        }
         # Inspect keeps one count of waits for all the working limits of a sample.
-        working = [it for it in left if isinstance(it, _WorkingLimit) and it.limit is not None]
-        shared = min([latency, *(left[it] for it in working)])
-        self._report(seconds + shared)
-        for limit in left:
-            grace = shared if limit in working else min(latency, left[limit])
-            self._open[limit] += grace
+        working = [it for it in due if isinstance(it, _WorkingLimit) and it.limit is not None]
+        shared = min([seconds + latency, *(due[it] for it in working)])
+        self._report(shared)
+        for limit, (excused, given) in self._open.items():
+            more = shared if limit in working else due[limit]
+            self._open[limit] = excused + seconds, given + more
             if isinstance(limit, _TimeLimit) and limit._start_time is not None:
-                limit._start_time += min(seconds + grace, limit.usage)
+                limit._start_time += min(more, limit.usage)
                 limit._refresh_deadline()
 
     def _report(self, seconds: float) -> None:

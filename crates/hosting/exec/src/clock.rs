@@ -69,7 +69,7 @@ pub struct Limits {
     /// It matters only with a time limit, which it makes certain to return. The longer of the two
     /// is for how long the command may wait with no progress.
     pub timeout: Duration,
-    /// How much of the price of its waits is given back.
+    /// For how long its waits are left out in full, with their price.
     pub grace: Duration,
     /// Whether the time limit kills only the command's process group.
     pub spares_daemons: bool,
@@ -281,6 +281,7 @@ impl Clock {
         excuses.note(reading, (interval, stood), streams, activity);
         let is_idle = activity != Activity::Busy;
         self.grace.note(excuses.in_mount() - waited, excuses.total() - excused, is_idle);
+        self.grace.note_totals(excuses.total(), excuses.felt_outages());
         if self.grace.is_undecided()
             && reading.waits.longest.is_some()
             && self.has_waited_since(answered).await

@@ -1,7 +1,8 @@
 //! Gives back the price of waiting, to a time limit that was set for a local disk.
 //!
 //! That price is about what a sound store takes, so hundreds of saves use such a limit up. It is also
-//! what brings an endless loop of saves to its limit, so only so much of it is given back.
+//! what brings an endless loop of saves to its limit, so only so much of it is given back. A sound store
+//! often takes longer than the price, and that time uses the grace up too, or it would have no bound.
 //!
 //! These waits are shorter than the time between two looks at the threads, and a program that saves
 //! runs between its saves. So a look that finds it busy shows a computation beside the waits only if a
@@ -14,21 +15,24 @@ const UNDECIDED_MAX: Duration = Duration::from_secs(1);
 
 pub struct Grace {
     max: Duration,
-    given: Duration,
+    /// The price of the waits that had no computation beside them.
+    earned: Duration,
+    /// What other rules have excused with no outage.
+    slow: Duration,
     undecided: Duration,
 }
 
 impl Grace {
     pub fn up_to(max: Duration) -> Self {
-        Self { max, given: Duration::ZERO, undecided: Duration::ZERO }
+        Self { max, earned: Duration::ZERO, slow: Duration::ZERO, undecided: Duration::ZERO }
     }
 
     pub fn given(&self) -> Duration {
-        self.given
+        self.earned.min(self.max.saturating_sub(self.slow))
     }
 
     pub fn is_spent(&self) -> bool {
-        self.given == self.max
+        self.earned >= self.max
     }
 
     pub fn is_undecided(&self) -> bool {
@@ -39,8 +43,13 @@ impl Grace {
     pub fn note(&mut self, waited: Duration, excused: Duration, is_idle: bool) {
         self.undecided = (self.undecided.min(UNDECIDED_MAX) + waited).saturating_sub(excused);
         if is_idle {
-            self.given = self.max.min(self.given + std::mem::take(&mut self.undecided));
+            self.earned += std::mem::take(&mut self.undecided);
         }
+    }
+
+    /// In all, other rules have `excused` so much, and `outages` have kept the lease waiting so long.
+    pub fn note_totals(&mut self, excused: Duration, outages: Duration) {
+        self.slow = excused.saturating_sub(outages);
     }
 
     /// A thread could run while a request was waiting.
@@ -75,6 +84,17 @@ mod tests {
                 }
             }
             assert_eq!(grace.given().as_millis(), expected, "{looks}");
+        }
+    }
+
+    #[test]
+    fn a_slow_store_uses_it_up_and_an_outage_does_not() {
+        let seconds = Duration::from_secs;
+        for (excused, outages, expected) in [(0, 0, 15), (8, 0, 10), (30, 0, 0), (38, 30, 10)] {
+            let mut grace = Grace::up_to(seconds(18));
+            grace.note(seconds(15 + excused), seconds(excused), true);
+            grace.note_totals(seconds(excused), seconds(outages));
+            assert_eq!(grace.given(), seconds(expected));
         }
     }
 }
