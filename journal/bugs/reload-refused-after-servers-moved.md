@@ -10,6 +10,6 @@
 
 **Test.** `test_a_host_with_new_keys_can_be_told_of_servers_that_moved` in `scenarios/nodes/test_reloads_onto_other_clusters.py`. The test before it guards the rule.
 
-**What is left.** An independent test of this fix found that it helps only a host with nothing unsaved. The old program must save before it hands over, and knows only the old addresses. It would have to take the seed that vouched from the trial, which was not tried. The last test in that file is the expected failure.
+**A second fix.** An independent test found that the first helped only a host with nothing unsaved. The old program must save before it hands over, and knew only the old addresses. The trial now names the seed that vouched, and the old program adds just that one. It proves its own store to it, as to any server. The last test in that file shows it.
 
 **Cost.** Such a trial first waits up to 5 s for the old members.

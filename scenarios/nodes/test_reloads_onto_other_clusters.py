@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from buckets import Bucket, Node
-from harness import BINARY, TRIGGER, Scene, eventually, known_issue, promise
+from harness import BINARY, TRIGGER, Scene, eventually, promise
 
 
 @pytest.mark.parametrize("other", ["copy", "unrelated"])
@@ -53,7 +53,6 @@ def reload_with_moved_servers(scene: Scene, has_unsaved_write: bool) -> None:
     words = ["host", "--name=extra", "--listen=127.0.0.1:0", "--mount-dir=extra"]
     words += [f"--credentials={cluster.directory}/nodes/host-0/credentials", f"--config={config}"]
     words += [f"--store={bucket.url('live')}", f"--store-credentials={keys}"]
-    words += ["--timeout=8"] * has_unsaved_write
     with log.open("w") as file:
         host = scene.spawn(BINARY, *words, stderr=file, env=cluster.environment)
     eventually(lambda: "extra" in cluster.cli("cluster", "status"))
@@ -72,16 +71,14 @@ def reload_with_moved_servers(scene: Scene, has_unsaved_write: bool) -> None:
 
     eventually(lambda: is_reloaded() or "could not hand over" in log.read_text())
     promise(is_reloaded(), log.read_text())
+    if has_unsaved_write:
+        saved = cluster.cli(*cluster.through(moved.url), "cat", f"{mount.session}@saved", "file")
+        promise(saved == "unsaved", saved)
 
 
 def test_a_host_with_new_keys_can_be_told_of_servers_that_moved(scene: Scene) -> None:
     reload_with_moved_servers(scene, False)
 
 
-@known_issue(
-    harm="crash or hang",
-    text="Once every server has a new address, a host with unsaved writes refuses the reload that"
-    " names them. Its saves wait until a server runs at an old address.",
-)
 def test_a_host_with_unsaved_writes_can_be_told_of_servers_that_moved(scene: Scene) -> None:
     reload_with_moved_servers(scene, TRIGGER)

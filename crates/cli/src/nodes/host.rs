@@ -132,9 +132,12 @@ impl HostArgs {
             if verdict == Verdict::Unanswered && trusts_seeds {
                 seeds.retain(|seed| !members.contains(seed));
                 verdict = check_store(&same_store, &net, &seeds, patience).await?;
+                if let Verdict::ProvedBy(server) = &verdict {
+                    LiveUpgrade::introduce(server)?;
+                }
             }
             // Any prefix takes a write, so only a server can vouch for settings that may be new.
-            if verdict != Verdict::Proved && !keeps_settings {
+            if verdict == Verdict::Unanswered && !keeps_settings {
                 let message = "the host's store or --credentials may have changed, and no server can prove it";
                 return Err(Error::unavailable(message)
                     .with_hint("check those settings, and ask again once a server is running"));

@@ -48,6 +48,8 @@ const OFFERED_IDENTITY: &str = "FORKLOG_HAND_OVER_IDENTITY";
 const OFFERED_STORE: &str = "FORKLOG_HAND_OVER_STORE";
 /// Set with it, to the endpoint, bucket and prefix of that store.
 const OFFERED_STORE_ADDRESS: &str = "FORKLOG_HAND_OVER_STORE_ADDRESS";
+/// Starts a line of a trial's output, before an address.
+const INTRODUCTION: &str = "has the same store as the server at ";
 const RESTART_HINT: &str = "drain the host, and then restart it";
 
 /// Each file of settings, with its bytes unless it is missing.
@@ -187,7 +189,18 @@ impl LiveUpgrade {
         if !stdout.lines().any(|line| line == acceptance(&format())) {
             return Err(incompatible(program));
         }
+        if let Some(server) = stdout.lines().find_map(|line| line.strip_prefix(INTRODUCTION)) {
+            let mut members = servers.members();
+            members.push(Address(server.into()));
+            servers.learn_members(&members);
+        }
         Ok(())
+    }
+
+    /// In a trial, names a new server that has passed the proof. The running program must save before
+    /// it hands over, and none of the servers that it knows has answered.
+    pub fn introduce(server: &Address) -> Result<()> {
+        writeln!(io::stdout(), "{INTRODUCTION}{}", server.0).map_err(failed("answer the host"))
     }
 
     /// The new program's side of [`Self::try_successor`]. Returns whether this is such a trial.

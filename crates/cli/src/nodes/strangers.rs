@@ -50,10 +50,10 @@ async fn refuse_while_astray(
 }
 
 /// The most that any server said of a host's store.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(PartialEq, Eq)]
 pub enum Verdict {
     Unanswered,
-    Proved,
+    ProvedBy(Address),
 }
 
 /// Refuses a host's settings if they fail the proof, and pass it with no server.
@@ -71,12 +71,12 @@ pub async fn check_store(
 }
 
 async fn greet_any(net: &Net, servers: &[Address], patience: Duration) -> Result<Verdict> {
-    let greet = |to| timeout(patience, net.call(to, &Greet {}));
+    let greet = |to| async move { (to, timeout(patience, net.call(to, &Greet {})).await) };
     let (mut answers, mut outcome) =
         (FuturesUnordered::from_iter(servers.iter().map(greet)), Ok(Verdict::Unanswered));
-    while let Some(answer) = answers.next().await {
+    while let Some((server, answer)) = answers.next().await {
         match answer {
-            Ok(Ok(())) => return Ok(Verdict::Proved),
+            Ok(Ok(())) => return Ok(Verdict::ProvedBy(Address::clone(server))),
             Ok(Err(failure)) if SameStore::is_failure(&failure) => {
                 outcome = Err(Error { kind: ErrorKind::Invalid, ..failure });
             }
