@@ -1,18 +1,12 @@
 //! Passes a call to its leader.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use forklog_core::{Error, ErrorKind, Namespace, Result, ShardId};
-use forklog_protocol::same_store::Greet;
 use forklog_protocol::{Author, call};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
 
 use crate::Node;
 use crate::cluster::Member;
-
-const GREETING_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A call whose caller's rights have been checked. It is never passed on, so it cannot loop.
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,24 +30,5 @@ impl Node {
             ErrorKind::Denied => Error::unavailable(format!("{} is refused: {error}", self.name())),
             _ => error,
         })
-    }
-
-    /// Returns once this server cannot call `leader`, and has been dropped or misses all of several
-    /// peers. The shard will not move for that, and a caller would take this server's other answers
-    /// for a sign that it is only busy.
-    pub(crate) async fn parting_from(&self, name: &str, leader: &Member) -> Error {
-        let cluster = &self.cluster;
-        loop {
-            sleep(GREETING_TIMEOUT / 2).await;
-            let members = &cluster.roster().members;
-            let is_dropped = members.get(self.name()) != Some(&cluster.me);
-            let mut peers = members.keys().filter(|it| *it != self.name());
-            let is_alone = members.len() > 2 && peers.all(|it| cluster.misses(it));
-            // Its pings also fail if only the way back is blocked, and calls do not need that.
-            let greet = || timeout(GREETING_TIMEOUT, self.net.call(&leader.address, &Greet {}));
-            if (is_dropped || is_alone) && cluster.misses(name) && greet().await.is_err() {
-                return Error::unavailable(format!("{} cannot reach {name}", self.name()));
-            }
-        }
     }
 }

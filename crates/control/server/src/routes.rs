@@ -242,7 +242,7 @@ async fn reach_leader<C: Call>(
             }
             // A failed leader never answers, so the call follows the shard.
             () = cluster.until(|now| now.leader_of(shard) != Some(leader)) => {}
-            error = node.parting_from(leader_name, leader) => return Err(error),
+            error = cluster.parting_from(leader_name) => return Err(error),
         }
     }
 }

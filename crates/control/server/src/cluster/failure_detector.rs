@@ -80,6 +80,8 @@ impl PeerState {
 struct Peer {
     run: u64,
     link: PeerState,
+    /// Ticks since it answered a call. An outsider's pings also need the way back, and calls do not.
+    uncalled_for: u32,
     /// Pings in a row that failed outright, as they do when nothing listens.
     refusals: u32,
     /// The last of them found that nothing listens, which is no sign that this server is cut off.
@@ -150,6 +152,11 @@ impl FailureDetector {
             peer.link.heard();
             (peer.report, peer.refusals, peer.is_vacant) = (Some(report), 0, false);
         }
+        self.called(name);
+    }
+
+    pub fn called(&mut self, name: &str) {
+        self.peers.get_mut(name).into_iter().for_each(|peer| peer.uncalled_for = 0);
     }
 
     pub fn refused_by(&mut self, name: &str, is_vacant: bool) {
@@ -208,6 +215,14 @@ impl FailureDetector {
         self.peers.get(name).is_some_and(|peer| peer.link.silent > WORRYING)
     }
 
+    /// Whether this server cannot call a member that will stay one: this server has been dropped, or
+    /// misses all of several peers.
+    pub fn is_parted_from(&self, name: &str, roster: &Roster) -> bool {
+        let is_alone = self.peers.len() > 1 && self.peers.keys().all(|it| self.misses(it));
+        (is_alone || !self.is_member(roster))
+            && self.peers.get(name).is_some_and(|peer| peer.uncalled_for >= FAILED)
+    }
+
     /// Whether a peer that is answering said that it leads `shard`.
     pub fn is_led_by(&self, name: &str, shard: ShardId) -> bool {
         self.report_of(name).is_some_and(|said| said.leads.contains(&shard))
@@ -229,7 +244,9 @@ impl FailureDetector {
             .retain(|name, peer| roster.members.get(name).is_some_and(|now| now.run == peer.run));
         for (name, member) in roster.members.iter().filter(|(_, member)| **member != self.me) {
             let new = Peer { run: member.run, ..Peer::default() };
-            self.peers.entry(name.clone()).or_insert(new).link.tick();
+            let peer = self.peers.entry(name.clone()).or_insert(new);
+            peer.link.tick();
+            peer.uncalled_for = peer.uncalled_for.saturating_add(1);
         }
         self.store.tick();
         self.unprobed_for = self.unprobed_for.saturating_add(1);

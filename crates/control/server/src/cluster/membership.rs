@@ -37,9 +37,11 @@ pub struct Ping {
 }
 call!(Ping => Report, "server/ping", Binary, Admin);
 
+static PLAIN_PING: Ping = Ping { revision: 0, call_back: None };
+
 pub async fn answer_ping(node: Arc<Node>, ping: Ping) -> Result<Report> {
     if let Some(outsider) = ping.call_back {
-        node.net.call(&outsider, &Ping { revision: 0, call_back: None }).await?;
+        node.net.call(&outsider, &PLAIN_PING).await?;
     }
     let revision = node.cluster.roster().revision;
     if ping.revision > revision {
@@ -151,9 +153,17 @@ async fn ping_members(node: Arc<Node>) {
         }
         Err(_) => {}
     };
+    let call_one = async |(name, member): (&String, &Member)| {
+        let call = timeout(PING_TIMEOUT, node.net.call(&member.address, &PLAIN_PING));
+        // A call that would be refused should be sent, so that its caller learns why.
+        let is_lost = |error: Error| error.is_retryable() && error.code.is_none();
+        if !is_member && call.await.is_ok_and(|answer| !answer.is_err_and(is_lost)) {
+            cluster.detector.lock().called(name);
+        }
+    };
     let mut pings = Vec::new();
     for peer in roster.members.iter().filter(|(_, member)| **member != cluster.me) {
-        pings.push(ping_one(peer));
+        pings.push(join(ping_one(peer), call_one(peer)));
     }
     join_all(pings).await;
 }

@@ -27,7 +27,7 @@ use std::time::Duration;
 pub use addresses::StoreAddress;
 pub use adoption::{Adoption, adopt};
 use departures::Departures;
-use failure_detector::FailureDetector;
+use failure_detector::{FailureDetector, TICK};
 use forklog_core::retry::{FOREVER, retry};
 use forklog_core::{Condition, Env, Error, ErrorKind, PutOutcome, Result, ShardId, Store, Version};
 use forklog_log::read_object;
@@ -43,7 +43,7 @@ pub use roster::KEY as ROSTER_KEY;
 pub(crate) use roster::Member;
 use roster::Roster;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Config, Routes, ShardLeader};
 
@@ -198,6 +198,15 @@ impl Cluster {
     /// Whether a member has stopped answering this server.
     pub fn misses(&self, name: &str) -> bool {
         self.detector.lock().misses(name)
+    }
+
+    /// Returns once this server cannot call `leader`, and its shards will not move for that. A caller
+    /// would take this server's other answers for a sign that it is only busy.
+    pub async fn parting_from(&self, leader: &str) -> Error {
+        while !self.detector.lock().is_parted_from(leader, &self.roster()) {
+            sleep(TICK).await;
+        }
+        Error::unavailable(format!("{} cannot reach {leader}", self.name))
     }
 
     fn set_left_behind(&self, is_so: bool) {
