@@ -16,9 +16,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
-use forklog_core::{Error, Result};
+use forklog_core::{Error, LeaseId, Result};
 use forklog_protocol::Address;
-use forklog_protocol::node::{Heartbeat, HeartbeatReply, HostMemory, ServerList};
+use forklog_protocol::node::{AfterFlush, Heartbeat, HeartbeatReply, HostMemory, ServerList};
 use forklog_protocol::same_store::Greet;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -91,8 +91,17 @@ async fn load_falls_from(host: &Shared, load: usize) {
     }
 }
 
+async fn pause(host: Arc<Shared>, lease: LeaseId) {
+    // As with a server's call, no hand-over may be under way.
+    if let Ok(_call) = host.calls.try_read()
+        && let Some(lease) = host.table.get(lease)
+    {
+        let _ = lease.flush(AfterFlush::Pause, None).await;
+    }
+}
+
 struct Sender<'a> {
-    host: &'a Shared,
+    host: &'a Arc<Shared>,
     servers: ServerList,
     /// Newest first. In a split, one of them may be the only server that can speak for this host.
     dropped: Vec<Address>,
@@ -278,6 +287,10 @@ impl Sender<'_> {
         for lease in reply.ended {
             // If this fails, a later heartbeat lists the lease again.
             let _ = self.host.revoke(lease);
+        }
+        for lease in reply.expired {
+            // A pause goes on without its caller, and one that has not begun is asked for again.
+            tokio::spawn(timeout(HEARTBEAT_INTERVAL, pause(self.host.clone(), lease)));
         }
         self.host.resources.learn_time(reply.now);
         self.peers_version = reply.peers_version;

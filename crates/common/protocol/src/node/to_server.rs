@@ -112,6 +112,8 @@ pub struct HeartbeatReply {
     pub peers: Option<Vec<Address>>,
     /// Leases of the heartbeat that have durably ended, and that no call to the host could revoke.
     pub ended: Vec<LeaseId>,
+    /// Likewise, those whose time to live is durably over, and that the host should pause.
+    pub expired: Vec<LeaseId>,
     /// The server's time of day, which limits how far ahead the host dates files.
     pub now: Timestamp,
 }

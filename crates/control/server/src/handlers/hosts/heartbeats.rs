@@ -13,7 +13,8 @@ use forklog_protocol::{call, namespace};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::gossip::{self, revocations};
+use super::gossip;
+use super::gossip::revocations::{self, Fate};
 use crate::handlers::NO_FAMILY_LOCK;
 use crate::soft_state::ANY_HOST;
 use crate::{Node, Routes, ShardLeader};
@@ -69,7 +70,8 @@ async fn heartbeat(node: Arc<Node>, beat: Heartbeat) -> Result<HeartbeatReply> {
             .then(|| ServerList { revision: roster.revision, members: members.collect() }),
         peers_version: cell.as_ref().map_or(known_peers, |cell| cell.version),
         peers: cell.filter(|cell| cell.version != known_peers).map(|cell| cell.addresses.clone()),
-        ended: node.relay.revocations.among(&beat.leases),
+        ended: node.relay.revocations.among(&beat.leases, Fate::Ended),
+        expired: node.relay.revocations.among(&beat.leases, Fate::Expired),
         is_heard_by_all,
         relay_took: arrived.elapsed(),
         now: node.env.now(),

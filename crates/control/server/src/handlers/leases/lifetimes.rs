@@ -12,16 +12,17 @@
 //! server's reads.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use forklog_core::limits::HEARTBEAT_INTERVAL;
 use forklog_core::retry::retry_while;
 use forklog_core::{Error, ErrorKind, LeaseId, Result, Service, ShardId};
 use forklog_ledger::finish;
 use forklog_ledger::leases::{self, Terms};
 use forklog_log::{Txn, View};
 use forklog_protocol::api::{Renew, RenewMany, Renewed, RenewedMany};
-use forklog_protocol::node::AfterFlush;
+use forklog_protocol::node::{AfterFlush, HostRun};
 use forklog_protocol::{Call, call};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -33,6 +34,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{saves, unrenewed};
 use crate::forwarding::Forward;
+use crate::handlers::hosts::gossip::revocations::{Fate, tell_servers};
 use crate::{Node, Routes, ShardLeader};
 
 /// A trainer that crashes may leave thousands of mounts, and each pause is a save.
@@ -192,11 +194,14 @@ pub async fn pause_expired(leader: Arc<ShardLeader>) {
 }
 
 async fn pause(leader: Arc<ShardLeader>, turns: Arc<Turns>, lease: LeaseId) {
+    let holder = OnceLock::new();
     let attempt = || async {
         let turn = turns.to_commit.acquire().await;
         let mut txn = leader.begin_on(lease.session).await?;
         let marked = mark_expired(&mut txn, lease).await;
-        let of_host = turns.of(finish(txn, marked).await?);
+        let host = finish(txn, marked).await?;
+        holder.get_or_init(|| host.address);
+        let of_host = turns.of(host.name);
         drop(turn);
         let _turn = of_host.acquire().await;
         // Boxed, so that a pause which waits for its turn takes little memory.
@@ -204,7 +209,22 @@ async fn pause(leader: Arc<ShardLeader>, turns: Arc<Turns>, lease: LeaseId) {
     };
     // Nothing else would try again, and an expired token or key passes once it is replaced.
     let is_passing = |error: &Error| error.is_retryable() || error.kind == ErrorKind::Denied;
-    match retry_while(attempt, is_passing).await {
+    // A host that no server can call may still be heard, and would then keep the lease for ever.
+    let tell_in_replies = async {
+        loop {
+            sleep(HEARTBEAT_INTERVAL).await;
+            let is_deaf = holder.get().is_some_and(|host| !leader.node.is_answering(host));
+            if is_deaf && leader.holders.is_live(lease) {
+                tell_servers(&leader.node, lease, Fate::Expired);
+            }
+        }
+    };
+    let paused = tokio::select! {
+        biased;
+        paused = retry_while(attempt, is_passing) => paused,
+        never = tell_in_replies => never,
+    };
+    match paused {
         Ok(saved) => {
             tracing::info!(%lease, position = %saved.position, "paused a mount that nobody renewed");
         }
@@ -213,9 +233,9 @@ async fn pause(leader: Arc<ShardLeader>, turns: Arc<Turns>, lease: LeaseId) {
     }
 }
 
-/// Gives the name of the lease's host.
-async fn mark_expired(txn: &mut Txn, lease: LeaseId) -> Result<String> {
+/// Gives the lease's host.
+async fn mark_expired(txn: &mut Txn, lease: LeaseId) -> Result<HostRun> {
     let (_, holder) = leases::current(txn, lease).await?;
     let terms = Terms { ttl_ms: EXPIRED, ..leases::terms(txn, lease.session).await? };
-    leases::set_terms(txn, lease.session, terms).await.map(|()| holder.host.name)
+    leases::set_terms(txn, lease.session, terms).await.map(|()| holder.host)
 }

@@ -1,4 +1,4 @@
-//! Tells a host that one of its leases has ended.
+//! Tells a host that one of its leases has ended or expired.
 //!
 //! A host that cannot be called may still send heartbeats. They can go to any server, so all are told,
 //! and the one that gets the next heartbeat says it in its reply.
@@ -24,36 +24,43 @@ const ANSWER_DUE_AFTER: Duration = Duration::from_millis(300);
 /// A lease that finds no room is revoked again after the next heartbeat that lists it.
 const UNDELIVERED_MAX: usize = 1 << 16;
 
-/// The lease has durably ended, and its host has not heard.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Fate {
+    Ended,
+    /// Its host should save and release it.
+    Expired,
+}
+
+/// The lease's fate is committed, and its host has not heard.
 #[derive(Serialize, Deserialize)]
-pub struct Undelivered(LeaseId);
+pub struct Undelivered(LeaseId, Fate);
 call!(Undelivered => (), "server/undelivered-revocation", Binary, Admin);
 
 /// Those of the last few heartbeats' time.
 #[derive(Default)]
-pub struct Revocations(Mutex<BTreeMap<LeaseId, Instant>>);
+pub struct Revocations(Mutex<BTreeMap<(LeaseId, Fate), Instant>>);
 
 impl Revocations {
-    /// Which of a heartbeat's leases have ended.
-    pub fn among(&self, leases: &[LeaseId]) -> Vec<LeaseId> {
-        let ended = self.0.lock();
-        leases.iter().copied().filter(|lease| ended.contains_key(lease)).collect()
+    /// Which of a heartbeat's leases have met `fate`.
+    pub fn among(&self, leases: &[LeaseId], fate: Fate) -> Vec<LeaseId> {
+        let noted = self.0.lock();
+        leases.iter().copied().filter(|lease| noted.contains_key(&(*lease, fate))).collect()
     }
 
     pub fn forget_old(&self) {
         self.0.lock().retain(|_, noted| noted.elapsed() < LEASE_TERM);
     }
 
-    fn note(&self, lease: LeaseId) {
-        let mut ended = self.0.lock();
-        if ended.len() < UNDELIVERED_MAX {
-            ended.insert(lease, Instant::now());
+    fn note(&self, lease: LeaseId, fate: Fate) {
+        let mut noted = self.0.lock();
+        if noted.len() < UNDELIVERED_MAX {
+            noted.insert((lease, fate), Instant::now());
         }
     }
 }
 
-pub async fn receive(node: Arc<Node>, Undelivered(lease): Undelivered) -> Result<()> {
-    node.relay.revocations.note(lease);
+pub async fn receive(node: Arc<Node>, Undelivered(lease, fate): Undelivered) -> Result<()> {
+    node.relay.revocations.note(lease, fate);
     Ok(())
 }
 
@@ -63,19 +70,19 @@ pub async fn revoke(leader: Arc<ShardLeader>, lease: LeaseId, host: Address) {
     let mut direct = Box::pin(timeout(TIMEOUT, node.call_host(&host, &call)));
     match timeout(ANSWER_DUE_AFTER, &mut direct).await {
         Ok(Ok(Ok(()))) => {}
-        Ok(_) => tell_servers(node, lease),
+        Ok(_) => tell_servers(node, lease, Fate::Ended),
         Err(_) => {
-            tell_servers(node, lease);
+            tell_servers(node, lease, Fate::Ended);
             let _ = direct.await;
         }
     }
 }
 
-fn tell_servers(node: &Arc<Node>, lease: LeaseId) {
-    node.relay.revocations.note(lease);
+pub fn tell_servers(node: &Arc<Node>, lease: LeaseId, fate: Fate) {
+    node.relay.revocations.note(lease, fate);
     let node = node.clone();
     tokio::spawn(async move {
-        let (servers, call) = (node.servers(), Undelivered(lease));
+        let (servers, call) = (node.servers(), Undelivered(lease, fate));
         let others = servers.iter().filter(|server| *server != node.address());
         let _ = timeout(TIMEOUT, join_all(others.map(|server| node.net.call(server, &call)))).await;
     });
