@@ -10,6 +10,8 @@
 
 **Fix.** The test gives the servers the same 10 s before it heals the cut, and then looks again as before.
 
+**Why one case allows 26 s.** The test also still heals the cut at once. A cut that rejects holds no heartbeat back, so that case keeps its 10 s. One that drops packets can deliver a dead host's last heartbeat as it heals. That heartbeat promises a sign within 12 s, and a host has 4 s to write one, so the host is dead again 16 s later. The same 10 s come after that.
+
 **Test.** That one, in `crates/testbed/sim/tests/signs_of_life.rs`.
 
 **Cost.** One listing for each server, after each silence of hosts.

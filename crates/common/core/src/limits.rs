@@ -27,4 +27,6 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 pub const SIGN_OF_LIFE_AFTER: Duration = Duration::from_secs(3);
 /// How long a lease stays live unmentioned. Expiry revokes nothing; it lets another host acquire.
 pub const LEASE_TERM: Duration = Duration::from_secs(7);
+/// A host that stalls for less than this loses no lease.
+pub const STALL_MAX: Duration = Duration::from_secs(8);
 const _: () = assert!(LEASE_TERM.as_secs() > 3 * HEARTBEAT_INTERVAL.as_secs());

@@ -102,6 +102,33 @@ fn a_frozen_host() {
     });
 }
 
+/// The seeds differ in how long after a heartbeat the stall begins, and in when the first call comes.
+#[test]
+fn a_host_that_stalls_for_under_8_s_keeps_its_leases() {
+    for seed in 0..40 {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 1 + seed as usize % 2).await;
+            let (host, lease) = (rig.fleet.process(&rig.mount.host), rig.mount.lease);
+            let stall = async {
+                host.set_life(Life::Frozen);
+                sleep(4 * SECOND).await;
+                // A new server takes the word of the other.
+                if seed % 4 == 3 {
+                    rig.fleet.restart(&rig.leader.0);
+                }
+                sleep(SECOND * 38 / 10).await;
+                host.set_life(Life::Running);
+            };
+            let save = async {
+                sleep(seed as u32 % 5 * SECOND * 3 / 2).await;
+                rig.client.call(&Save { lease }).await
+            };
+            let saved = tokio::join!(stall, save).1;
+            assert!(saved.is_ok(), "seed {seed}: {saved:?}");
+        });
+    }
+}
+
 #[test]
 fn a_leader_that_is_cut_off_from_every_host() {
     for_many_seeds("cut off from the hosts", 3 * SECOND, async |rig| {
@@ -254,6 +281,44 @@ fn a_leader_that_can_be_called_and_can_call_nobody() {
             longest = longest.max(started.elapsed());
         }
         longest
+    });
+}
+
+/// A caller and then its host may each try the dropped server first, so their delays add up.
+#[test]
+fn a_dropped_server_that_can_call_nobody_refuses_at_once() {
+    for_many_seeds("cannot call out, with writes", 3 * SECOND, async |rig| {
+        let (world, save) = (&rig.fleet.world, Save { lease: rig.mount.lease });
+        let others = addresses(rig.fleet.names()).into_iter().filter(|it| *it != rig.leader);
+        world.net_weather.lock().blocked_calls.extend(others.map(|it| (rig.leader.clone(), it)));
+        let (end, mut longest) = (Instant::now() + 8 * SECOND, Duration::ZERO);
+        while let started = Instant::now()
+            && started < end
+        {
+            rig.write(save.lease, &format!("{:?}", end - started)).await;
+            let command = Client::new(rig.fleet.connect(&Process::new(world, "command")));
+            command.call(&save).await.unwrap();
+            longest = longest.max(started.elapsed());
+        }
+        let (net, started) = (Process::new(world, "patient").net(), Instant::now());
+        assert!(net.call(&rig.leader, &save).await.unwrap_err().is_retryable());
+        assert!(started.elapsed() < SECOND / 10, "{:?}", started.elapsed());
+        longest
+    });
+}
+
+#[test]
+fn a_dropped_server_that_cannot_be_called_back_still_passes_calls_on() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, 3).await;
+        let deaf = Address(rig.follower().into());
+        let peers = addresses(rig.fleet.server_names()).into_iter();
+        world.net_weather.lock().blocked_calls.extend(peers.map(|it| (it, deaf.clone())));
+        let net = Process::new(&world, "patient").net();
+        for _ in 0..100 {
+            net.call(&deaf, &Save { lease: rig.mount.lease }).await.unwrap();
+            sleep(SECOND / 10).await;
+        }
     });
 }
 

@@ -287,6 +287,30 @@ fn a_term_on_an_unheard_host_ends_only_unrenewed_and_for_a_caller_who_needs_the_
 }
 
 #[test]
+fn a_term_ends_with_a_save_on_a_host_that_is_heard_and_cannot_be_called() {
+    for seed in 0..8 {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 1).await;
+            let from = rig.leases[0].session.to_string().parse().unwrap();
+            let session = rig.client.fork(from, 1).await.unwrap().children[0];
+            let resume = format!(r#"{{"session": "{session}", "key": "t", "ttl_ms": 5000}}"#);
+            let resume: Resume = Resume::WIRE.decode(resume.as_bytes()).unwrap();
+            let lease = rig.client.call(&resume).await.unwrap().lease;
+            let calls = rig.servers().map(|server| (server, Address("host-0".into())));
+            match seed % 2 {
+                0 => world.net_weather.lock().blocked_calls.extend(calls),
+                _ => world.net_weather.lock().rejected_calls.extend(calls),
+            }
+            sleep(15 * SECOND).await;
+            assert!(rig.fleet.mount_of(lease).is_none(), "seed {seed}");
+            // A session that had lost its last writes would be held.
+            rig.client.fork(session.to_string().parse().unwrap(), 1).await.unwrap();
+            rig.assert_kept(&format!("seed {seed}")).await;
+        });
+    }
+}
+
+#[test]
 fn a_new_server_shows_the_lease_of_a_host_that_it_has_never_heard_as_live() {
     for seed in 0..4 {
         World::run(seed, async |world| {
@@ -329,5 +353,21 @@ fn a_cut_off_host_that_was_found_dead_is_live_again_once_it_gives_a_sign() {
             assert_eq!(shown.unwrap().holder.unwrap().live, is_live);
             *world.store_weather.lock() = Default::default();
         }
+    });
+}
+
+#[test]
+fn a_sign_that_its_host_failed_to_delete_goes_in_the_end() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, 1).await;
+        rig.part_hosts_from_servers(true);
+        sleep(15 * SECOND).await;
+        rig.heal();
+        world.store_weather.lock().cut_off.insert(Address("host-0".into()));
+        sleep(60 * SECOND).await;
+        assert_eq!(rig.stored_signs().await, 1);
+        sleep(1200 * SECOND).await;
+        assert_eq!(rig.stored_signs().await, 0);
+        rig.assert_kept("after the sweep").await;
     });
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::limits::LEASE_TERM;
-use forklog_core::{Error, Result};
+use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM, STALL_MAX};
+use forklog_core::{Error, ErrorCode, Result};
 use forklog_protocol::node::{Heartbeat, Probe};
 use forklog_protocol::{Address, Call, Net};
 use futures::StreamExt;
@@ -17,6 +17,8 @@ use super::patience::Patience;
 
 /// With the lease's term, this bounds how long a frozen host's sessions stay `held`.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Checks can fail at once, so not all of them are remembered.
+const SILENCES_APART: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
 pub enum Finding {
@@ -43,6 +45,10 @@ struct State {
     answered: Option<Instant>,
     /// Since when the process with this run has had the port.
     run: Option<(u64, Instant)>,
+    /// When the recent checks that got no answer began, oldest first.
+    silences: Vec<Instant>,
+    /// When a probe last found that nothing listens at the port.
+    vacant: Option<Instant>,
 }
 
 impl Link {
@@ -81,6 +87,16 @@ impl Link {
     pub fn replaced_since(&self, run: u64) -> Option<Instant> {
         let found = self.state.lock().run;
         found.filter(|(found, _)| *found != run).map(|(_, since)| since)
+    }
+
+    /// Whether a host that was `alive` then may since have stalled for less than [`STALL_MAX`]. A
+    /// stall began before the next heartbeat was due, and before any check that it left unanswered.
+    pub fn may_be_stalled(&self, alive: Instant) -> bool {
+        let state = self.state.lock();
+        let silences = state.silences.iter().copied().filter(|began| *began >= alive);
+        let stalled_by = silences.fold(alive + HEARTBEAT_INTERVAL, Ord::min);
+        // A stalled process keeps its port.
+        stalled_by.elapsed() < STALL_MAX && state.vacant < Some(alive)
     }
 
     /// Gives the finding of a check that ended within `age`, or else of the next one to end.
@@ -127,7 +143,11 @@ impl Link {
         let (body, sent) = (Probe::WIRE.encode(&Probe {}), Instant::now());
         let reply = super::send(&net, via.as_ref(), &self.host, Probe::NAME, body);
         let reply =
-            timeout(LEASE_TERM, reply).await.map_err(|_| Error::unavailable("no answer"))??;
+            timeout(LEASE_TERM, reply).await.map_err(|_| Error::unavailable("no answer"))?;
+        if reply.as_ref().is_err_and(|error| error.is(ErrorCode::NotListening)) {
+            self.state.lock().vacant = Some(sent);
+        }
+        let reply = reply?;
         self.note_answer();
         if via.is_none() {
             self.patience.note_round_trip(sent.elapsed());
@@ -178,8 +198,11 @@ impl Link {
 impl State {
     fn note(&mut self, finding: &Finding, began: Instant) {
         self.is_checking = false;
+        self.silences.retain(|it| it.elapsed() < HEARTBEAT_INTERVAL + STALL_MAX);
         if let Finding::Answered(beat) = finding {
             self.run = Some((beat.host.run, began));
+        } else if self.silences.last().is_none_or(|last| began - *last >= SILENCES_APART) {
+            self.silences.push(began);
         }
     }
 }

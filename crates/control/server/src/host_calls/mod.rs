@@ -4,8 +4,7 @@
 //! when a call fails or a host has answered nothing for a while, one [check](check) is made for all
 //! who wait. It asks the host directly, and through other servers. If only another server gets an
 //! answer, every call to that host is sent again through it, which is safe since any call may be
-//! repeated. Checks also find the hosts that restarted. All of this is advice, and decides only how
-//! soon things happen.
+//! repeated. Checks also find the hosts that restarted, and show how long one has been stalled.
 
 mod check;
 mod patience;
@@ -115,6 +114,11 @@ impl Node {
     /// Whether the host has lately answered any call, however long that took.
     pub(crate) fn is_answering(&self, host: &Address) -> bool {
         self.host_links.to(host).has_answered_within(ANSWER_LASTS)
+    }
+
+    /// Whether a host that was last known to be `alive` then may be in a stall that it is allowed.
+    pub(crate) fn may_be_stalled(&self, host: &Address, alive: Instant) -> bool {
+        self.host_links.to(host).may_be_stalled(alive)
     }
 
     /// When a check found another process at the host's address, unless this run has been heard since.

@@ -4,6 +4,7 @@
 //! silence proves nothing by itself. It is dead only if a sign has been due for the rest of a lease's
 //! term, the store has taken this server's own writes for that long, and a fresh listing has no sign.
 
+mod leftovers;
 mod proxy;
 mod witnesses;
 mod write_trial;
@@ -15,8 +16,8 @@ use std::time::Duration;
 use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM, SIGN_OF_LIFE_AFTER};
 use forklog_core::retry::{delete_each, hedge};
 use forklog_core::{Error, Listed, Result, overdue_after};
-use forklog_protocol::node::{Heartbeat, SignOfLife};
-use futures::future::join3;
+use forklog_protocol::node::{Heartbeat, HostRun, SignOfLife};
+use futures::future::join4;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 pub use witnesses::register;
@@ -185,9 +186,9 @@ impl Vigil {
 
 impl Node {
     /// False if the store cannot tell. `alive` is as for [`Vigil::is_silent`].
-    pub(crate) async fn is_dead(&self, run: u64, alive: Option<Instant>) -> bool {
-        let (vigil, began) = (&self.vigil, Instant::now());
-        while !vigil.has_had_its_chance(run, alive) {
+    pub(crate) async fn is_dead(&self, host: &HostRun, alive: Option<Instant>) -> bool {
+        let (vigil, run, began) = (&self.vigil, host.run, Instant::now());
+        while !vigil.has_had_its_chance(run, alive) || self.may_yet_wake(host, alive) {
             if !vigil.is_silent(run, alive) || began.elapsed() > TIME_TO_WRITE {
                 return false;
             }
@@ -195,6 +196,12 @@ impl Node {
         }
         self.read_signs_of(run, Duration::ZERO).await.is_ok()
             && vigil.has_had_its_chance(run, alive)
+    }
+
+    fn may_yet_wake(&self, host: &HostRun, alive: Option<Instant>) -> bool {
+        let since = self.vigil.0.lock().listening_since();
+        let alive = alive.into_iter().chain(self.hosts.last_heard(host)).fold(since, Ord::max);
+        self.may_be_stalled(&host.address, alive)
     }
 
     /// The callers for all of a host's leases share a listing, if it began less than `age` before they
@@ -217,7 +224,7 @@ impl Node {
 }
 
 pub async fn keep(node: Arc<Node>) {
-    join3(keep_time(&node), write_trial::run(&node), survey(&node)).await;
+    join4(keep_time(&node), write_trial::run(&node), survey(&node), leftovers::sweep(&node)).await;
 }
 
 async fn keep_time(node: &Node) {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use forklog_core::Result;
 use forklog_protocol::call;
+use forklog_protocol::node::HostRun;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
@@ -18,7 +19,7 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 struct IsDead {
-    run: u64,
+    host: HostRun,
 }
 call!(IsDead => bool, "server/is-host-dead", Binary, Admin);
 
@@ -26,8 +27,12 @@ pub fn register(routes: &mut Routes) {
     routes.on_any(testify);
 }
 
-async fn testify(node: Arc<Node>, IsDead { run }: IsDead) -> Result<bool> {
-    if !node.is_dead(run, None).await {
+async fn testify(node: Arc<Node>, IsDead { host }: IsDead) -> Result<bool> {
+    if node.vigil.is_silent(host.run, None) && node.may_yet_wake(&host, None) {
+        // Its port may show that it is not just stalled.
+        node.check_host(&host.address, TIMEOUT).await;
+    }
+    if !node.is_dead(&host, None).await {
         return Ok(false);
     }
     // A server that has been dropped hears no heartbeats, and is owed no sign.
@@ -36,13 +41,14 @@ async fn testify(node: Arc<Node>, IsDead { run }: IsDead) -> Result<bool> {
 
 impl Node {
     /// False at once for a host that this server has ever heard of.
-    pub(crate) async fn is_dead_to_a_peer(&self, run: u64) -> bool {
+    pub(crate) async fn is_dead_to_a_peer(&self, host: &HostRun) -> bool {
+        let run = host.run;
         let is_unknown =
             || self.vigil.0.lock().hosts.get(&run).is_none_or(|host| host.sequence.is_none());
         if !is_unknown() {
             return false;
         }
-        let (servers, call) = (self.servers(), IsDead { run });
+        let (servers, call) = (self.servers(), IsDead { host: host.clone() });
         let peers = servers.iter().filter(|server| *server != self.address());
         let answers = FuturesUnordered::from_iter(peers.map(|peer| self.net.call(peer, &call)));
         let any_says_so = answers.any(|answer| std::future::ready(answer == Ok(true)));

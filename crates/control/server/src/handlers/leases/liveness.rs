@@ -46,7 +46,7 @@ impl ShardLeader {
     async fn is_deserted(&self, lease: LeaseId, host: &HostRun, alive: Option<Instant>) -> bool {
         let (node, is_unclaimed) = (&self.node, || !self.holders.is_live(lease));
         if !node.vigil.is_silent(host.run, alive) {
-            if alive.is_none() && node.is_dead_to_a_peer(host.run).await {
+            if alive.is_none() && node.is_dead_to_a_peer(host).await {
                 return true;
             } else if !is_unclaimed() {
                 return false;
@@ -63,7 +63,7 @@ impl ShardLeader {
             // The answer may be stuck in this server's own queues, or in those of a busy host.
             Finding::Silent if node.mounts.is_heavy() || node.is_answering(&host.address) => false,
             _ if is_heard() => is_unclaimed(),
-            _ => node.is_dead(host.run, alive).await,
+            _ => node.is_dead(host, alive).await,
         }
     }
 
