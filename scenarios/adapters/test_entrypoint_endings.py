@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from adapters.test_inspect_as_under_docker import SCORING
 from adapters.test_tasks_as_under_docker import under_inspect
 from harness import TRIGGER, Cluster, Scene, known_issue, promise
 from harness.labs import INSPECT, in_lab
@@ -69,3 +70,35 @@ def test_a_command_succeeds_beside_a_forks_entrypoint(cluster: Cluster, script: 
             answer = (await box.exec(["sh", "-c", {wait + script!r}])).returncode
         assert not evaluate("compose.yaml", work).error"""
     promise(in_lab(cluster, INSPECT, program) == 0)
+
+
+def test_no_command_is_scored_that_ran_after_the_entrypoints_end(cluster: Cluster) -> None:
+    cluster.image("", "--name=task", Cmd=["sh", "-c", UNTIL_TOLD])
+    Path("compose.yaml").write_text("services: {default: {image: task, network_mode: none}}")
+    program = """
+        import asyncio
+        async def work(state):
+            box = sandbox().as_type(forklog.inspect_ai.ForklogSandbox)
+            # The news of the end is then slower than a command.
+            box._session.hear_of_losses = lambda: asyncio.sleep(3)
+            await box.workspace.exec("sh", "-c", "touch /tmp/end; sleep 999")
+            await box.exec(["true"])
+        answer = str(evaluate("compose.yaml", work).error)"""
+    promise("EntrypointEnded" in (answer := in_lab(cluster, INSPECT, program)), answer)
+
+
+def test_an_entrypoints_end_after_an_outage_is_not_the_agents_doing(cluster: Cluster) -> None:
+    cluster.image("", "--name=task", Cmd=["sh", "-c", UNTIL_TOLD])
+    Path("compose.yaml").write_text("services: {default: {image: task, network_mode: none}}")
+    program = """
+        import forklog._probes
+        # As in a long back-off, the probe does not ask again.
+        forklog._probes.PROBE_INTERVAL = 999
+        async def work(state):
+            tell("freeze", "host-0")
+            await asyncio.sleep(5)
+            tell("thaw", "host-0")
+            await sandbox().as_type(ForklogSandbox).workspace.write_file("/tmp/end", "")
+            await asyncio.sleep(999)
+        answer = evaluate("compose.yaml", work).samples[0].error.message"""
+    promise("outages kept" in (answer := in_lab(cluster, INSPECT, SCORING, program)), answer)

@@ -145,3 +145,21 @@ def test_a_command_with_a_timeout_leads_no_session(cluster: Cluster) -> None:
         evaluate("task", work)"""
     answer = in_lab(cluster, INSPECT, program)
     promise(answer == [1, 7, "PermissionError", 127, 137, "SandboxTimeoutError", 0], answer)
+
+
+def test_a_restore_in_a_subtask_forgets_the_samples_shell(cluster: Cluster) -> None:
+    cluster.image("", "--name=task")
+    program = """
+        from inspect_ai.util import store, subtask
+        @subtask
+        async def search():
+            own = sandbox().as_type(ForklogSandbox)
+            await own.restore(await own.checkpoint())
+        async def work(state):
+            global answer
+            await sandbox().exec(["true"])
+            store().set("BashSessionStore:session_id", "ended")
+            await search()
+            answer = store().get("BashSessionStore:session_id")
+        evaluate("task", work)"""
+    promise(in_lab(cluster, INSPECT, SCORING, program) == "")

@@ -177,3 +177,11 @@ def test_a_program_that_does_not_stop_its_deployment_exits_and_leaves_no_session
     add_swe_rex(cluster)
     in_lab(cluster, DEPLOYED, "import signal; answer = signal.alarm(60)")
     promise(not cluster.call("list")["sessions"])
+
+
+def test_a_deployment_reaps_orphans(cluster: Cluster) -> None:
+    add_swe_rex(cluster)
+    script = """(sleep 999 > /dev/null 2>&1 & echo $! > pid); kill $(cat pid)
+        for _ in $(seq 200); do kill -0 $(cat pid) || exit 0; sleep 0.1; done; exit 1"""
+    program = f"answer = outcome({script!r}); asyncio.run(deployment.stop())"
+    promise((answer := in_lab(cluster, DEPLOYED, program)) == 0, answer)

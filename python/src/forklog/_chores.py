@@ -1,4 +1,4 @@
-"""The short commands that the Harbor adapter runs for itself, in a container that an agent has had.
+"""The short commands that an adapter runs for itself, in a container that an agent has had.
 
 The agent may have removed a program, or made it hang. Harbor does not limit this time, so the trial
 would then never end, and so have no score.

@@ -35,6 +35,7 @@ class Clock:
         """The waits that are not excused, and that each limit leaves out up to its grace."""
         self.on_excuse: Callable[[float, float], object] | None = None
         self._stops, self._stopped_at, self._stood = 0, 0.0, 0.0
+        self._commands = 0
 
     def read(self) -> float:
         return (self._stopped_at if self._stops else time.monotonic()) - self.excused
@@ -70,13 +71,26 @@ class Clock:
                 self._stood += (seconds := time.monotonic() - self._stopped_at)
                 self.excuse(seconds)
 
-    async def as_latency(self, work: Awaitable[T]) -> T:
-        """Counts a wait for the store that no host sees, but not beside one that a host reports."""
+    @contextlib.contextmanager
+    def running_command(self) -> Iterator[None]:
+        self._commands += 1
+        try:
+            yield
+        finally:
+            self._commands -= 1
+
+    async def as_latency(self, work: Awaitable[T], *, beside_commands: bool = False) -> T:
+        """Counts a wait for the store that no host sees, but not beside one that a host reports.
+
+        A command may be computing, and a loop of copies beside it must not buy it time.
+        """
         loop, began, before = asyncio.get_running_loop(), self.read(), self.latency
         timer: asyncio.Handle
 
         def count() -> None:
-            nonlocal timer
+            nonlocal timer, began, before
+            if self._commands and not beside_commands:
+                began, before = self.read(), self.latency
             self.excuse(0, max(self.read() - began - (self.latency - before), 0))
             timer = loop.call_later(COUNT_INTERVAL, count)
 

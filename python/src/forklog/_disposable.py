@@ -57,14 +57,14 @@ ENTRYPOINT_WAIT, COMMAND_WAIT = 10.0, 1.0
 FAULTS = (SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP)
 # `docker run`, unlike Compose, waits for no health check.
 NO_HEALTHCHECK = {"test": ["NONE"]}
-# A command is killed with process 1, or cannot start just then.
-CODES_OF_A_DYING_CONTAINER = (128 + SIGKILL, 126)
 HEALTH_POLL_INTERVAL = 0.5
 MESSAGE_BYTES_MAX = 4096
 HOSTS_BYTES_MAX = 1 << 20
 # A command that takes longer than this to die is held by an outage.
 DEATH_WAIT = 30.0
 SIGNAL_INTERVAL = 1.0
+# A command can stop its wrapper, which must not pass for an outage.
+WRAPPER_WAIT = DEATH_WAIT / 3
 # A lease takes 64, and its refusal of more would let an agent void its score.
 COMMANDS_AT_ONCE = 60
 
@@ -308,14 +308,30 @@ class DisposableSession:
             ON_DELAY.reset(outer)
 
     async def exec(
-        self, *words: str, patience: float | None = None, **options: Unpack[ExecOptions]
+        self,
+        *words: str,
+        patience: float | None = None,
+        ending_signal: int = SIGKILL,
+        **options: Unpack[ExecOptions],
     ) -> CompletedCommand:
-        """`patience` is a time limit that kills only the first process, unlike a host's."""
+        """`patience` is a time limit that kills only the first process, unlike a host's.
+
+        A wrapper has an `ending_signal`, at which it kills its child.
+        """
         async with self._turns:
-            return await self._exec_within(patience, words, options)
+            with self.disturbance.clock.running_command():
+                done = await self._exec_within(patience, words, options, ending_signal)
+            if self._is_main_process_1:
+                with self.watching():
+                    await self._hear_of_mains_end()
+            return done
 
     async def _exec_within(
-        self, patience: float | None, words: Sequence[str], options: ExecOptions
+        self,
+        patience: float | None,
+        words: Sequence[str],
+        options: ExecOptions,
+        ending_signal: int = SIGKILL,
     ) -> CompletedCommand:
         with self.watching():
             await self._look_at_main_again()
@@ -327,10 +343,10 @@ class DisposableSession:
                     await asyncio.wait([running])
             except asyncio.CancelledError:
                 with anyio.CancelScope(shield=True):
-                    await self._cut_short(running, key)
+                    await self._cut_short(running, key, ending_signal)
                 raise
             except TimeoutError:
-                await self._cut_short(running, key)
+                await self._cut_short(running, key, ending_signal)
                 self.disturbance.time_ran_out(since=held_up)
                 if running.cancelled() or running.result().signal == SIGKILL:
                     raise TimedOut(f"the command was killed after {patience} s") from None
@@ -380,16 +396,17 @@ class DisposableSession:
                     raise Interrupted(refusal.message, "do not score it") from refusal
                 raise
             await self._note_waits(done)
-            if self._is_main_process_1 and done.returncode in CODES_OF_A_DYING_CONTAINER:
-                await self._hear_of_mains_end()
             return done
 
-    async def _cut_short(self, running: asyncio.Task[CompletedCommand], key: str) -> None:
+    async def _cut_short(
+        self, running: asyncio.Task[CompletedCommand], key: str, signal: int
+    ) -> None:
         """Kills only the first process, since Docker leaves a cancelled command's services running.
 
         The outcome then tells for how long outages had held it up.
         """
-        order = {"lease": self.workspace.lease, "key": key, "signal": int(SIGKILL)}
+        order = {"lease": self.workspace.lease, "key": key, "signal": int(signal)}
+        deadline = time.monotonic() + WRAPPER_WAIT
         try:
             async with asyncio.timeout(DEATH_WAIT):
                 while not running.done():
@@ -397,6 +414,8 @@ class DisposableSession:
                     with contextlib.suppress(Invalid, NotFound):
                         await self.client._call("exec/control", {**order, "id": key_or_fresh(None)})
                     await asyncio.wait([running], timeout=SIGNAL_INTERVAL)
+                    if time.monotonic() > deadline:
+                        order["signal"] = int(SIGKILL)
         except TimeoutError:
             self.disturbance.record(Interrupted("an outage holds a command that was cancelled"))
         except Exception as failure:
@@ -477,10 +496,11 @@ class DisposableSession:
         return b""
 
     async def _hear_of_mains_end(self) -> None:
-        """The end of process 1 kills every command, and the kernel reports it only after theirs."""
+        """A command that the end of process 1 killed, or that ran after it, is reported first."""
         if self._main is not None and await self._parent_of_command() not in (b"0", b""):
             await asyncio.wait([self._main], timeout=DEATH_WAIT)
             if not self._main.done():
+                await self.probe.ask_host()
                 self._record(EntrypointEnded("its first command has ended"))
 
     async def _run_main(self, service: Service, begun: asyncio.Event, ready: asyncio.Event) -> None:
@@ -512,6 +532,7 @@ class DisposableSession:
             if self._is_fork or not self._is_running:
                 raise CannotStart(message)
             await self.hear_of_losses()
+            await self.probe.ask_host()
             raise EntrypointEnded(message)
         except Exception as failure:
             if not (self._is_fork and isinstance(failure, CannotStart | Invalid)):

@@ -16,6 +16,7 @@ import shlex
 import time
 import traceback
 from pathlib import Path, PurePosixPath
+from signal import SIGALRM, SIGKILL
 from typing import Literal, Self, Unpack, overload
 
 import yaml
@@ -35,6 +36,7 @@ from inspect_ai.util import (
     SandboxEnvironmentLimits,
     SandboxTimeoutError,
     SandboxUserUnsupportedError,
+    Store,
     is_compose_yaml,
     is_dockerfile,
     sandbox,
@@ -45,6 +47,7 @@ from inspect_ai.util._limit import _TimeLimit, _WorkingLimit, time_limit_tree, w
 from inspect_ai.util._sandbox.docker.config import COMPOSE_DOCKERFILE_YAML, COMPOSE_GENERIC_YAML
 
 from . import _compose
+from ._chores import do_chore
 from ._clock import grace_for, left_out
 from ._disposable import Container, DisposableSession
 from ._disturbance import Disturbance
@@ -62,11 +65,10 @@ COMMAND_JSON_BYTES_MAX = 512 << 10
 FILE_TIME_LIMIT = 600
 CANNOT_RUN = 126
 # All that a command prints if its own program may not be run. A shell has other words for a script.
-NOT_ALLOWED = re.compile(
-    rb"(error: cannot run|(/usr/bin/)?timeout:) .*: Permission denied( \(os error 13\))?\n"
-)
-# Docker's provider needs this program, and this one can do without.
-ENDLESS_TIMEOUT = "/usr/bin/timeout", "999999999"
+NOT_ALLOWED = re.compile(rb"error: cannot run .*: Permission denied \(os error 13\)\n")
+# Docker's provider needs this program, and this one can do without. SIGALRM makes its time run out,
+# and it then kills only its child. That of busybox takes no such flags, and is no parent anyway.
+ENDLESS_TIMEOUT = "/usr/bin/timeout", "--foreground", "--signal=KILL", "999999999"
 NO_TIMEOUT = re.compile(rb"error: cannot run /usr/bin/timeout: .*\n")
 NO_PROGRAM = re.compile(rb"error: cannot run .*: Exec format error \(os error 8\)\n")
 # Inspect looks for these beside a task.
@@ -132,7 +134,9 @@ class ForklogSandbox(SandboxEnvironment):
     def __init__(self, branch: Branch, container: Container, limits: _Limits) -> None:
         super().__init__()
         self._branch, self._container, self._limits = branch, container, limits
-        self._has_timeout = True
+        self._has_timeout: bool | None = None
+        # A subtask has a store of its own, which can be seen only from inside it.
+        self._stores = dict[int, Store]()
 
     @property
     def workspace(self) -> AsyncWorkspace:
@@ -162,8 +166,9 @@ class ForklogSandbox(SandboxEnvironment):
         if self._branch.is_first:
             sandbox()._tools_injected = False
             # The shells of `bash_session` have ended, and it starts one only if it knows of none.
-            for key in filter(BASH_SESSION_KEY.fullmatch, list(store().keys())):
-                store().set(key, "")
+            for known in store(), *self._stores.values():
+                for key in filter(BASH_SESSION_KEY.fullmatch, list(known.keys())):
+                    known.set(key, "")
 
     def no_events(self) -> contextlib.AbstractContextManager[None]:
         """`exec_remote` expects this of any sandbox. Only Inspect's own wrapper records events."""
@@ -317,8 +322,16 @@ class ForklogSandbox(SandboxEnvironment):
         self, *words: str, **options: Unpack[ExecOptions]
     ) -> CompletedCommand:
         """As a child of `timeout`, it leads no session. Only the host's limit ever runs out."""
+        if self._has_timeout is None:
+            version = await do_chore(self._session, *ENDLESS_TIMEOUT[:-1], "--version")
+            self._has_timeout = version is not None
         if self._has_timeout:
-            done = await self._exec(*ENDLESS_TIMEOUT, *words, **options)
+            done = await self._exec(*ENDLESS_TIMEOUT, *words, ending_signal=SIGALRM, **options)
+            # The command may run `timeout` too, which then names another program.
+            name = re.escape(words[0])
+            refusal = f"(/usr/bin/)?timeout: .* [\u2018']{name}[\u2019']: Permission denied\n"
+            if _was_refused(done, re.compile(refusal.encode())):
+                raise PermissionError(errno.EACCES, os.fsdecode(done.stderr).strip(), words[0])
             if not (done.returncode >= CANNOT_RUN and NO_TIMEOUT.fullmatch(done.stderr)):
                 return done
             self._has_timeout = False
@@ -328,14 +341,17 @@ class ForklogSandbox(SandboxEnvironment):
             return await self._exec("/bin/sh", "-c", 'exec "$@"', "sh", *words, **options)
         return done
 
-    async def _exec(self, *words: str, **options: Unpack[ExecOptions]) -> CompletedCommand:
+    async def _exec(
+        self, *words: str, ending_signal: int = SIGKILL, **options: Unpack[ExecOptions]
+    ) -> CompletedCommand:
         """The service's variables, user and directory hold for every command, as under Docker."""
         own, cwd = self._container, options.get("cwd")
         options["env"] = {**own.env, **(options.get("env") or {})}
         options["user"] = options.get("user") or own.user
         options["cwd"] = PurePosixPath(own.workdir, cwd or "") if own.workdir else cwd
         self._limits.note_callers()
-        return await self._session.exec(*words, **options)
+        self._stores[id(store())] = store()
+        return await self._session.exec(*words, ending_signal=ending_signal, **options)
 
 
 def _check_score(disturbance: Disturbance, event: Event) -> None:

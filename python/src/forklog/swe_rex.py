@@ -27,8 +27,9 @@ from .errors import NotFound
 T = TypeVar("T")
 
 # As under Docker, an image that lacks the server installs it. The script's arguments are its own.
-SERVER = """command -v swerex-remote > /dev/null && exec swerex-remote "$@"
-python3 -m pip install pipx && exec python3 -m pipx run swe-rex "$@" """
+# The shell stays as process 1, since the server would reap no orphans.
+SERVER = """if command -v swerex-remote > /dev/null; then swerex-remote "$@"
+else python3 -m pip install pipx && python3 -m pipx run swe-rex "$@"; fi; exit"""
 ANSWER_TIMEOUT, POLL_INTERVAL = 30.0, 0.25
 
 
