@@ -56,11 +56,9 @@ impl Collector {
         let last =
             Vec::from_iter(wide.into_keys().map(|it| (it, shared.remove(&it).unwrap_or_default())));
 
-        let mut txn = begin(&self.shard, base.id.0).await?;
-        shared.keys().for_each(|owner| txn.set((*owner, *user), &Use::WhileFamilyLasts));
-        txn.commit().await?;
         for (owner, runs) in shared.into_iter().chain(last) {
             let mut txn = begin(&self.shard, owner).await?;
+            txn.set((owner, *user), &Use::WhileFamilyLasts);
             pins::narrow(&mut txn, owner, *user, runs).await?;
             txn.commit().await?;
         }
@@ -138,7 +136,7 @@ impl Sources {
                 Some(pin) if pin.holds.iter().all(|it| it.point.is_none()) => {
                     _ = found.wide.insert(owner, pin)
                 }
-                // A pass that is narrowing has its uses before their pins.
+                // A pass of 0.6 stored its uses before their pins, and may have stopped there.
                 None if owner.shard == base.shard => {}
                 _ => found.is_committed = true,
             }

@@ -12,7 +12,7 @@ use forklog_core::{BaseId, ChunkRef, Env, FamilyId, Namespace, Reservation, Resu
 use forklog_core::{Store, UploadId};
 use forklog_gc::{Collector, Effort, Limits};
 use forklog_ledger::bases::{self, Base, Import};
-use forklog_ledger::pins::{self, Use};
+use forklog_ledger::pins::{self, Pin, Use};
 use forklog_ledger::{Reader, Writer, begin, builds, families};
 use forklog_log::{Backend, Shard};
 use forklog_protocol::api::BASES_SHARD;
@@ -123,10 +123,11 @@ async fn run(stops: usize, narrows_first: bool, goes_on: bool) -> Result<bool> {
     let (old, old_tool) = series.base(&[], &[], Some(REPLACED)).await?;
     let (first, dropped) = series.base(&[&tools, &old], &[tool, old_tool], None).await?;
     let (second, kept) = series.base(&[&first], &[tool, old_tool], None).await?;
+    let (third, _) = series.base(&[&second], &[tool, old_tool, kept], None).await?;
     let (new, new_tool) = series.base(&[], &[], Some(ALSO_NEEDED)).await?;
     let (aside, taken) = series.base(&[&other], &[], None).await?;
     let (last, _) =
-        series.base(&[&second, &aside, &new], &[tool, new_tool, kept, taken], None).await?;
+        series.base(&[&third, &aside, &new], &[tool, new_tool, kept, taken], None).await?;
 
     let mut released = {
         let mut pass = pin!(maybe_done(series.sweep(last.id.0)));
@@ -136,13 +137,18 @@ async fn run(stops: usize, narrows_first: bool, goes_on: bool) -> Result<bool> {
             }
             sleep(STOP).await;
         }
+        // `check` takes a use that has no pin for damage.
+        let view = series.shard.view();
+        for id @ (owner, _) in pins::uses(&view, last.id.0).await? {
+            assert!(view.row::<Pin>(id).await?.is_some(), "{owner} has no pin at stop {stops}");
+        }
         let mut others = pin!(async {
             if narrows_first {
                 series.delete_and_collect(&[], Some(last.id)).await?;
             }
             series
                 .delete_and_collect(
-                    &[&tools, &other, &old, &new, &first, &second, &aside],
+                    &[&tools, &other, &old, &new, &first, &second, &third, &aside],
                     Some(last.id),
                 )
                 .await

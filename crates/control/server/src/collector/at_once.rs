@@ -79,7 +79,7 @@ async fn gc(leader: Arc<ShardLeader>, Gc {}: Gc) -> Result<Collected> {
         if !run.on_every_shard(Step::Sweep).await {
             break;
         }
-        // A chain of these, such as a build's steps, leads to ever earlier families, and so it ends.
+        // A chain of these, such as a build's steps, uses up the pins of deleted families, and so it ends.
         while !run.released.is_empty() {
             let released = std::mem::take(&mut run.released);
             run.on_every_shard(Step::Follow(released)).await;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use forklog_core::{FamilyId, Result, SessionId, UploadId, offload};
 use forklog_gc::{Claims, Effort, Limits, Progress};
-use forklog_ledger::pins::{self, Pin, Standing, Use};
+use forklog_ledger::pins::{self, Pin, Standing};
 use forklog_ledger::uploads::{Open, Purpose};
 use forklog_ledger::{bases, families, private};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -24,7 +24,7 @@ const SESSION_PASS_BYTES: u64 = 128 << 10;
 pub struct Swept {
     /// Whether another round may free more, as it may once a pin on another family is loosened.
     pub may_free_more: bool,
-    /// The earlier families that this one had pinned for as long as it lasted, if it is gone now.
+    /// The families that this one has let go of, if it has no session left and so can pin no more.
     pub outlived_by: Vec<FamilyId>,
 }
 
@@ -67,8 +67,8 @@ pub async fn sweep_family(
             open.values().any(is_work) || claims.pins_in_doubt().iter().any(is_undecided);
         let has_narrowed = base.is_some() && !claims.uses.is_empty();
         let may_free_more = !ended.is_empty() || has_narrowed || pass.progress == Progress::Part;
-        let lifelong = ended.iter().filter(|it| claims.uses[it] == Use::WhileFamilyLasts);
-        let outlived_by = lifelong.map(|(owner, _)| *owner).collect();
+        let is_deleted = claims.family.as_ref().is_none_or(|it| it.sessions_left == 0);
+        let outlived_by = ended.iter().filter(|_| is_deleted).map(|(owner, _)| *owner).collect();
         if is_pending {
             pass.progress = pass.progress.max(Progress::Most);
         }
