@@ -18,4 +18,6 @@
 
 **That instant can now be forced.** `strace` holds the watchdog before it starts the sender, the host is stopped, and a read locks a page. The sender then waits for that page, and all are killed. On our Linux 7.3 nothing hung, in five runs: the sender's stack shows `invalidate_inode_pages2_range_killable`, so it dies and the mount is aborted. A run on Linux 6.1 under emulation did not finish in 280 s, on a busy machine, and printed nothing. So `scenarios/mounts/test_kills_in_a_pause.py` is an expected failure that may pass.
 
-**Why no fix was built.** Dropping the pages of every open file by `open` would cover a pause. But a lost lease's mount answers no `open`, and the pages of symlinks and directories can be dropped only by the notice.
+**What was tried.** We had the end of a lease open every file that the kernel knows, and send no notice. With 20,000 known files a pause took 0.59 to 0.84 s, against 0.07, in three runs each of a development build. And a program that held a symlink could still read it after the pause, since only the notice drops a symlink's page. That is stale state for a rare hang, so it was taken out. A lost lease's mount answers no `open` at all.
+
+So the notice must stay. While it waits, an older kernel aborts the mount only if some process asks, and in this fault none is left.

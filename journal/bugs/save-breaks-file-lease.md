@@ -17,4 +17,8 @@
 
 A notice that drops the file's pages also writes them back with no `open`. It is safe only under the inode's lock, which a call that waits for this save may hold, and each save would empty every open database's cache. Holding a descriptor from before each `open` would make `F_SETLEASE` fail, but [made temporary files 1.6 to 6 times slower](known-store-leaves-mtime.md).
 
+**The notice was then built into the host.** In place of opening them, a save marked each open file stale, and waited for its eviction by notice. The test below passed. But a program's `fsync` of a file that it had open for reading and writing had not ended after 20 s, since it holds the lock that its own save waits for. And under an ordinary user's host, programs that stored to their mappings died. By reading, that is the `SIGBUS` of [a refused read of a stale file](known-kb8-failed-write-undoes-stores.md). Both are far worse than this bug, so it was taken out.
+
+That leaves no way that we know of. Linux writes a FUSE file's pages back for a descriptor, for a `syncfs` or as it drops them, and each has now been tried.
+
 **Test.** `test_a_save_breaks_no_file_lease` in `scenarios/mounts/test_file_leases.py` is an expected failure.

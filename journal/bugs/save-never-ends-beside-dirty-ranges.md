@@ -10,9 +10,11 @@
 
 **A file that the host may not read.** That at first still took the endless `syncfs`. The maker of a user namespace passes the modes of its own files in there. So a short-lived process, which shares the self-calls' descriptors, opens the file in a new one. Dropping the file's pages would also write them back, but is safe only under a lock that the waiting `fsync` may hold.
 
-**What is left.** A sparse mapping makes that bound as large as itself. An ordinary user can map only its own group, so a host still repeats the `syncfs` beside an unreadable file of another group, or where the machine allows no user namespace. A mount that was made before an upgrade is as it was.
+**Another group's file, or no user namespaces.** An ordinary user can map only its own group. But any descriptor can ask for a write-back, so the host then opens the file for writing. That comes last, since `inotify` reports its closing as a writer's.
 
-**Test.** `test_a_save_ends_beside_many_dirty_ranges` and `test_a_save_ends_beside_dirty_ranges_of_unreadable_files` in `scenarios/mounts/test_busy_mappings.py`. `test_a_save_ends_beside_dirty_ranges_of_another_groups_files` is the expected failure for the rest.
+**What is left.** A sparse mapping makes that bound as large as itself. A host still repeats the `syncfs` beside a file that it may neither read nor write, in those two cases. We built the dropping of pages for it, and [the programs died](save-breaks-file-lease.md). Showing the host another mode would show it to every program, since the kernel keeps one. A mount that was made before an upgrade is as it was.
+
+**Test.** `test_a_save_ends_beside_many_dirty_ranges` and `test_a_save_ends_beside_dirty_ranges_of_unreadable_files` are in `scenarios/mounts/test_busy_mappings.py`. So is `test_a_save_ends_beside_dirty_ranges_of_another_groups_files`, and the test after it is the expected failure for the rest.
 
 **Cost.** [That of hearing `OPEN`](../hearing-every-open.md).
 A save that has filled the queue also starts a process for each unreadable file.

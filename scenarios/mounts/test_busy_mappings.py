@@ -80,11 +80,16 @@ def test_a_save_ends_beside_dirty_ranges_of_unreadable_files(scene: Scene) -> No
 
 
 @pytest.mark.heavy
-@known_issue(
-    harm="crash or hang",
-    text="Beside a mapped file that an ordinary user's host may not read, a save does not end while"
-    " programs keep hundreds of separate ranges dirty, if the file has another group or the machine"
-    " allows no user namespaces.",
-)
 def test_a_save_ends_beside_dirty_ranges_of_another_groups_files(scene: Scene) -> None:
     promise(saves_end(scene, 0o200, group=1))
+
+
+@pytest.mark.heavy
+@known_issue(
+    harm="crash or hang",
+    text="Beside a mapped file that an ordinary user's host may neither read nor write, a save does"
+    " not end while programs keep hundreds of separate ranges dirty, if the file has another group"
+    " or the machine allows no user namespaces.",
+)
+def test_a_save_ends_beside_dirty_ranges_of_another_groups_shut_files(scene: Scene) -> None:
+    promise(saves_end(scene, 0, group=1))

@@ -29,6 +29,7 @@ pub const ALIASES_NODE: u64 = u64::MAX;
 /// The type of the file handles that FUSE makes.
 const FILEID_INO64_GEN: i32 = 0x81;
 const READING: OFlags = OFlags::RDONLY.union(OFlags::CLOEXEC);
+const WRITING: OFlags = OFlags::WRONLY.union(OFlags::CLOEXEC);
 
 /// The names that the directory has just now. Each is a file's number and a thread's.
 pub type AliasNames = Arc<Mutex<HashSet<String>>>;
@@ -86,9 +87,13 @@ impl Reach<'_> {
         }
     }
 
-    /// As [`Self::open`], but gets past the mode of a file that is the host's own, at a process's cost.
+    /// Opens a file for a write-back, which any descriptor can ask for. It gets past the mode of one that
+    /// is the host's own, at a process's cost. Opening for writing comes last, since watchers hear of it.
     pub fn open_past_mode(self, node: u64) -> Result<Option<OwnedFd>, Errno> {
-        let as_owner = |alias: &str| open_as_owner(self.dir, alias, READING).ok_or(Errno::ACCESS);
+        let as_owner = |alias: &str| match open_as_owner(self.dir, alias, READING) {
+            Some(file) => Ok(file),
+            None => openat(self.dir, alias, WRITING, Mode::empty()).or(Err(Errno::ACCESS)),
+        };
         match self.open(node, OFlags::empty()) {
             Err(Errno::ACCESS) => self.by_alias(node, as_owner).map(Some),
             opened => opened,
