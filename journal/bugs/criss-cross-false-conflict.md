@@ -24,6 +24,8 @@ The base is always kept, so it looks like a safe fifth tree wherever one ancesto
 the first ancestor merge that. Let it change the file back, and the second ancestor merge that, which touches nothing. Their own ancestor has 1, so this is the second case
 above, and the base would have us overwrite the target's edit.
 
+A crossing merge is itself the merge of the two ancestors, so we also tried finding one in either side's links, to use as the only ancestor. On the same 2,000 seeds the whole graph had one for 983 of the 9,847. In 45 of those its files had been collected. In 46 others the pruned graph showed one that the whole graph lacks, since a link passes over deleted sessions. That tree has a third session's changes too, which a merge against it would silently undo.
+
 So the merge of a store that exists can only refuse. A cure for later crossings needs the collector to keep the ancestors of ancestors, to any depth, and a stored mark of where it has done so.
 
 **Test.** `test_a_file_that_one_side_edits_merges_after_a_crossing` in `scenarios/merges/test_merge_limits.py` is an expected failure.

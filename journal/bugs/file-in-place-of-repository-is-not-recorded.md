@@ -8,7 +8,7 @@
 
 **Fix.** A path at which the source has a file is always recorded.
 
-**What is left.** The same seeded merges have rare stories in which the note's glob does not bring all of a directory, after a repository or a renamed file was in it. They were not narrowed down.
+**What is left.** The same seeded merges have rare stories in which the note's glob does not bring all of a directory, after a repository or a renamed file was in it. [They were narrowed down later](notes-glob-does-not-bring-all.md).
 
 **Test.** `test_a_file_in_place_of_a_repository_is_listed_as_left_behind` in `scenarios/merges/test_merged_units.py`.
 

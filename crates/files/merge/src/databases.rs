@@ -117,7 +117,7 @@ fn logs_of(name: &[u8]) -> [Path; 3] {
     LOG_ENDINGS.map(|ending| [name, ending].concat())
 }
 
-fn files_of(name: &[u8]) -> impl Iterator<Item = Path> + use<> {
+pub fn files_of(name: &[u8]) -> impl Iterator<Item = Path> + use<> {
     [name.to_vec(), [name, INDEX_ENDING].concat()].into_iter().chain(logs_of(name))
 }
 

@@ -1,6 +1,6 @@
 //! One path of a merge.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use forklog_protocol::api::{ConflictKind, Rule};
@@ -174,6 +174,12 @@ impl Row {
     /// Whether globs that end in a slash can match it.
     pub fn is_dir_on_a_side(&self) -> bool {
         is_dir(&self.source) || is_dir(&self.target)
+    }
+
+    /// Whether the path names one of these in the target, or did so in an ancestor. The target may have
+    /// written the same file anew.
+    pub fn had_one_of(&self, inos: &HashSet<Ino>) -> bool {
+        self.target.iter().map(|it| &it.ino).chain(&self.ancestor_inos).any(|it| inos.contains(it))
     }
 
     pub fn has_a_file(&self) -> bool {

@@ -122,9 +122,11 @@ async fn undo_moves(table: &mut Table<'_, impl Ancestry>, replaced: &BTreeSet<Pa
     let lost =
         table.rows.iter().filter(|(path, row)| row.rule.is_some() && is_within(replaced, path));
     let lost = lost.filter_map(|(_, row)| row.target.as_ref().filter(|_| row.changes_target()));
-    let (inos, source) = (Vec::from_iter(lost.map(|file| file.ino)), &table.sides.source);
-    let names = in_batches(&inos, |ino| source.paths_of(*ino)).await?;
-    let names = BTreeSet::from_iter(names.into_iter().flatten());
+    let (inos, mut names) = (Vec::from_iter(lost.map(|file| file.ino)), BTreeSet::new());
+    // Only an ancestor has the inode, if the source has written the same file anew.
+    for tree in table.usual_ancestors().iter().chain([&table.sides.source]) {
+        names.extend(in_batches(&inos, |ino| tree.paths_of(*ino)).await?.into_iter().flatten());
+    }
     table.add(names.clone()).await?;
     for name in names {
         let row = table.rows.get_mut(&name).expect("it was just added");

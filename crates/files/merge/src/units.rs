@@ -11,12 +11,12 @@ use forklog_core::{Reservation, Result};
 use forklog_protocol::api::Rule;
 use forklog_tree::{Ino, Kind};
 
-use crate::databases::Databases;
+use crate::databases::{Databases, files_of};
 use crate::file::is_dir;
 use crate::git::{Git, Status};
 use crate::ignored::Origins;
 use crate::path::{Path, is_within, parents};
-use crate::row::{Outcome, Row, Rows, Side};
+use crate::row::{Outcome, Row, Side};
 use crate::table::Table;
 use crate::{Ancestry, ignored, lines, resolve, scratch};
 
@@ -39,7 +39,7 @@ pub async fn decide(
     resolve::prefer_sides(&mut table.rows);
     if policy.is_for_code() {
         ignored::settle_orphans(table, git).await?;
-        undo_moves_that_stay_behind(&mut table.rows, git).await?;
+        Box::pin(undo_moves_that_stay_behind(table, git)).await?;
     }
     Databases::among(&table.rows, git).await?.settle(&mut table.rows, policy);
     Ok(origins)
@@ -47,23 +47,20 @@ pub async fn decide(
 
 /// What the source moved to a place that stays behind keeps its old name, or it would be gone although
 /// both sides have it. In a repository that the source still has, such a move is a deletion, as for git.
-async fn undo_moves_that_stay_behind(rows: &mut Rows, git: &Git) -> Result<()> {
+async fn undo_moves_that_stay_behind(
+    table: &mut Table<'_, impl Ancestry>,
+    git: &Git,
+) -> Result<()> {
+    let rows = &table.rows;
     let dropped = rows.values().filter(|row| row.is_left_behind && row.rule == Some(Rule::Exclude));
     let mut moved = HashSet::<Ino>::from_iter(dropped.flat_map(|row| &row.source).map(|it| it.ino));
     rows.values().filter_map(Row::result).for_each(|kept| _ = moved.remove(&kept.ino));
-    // A source that fills the old place anew has replaced what was there, and none of that comes back.
-    let is_refilled =
-        |row: &Row| row.source.as_ref().is_some_and(|it| it.inode.kind != Kind::Symlink);
-    let replaced = rows.iter().filter(|(_, row)| is_refilled(row)).filter_map(|(path, row)| {
-        let old = row.target.as_ref().filter(|it| moved.contains(&it.ino))?;
-        if old.is_dir() { Some(path.clone()) } else { parents(path).next().map(Vec::from) }
-    });
-    let (replaced, mut undone) = (BTreeSet::from_iter(replaced), BTreeSet::new());
+    let (replaced, mut undone) = (replaced(table, git, &moved).await?, BTreeSet::new());
     for (path, row) in rows.iter() {
         let is_removed = !is_within(&replaced, path) && row.outcome == Outcome::Take(Side::Source);
         let is_free = row.rule.is_none() && row.unit_side.is_none() && !row.is_asked_for();
         let Some(file) = row.target.as_ref().filter(|_| is_removed && is_free) else { continue };
-        if !moved.contains(&file.ino) && !is_within(&undone, path) {
+        if !row.had_one_of(&moved) && !is_within(&undone, path) {
             continue;
         }
         let top = git.repository_at(path, file.is_dir()).await?;
@@ -73,8 +70,37 @@ async fn undo_moves_that_stay_behind(rows: &mut Rows, git: &Git) -> Result<()> {
             undone.insert(path.clone());
         }
     }
+    let rows = &mut table.rows;
     undone.iter().for_each(|path| rows.get_mut(path).expect("it is a row").award(Side::Target));
     Ok(())
+}
+
+/// A source that fills the place of a moved file anew has replaced what was in that directory, and none
+/// of it comes back. But the top of a workspace, a work tree or a scratch directory is no one program's.
+/// There only a database's logs go with the file.
+async fn replaced(
+    table: &Table<'_, impl Ancestry>,
+    git: &Git,
+    moved: &HashSet<Ino>,
+) -> Result<BTreeSet<Path>> {
+    let mut replaced = BTreeSet::new();
+    for (path, row) in &table.rows {
+        let is_refilled = row.source.as_ref().is_some_and(|it| it.inode.kind != Kind::Symlink);
+        let Some(dir) = parents(path).next() else { continue };
+        if !is_refilled || row.target.is_none() || !row.had_one_of(moved) {
+            continue;
+        } else if is_dir(&row.target) {
+            replaced.insert(path.clone());
+        } else if dir.is_empty()
+            || table.policy.scratch().outermost_match(path, false) == Some(dir)
+            || git.repository_at(path, false).await?.is_some_and(|top| top == dir)
+        {
+            replaced.extend(files_of(path));
+        } else {
+            replaced.insert(dir.to_vec());
+        }
+    }
+    Ok(replaced)
 }
 
 /// The paths at which a unit is split. It reads only the rows as they will be written, so it
