@@ -4,9 +4,11 @@ import hashlib
 import hmac
 import http.client
 import subprocess
+import tarfile
 import time
 from contextlib import closing, suppress
 from dataclasses import dataclass
+from pathlib import Path
 from urllib.parse import quote, urlsplit
 from xml.etree import ElementTree
 
@@ -39,6 +41,12 @@ class Bucket:
 
     def put(self, key: str, body: bytes) -> None:
         self._request("PUT", key, body)
+
+    def unpack(self, archive: Path) -> None:
+        with tarfile.open(archive) as objects:
+            for member in objects:
+                if file := objects.extractfile(member):
+                    self.put(member.name, file.read())
 
     def delete(self, key: str) -> None:
         self._request("DELETE", key)

@@ -1,11 +1,19 @@
-"""In an image, a file's owner is its number, however and wherever the file was made."""
+"""In an image, a file's owner is its number, however and wherever the file was made.
+
+`old-owner.tar.gz` has the objects of a store with one shard, in which the program of 039e9ac4 ran
+`with_a_users_file`.
+"""
 
 import os
+from pathlib import Path
 
-from harness import Cluster, Scene, promise
+from buckets import Bucket
+from harness import TRIGGER, Cluster, Scene, promise
 from merges.test_merge_limits import work
 from merges.test_merged_units import forks, merge
 from merges.units import files_of
+
+USERS_HOST = "--host-arg=--owner=1000:1000"
 
 
 def test_a_file_that_root_has_only_rewritten_is_unchanged(cluster: Cluster) -> None:
@@ -24,9 +32,36 @@ def test_a_rewrite_by_root_merges_with_a_new_mode(cluster: Cluster) -> None:
 
 
 def test_a_hosts_owner_takes_no_file_of_an_image(scene: Scene) -> None:
-    cluster = scene.up("--host-arg=--owner=1000:1000")
+    cluster = scene.up(USERS_HOST)
     session = cluster.create(cluster.image("rm -r bin"))
     work(cluster, session, "touch own; chown 1000:1000 own")
     cluster.call("export", session, "copy")
     promise((os.stat("copy/own").st_uid, os.stat("copy/etc").st_uid) == (1000, 0))
     promise(cluster.resume().path.stat().st_uid == 1000)
+
+
+def with_a_users_file(bucket: Bucket) -> Cluster:
+    cluster = bucket.up("old", USERS_HOST)
+    session = cluster.create(cluster.image("rm -r bin"))
+    work(cluster, session, "touch own; chown 1000:1000 own; chmod 4755 own")
+    return cluster
+
+
+def test_an_upgrade_gives_root_no_file_of_the_hosts_owner(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    if TRIGGER:
+        bucket.unpack(Path(__file__).with_name("old-owner.tar.gz"))
+    cluster = bucket.up("old", "--adopt", USERS_HOST) if TRIGGER else with_a_users_file(bucket)
+    (found,) = cluster.call("list")["sessions"]
+    owners = work(cluster, found["session"], "stat -c %u:%g own etc").split()
+    promise(owners == ["1000:1000", "0:0"], owners)
+
+
+def test_roots_new_file_stays_roots_on_a_users_host(scene: Scene) -> None:
+    cluster = scene.up()
+    session = cluster.create(cluster.image("rm -r bin"))
+    work(cluster, session, "touch new")
+    cluster.call("cluster", "down")
+    cluster.call("cluster", "up", USERS_HOST)
+    assert cluster.resume().path.stat().st_uid == 1000
+    promise(work(cluster, session, "stat -c %u:%g new").split() == ["0:0"])

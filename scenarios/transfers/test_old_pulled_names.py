@@ -4,7 +4,6 @@
 ran `pulled`.
 """
 
-import tarfile
 from pathlib import Path
 
 from buckets import Bucket
@@ -27,10 +26,7 @@ def pulled(scene: Scene, bucket: Bucket) -> Cluster:
 
 
 def upgraded(bucket: Bucket, *flags: str) -> Cluster:
-    with tarfile.open(Path(__file__).with_name("old-pulled-name.tar.gz")) as objects:
-        for member in objects:
-            if file := objects.extractfile(member):
-                bucket.put(member.name, file.read())
+    bucket.unpack(Path(__file__).with_name("old-pulled-name.tar.gz"))
     return bucket.up("old", "--adopt", *flags)
 
 

@@ -47,7 +47,7 @@ impl File {
         Ok(Self { is_root_the_owner, ..Self::empty(ino, inode) })
     }
 
-    /// Its user and group, in one spelling. An image's layers give root by number, and its mounts do not.
+    /// Its user and group, in one spelling. Before 0.7, an image's mounts stored no number for root.
     pub(crate) fn ids(&self) -> [Option<u32>; 2] {
         [self.inode.uid, self.inode.gid]
             .map(|id| id.filter(|id| *id != 0 || !self.is_root_the_owner))

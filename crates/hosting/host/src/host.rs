@@ -420,15 +420,8 @@ impl Shared {
         }
     }
 
-    /// An image's owner is root on every host, or its files would change hands as it moves.
-    pub async fn owner_of(&self, files: &Files) -> Result<Owner> {
-        const ROOT: Owner = Owner { uid: 0, gid: 0 };
-        let tree = || Tree::open(self.resources.chunks().clone(), &files.snapshot);
-        Ok(match files.owner {
-            Some(given) => given,
-            None if self.config.owner == ROOT || tree().is_image().await? => ROOT,
-            None => self.config.owner,
-        })
+    pub fn owner_of(&self, files: &Files) -> Owner {
+        files.owner.unwrap_or(self.config.owner)
     }
 }
 

@@ -322,7 +322,7 @@ impl Lease {
 
     async fn mount(&self, host: &Shared, inherited: Option<Frozen>) -> Result<Open> {
         let (grant, files) = (&self.grant, &self.grant.files);
-        let (owner, is_inherited) = (host.owner_of(files).await?, inherited.is_some());
+        let (owner, is_inherited) = (host.owner_of(files), inherited.is_some());
         let (workspace, mount) = if let Some(Frozen { workspace, mount }) = inherited {
             let adopt = async {
                 // An upgrade that lowers the capacity ends no mount.

@@ -7,8 +7,9 @@ use rustix::fs::{FileType, Mode};
 
 use super::data::check_is_file;
 use super::{BLOCK_BYTES, FILE_BYTES_MAX};
-use crate::fault::ensure;
+use crate::fault::{Outcome, ensure};
 use crate::save::Touches;
+use crate::txn::Txn;
 use crate::{Attr, Errno, FsResult, SetAttr, SetTime, Workspace};
 
 pub const PERMISSIONS: u32 = 0o7777;
@@ -50,8 +51,12 @@ impl Workspace {
                 drop_privileges(&mut inode);
             }
             inode.mode = change.mode.map_or(inode.mode, |mode| (mode & PERMISSIONS) as u16);
-            inode.uid = change.uid.map_or(inode.uid, |uid| stored_id(uid, self.owner().uid));
-            inode.gid = change.gid.map_or(inode.gid, |gid| stored_id(gid, self.owner().gid));
+            if let Some(uid) = change.uid {
+                inode.uid = stored_id(&txn, uid, self.owner().uid).await?;
+            }
+            if let Some(gid) = change.gid {
+                inode.gid = stored_id(&txn, gid, self.owner().gid).await?;
+            }
             set_time(&mut inode.atime, change.atime, txn.now)?;
             set_time(&mut inode.mtime, change.mtime, txn.now)?;
             txn.put_changed(ino, &mut inode);
@@ -100,8 +105,9 @@ pub fn kind_of(mode: u32) -> FsResult<Kind> {
 }
 
 /// The mount's owner is stored as nobody in particular, so that the next mount can have another.
-pub fn stored_id(id: u32, owner: u32) -> Option<u32> {
-    (id != owner).then_some(id)
+/// An image's files would change hands as it moved, so there every id is stored as its number.
+pub async fn stored_id(txn: &Txn<'_>, id: u32, owner: u32) -> Outcome<Option<u32>> {
+    Ok((id != owner || txn.view.live.tree.is_image().await?).then_some(id))
 }
 
 pub fn drop_privileges(inode: &mut Inode) {

@@ -35,7 +35,7 @@ impl Workspace {
     pub async fn make_unnamed(&self, dir: u64, new: NewFile<'_>) -> FsResult<Attr> {
         self.change(Touches::Metadata, |mut txn| async move {
             let parent = txn.directory(Ino(dir)).await?;
-            let mut inode = Inode { nlink: 0, ..self.new_inode(&txn, &parent, new)? };
+            let mut inode = Inode { nlink: 0, ..self.new_inode(&txn, &parent, new).await? };
             ensure(inode.kind == Kind::File, Errno::INVAL)?;
             let ino = txn.new_ino(&mut inode).await?;
             txn.push(Step::Orphan { ino, keys: Vec::new(), bytes: 0, linkable: true });
@@ -156,7 +156,7 @@ impl Workspace {
         name: &[u8],
         new: NewFile<'_>,
     ) -> Outcome<(Ino, Inode)> {
-        let mut inode = self.new_inode(txn, parent, new)?;
+        let mut inode = self.new_inode(txn, parent, new).await?;
         let ino = txn.new_ino(&mut inode).await?;
         if inode.kind == Kind::Symlink {
             txn.push(Step::Set(Key::Target(ino), Some(Bytes::copy_from_slice(new.target))));
@@ -168,10 +168,10 @@ impl Workspace {
         Ok((ino, inode))
     }
 
-    fn new_inode(&self, txn: &Txn<'_>, parent: &Inode, new: NewFile<'_>) -> FsResult<Inode> {
+    async fn new_inode(&self, txn: &Txn<'_>, parent: &Inode, new: NewFile<'_>) -> Outcome<Inode> {
         let mut inode = Inode::new(kind_of(new.mode)?, (new.mode & PERMISSIONS) as u16, txn.now);
-        inode.uid = stored_id(new.creator.uid, self.owner().uid);
-        inode.gid = stored_id(new.creator.gid, self.owner().gid);
+        inode.uid = stored_id(txn, new.creator.uid, self.owner().uid).await?;
+        inode.gid = stored_id(txn, new.creator.gid, self.owner().gid).await?;
         let inherited = parent.mode & SET_GID;
         if inherited != 0 {
             inode.gid = parent.gid;
