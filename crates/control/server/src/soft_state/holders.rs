@@ -7,6 +7,7 @@
 //! leader has begun to end is looked up again at every heartbeat.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use forklog_core::limits::LEASE_TERM;
@@ -32,6 +33,11 @@ pub struct Holders {
     stalled_renewals: Outages,
 }
 
+/// Lasts as long as a call that takes leases to their hosts. Until then no host can be expected to
+/// claim them, however long the store takes to commit them.
+#[derive(Default)]
+pub struct Courier(Arc<()>);
+
 struct State {
     entries: BTreeMap<LeaseId, Entry>,
     /// The leases that wait to be looked up, each with the host that claims it.
@@ -52,11 +58,18 @@ struct Entry {
     check: Check,
     /// The first call to mount it has yet to return.
     mounting: bool,
+    courier: Weak<()>,
     /// The call that acquired it has failed before any host was told, and it waits to be given back.
     stranded: bool,
     /// This leader granted it, and no call to mount it has succeeded, so it may yet be withdrawn.
     undelivered: bool,
     ttl: Ttl,
+}
+
+impl Entry {
+    fn is_on_its_way(&self) -> bool {
+        self.mounting && self.courier.strong_count() > 0
+    }
 }
 
 /// What is known of whether the lease is current.
@@ -130,6 +143,7 @@ impl State {
             has_lapsed: false,
             check: Check::Due,
             mounting: false,
+            courier: Weak::new(),
             stranded: false,
             undelivered: false,
             ttl: Ttl::None,
@@ -168,6 +182,7 @@ impl Holders {
                 entries.retain(|_, entry| {
                     entry.seen.elapsed() < LEASE_TERM
                         || entry.stranded
+                        || entry.is_on_its_way()
                         || matches!(entry.ttl, Ttl::Running { .. } | Ttl::UsedUp)
                         || matches!(entry.check, Check::Ending(at) if at.elapsed() < RECHECK_AFTER)
                 });
@@ -177,7 +192,7 @@ impl Holders {
     }
 
     /// The session's earlier lease, if it has one, ends with this.
-    pub fn granted(&self, lease: LeaseId, ttl_ms: Option<u64>) {
+    pub fn granted(&self, lease: LeaseId, ttl_ms: Option<u64>, courier: &Courier) {
         if lease.epoch > Epoch(1) {
             self.forget(LeaseId { epoch: Epoch(lease.epoch.0 - 1), ..lease });
         }
@@ -188,6 +203,7 @@ impl Holders {
             has_lapsed: false,
             check: Check::Done(now),
             mounting: true,
+            courier: Arc::downgrade(&courier.0),
             stranded: false,
             undelivered: true,
             ttl,
@@ -312,6 +328,20 @@ impl Holders {
         self.with(lease, strand) == Some(true)
     }
 
+    /// A repeat of the call that acquired the lease goes on with it.
+    pub fn take_up(&self, lease: LeaseId, courier: &Courier) {
+        self.with(lease, |entry| entry.courier = Arc::downgrade(&courier.0));
+    }
+
+    /// Its host is about to be told of it.
+    pub fn unstrand(&self, lease: LeaseId) {
+        self.with(lease, |entry| entry.stranded = false);
+    }
+
+    pub fn is_on_its_way(&self, lease: LeaseId) -> bool {
+        self.with(lease, |entry| entry.is_on_its_way()) == Some(true)
+    }
+
     pub fn is_stranded(&self, lease: LeaseId) -> bool {
         self.with(lease, |entry| entry.stranded) == Some(true)
     }
@@ -345,8 +375,9 @@ impl Holders {
     }
 
     pub fn is_live(&self, lease: LeaseId) -> bool {
-        self.last_heard(lease).elapsed() < LEASE_TERM
-            && self.with(lease, |entry| entry.has_lapsed) != Some(true)
+        self.is_on_its_way(lease)
+            || self.last_heard(lease).elapsed() < LEASE_TERM
+                && self.with(lease, |entry| entry.has_lapsed) != Some(true)
     }
 
     pub fn is_undelivered(&self, lease: LeaseId) -> bool {

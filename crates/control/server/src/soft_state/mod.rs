@@ -10,7 +10,7 @@ mod pulled_names;
 mod waiting_forks;
 mod workers;
 
-pub use holders::Holders;
+pub use holders::{Courier, Holders};
 pub use hosts::{
     ANY_HOST, Demand, GRANT_IN_TRANSIT, Granted, HostRoom, HostSet, Hosts, Need, Survey, Wanted,
 };

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use forklog_core::limits::LEASE_TERM;
 use forklog_core::{ErrorKind, SessionId};
-use forklog_protocol::api::{ListSessions, Show};
+use forklog_protocol::api::{Delete, ListSessions, Show};
 use tokio::time::sleep;
 
 use crate::rig::{FakeHost, Health, Rig};
@@ -62,4 +63,38 @@ async fn no_listing_names_a_lease_that_may_still_move() {
     };
     let (mount, ()) = tokio::join!(rig.ok(rig.resume(session, Some("a"))), look);
     assert_eq!(rig.ok(Show { session }).await.holder.unwrap().lease, mount.lease);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lease_whose_delivery_outlasts_a_term_is_neither_taken_nor_named() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    rig.host("a", |host| host.mount_time = LEASE_TERM - 10 * STEP);
+    let outage = rig.store.outage.write().await;
+    let meddle = async {
+        sleep(20 * STEP).await;
+        drop(outage);
+        sleep(LEASE_TERM - 15 * STEP).await;
+        let shown = rig.ok(Show { session }).await;
+        assert_eq!((shown.epoch.0, shown.holder), (1, None));
+        assert_eq!(rig.refused(Delete::by_id(session, false)).await, ErrorKind::Held);
+    };
+    tokio::join!(rig.ok(rig.resume(session, Some("a"))), meddle);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_has_a_holder_save_whose_lease_a_repeat_has_taken_up() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let (call, outage) = (rig.resume(session, Some("a")), rig.store.outage.write().await);
+    assert_eq!(rig.refused(call.clone()).await, ErrorKind::Unavailable);
+    drop(outage);
+    sleep(20 * STEP).await;
+    rig.host("a", |host| host.mount_time = 2 * STEP);
+    let fork = async {
+        sleep(STEP).await;
+        rig.child(session).await;
+        assert_eq!(rig.host("a", |host| host.flushes), 1);
+    };
+    assert_eq!(tokio::join!(rig.ok(call), fork).0.epoch.0, 1);
 }

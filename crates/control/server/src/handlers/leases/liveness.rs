@@ -28,6 +28,9 @@ impl ShardLeader {
     /// A lease has lapsed if its host has restarted, no longer claims it, or is [dead](crate::vigil).
     pub(crate) async fn has_lapsed(&self, lease: LeaseId, host: &HostRun) -> bool {
         let Self { node, holders, .. } = self;
+        if holders.is_on_its_way(lease) {
+            return false;
+        }
         let is_replaced = || node.replaced_since(host) >= Some(holders.last_heard(lease));
         if !is_replaced() && node.hosts.has_other_run(host) {
             // Two live hosts may have been given one name, so only the old address can tell.

@@ -50,13 +50,15 @@ impl Request<'_> {
         let _delivery = holders.places.deliver(all.iter().map(|it| it.session).collect());
         // An earlier copy's lease may have been listed since, and a program may be writing in it.
         let listed = Vec::from_iter(all.iter().copied().filter(|it| !holders.is_arriving(*it)));
+        all.iter().for_each(|lease| holders.take_up(*lease, &self.courier));
         let groups = by_host(assignments);
         for group in groups.iter().filter(|_| !self.leader.node.mounts.is_heavy()) {
             let mut files = group[0].grant.files.clone();
             files.snapshot.tail.clear();
             self.tell(&group[0].host.address, Prepare { files, mounts: group.len() as u32 });
         }
-        staged.durable().await.inspect_err(|_| self.strand(all))?;
+        staged.durable().await.inspect_err(|_| self.strand(all.clone()))?;
+        all.into_iter().for_each(|lease| holders.unstrand(lease));
         for (address, lease) in revoked {
             tokio::spawn(revoke(self.leader.clone(), lease, address));
         }

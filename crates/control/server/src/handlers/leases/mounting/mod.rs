@@ -27,7 +27,7 @@ use forklog_tree::Tree;
 use crate::ShardLeader;
 use crate::handlers::hosts::heartbeats::may_exist;
 use crate::sharing::{Admission, Applicant, Pass};
-use crate::soft_state::{Demand, Need, Wanted};
+use crate::soft_state::{Courier, Demand, Need, Wanted};
 use assignments::Assignment;
 use placement::{DisclosedTo, Moving, Place, Placement};
 
@@ -45,6 +45,7 @@ pub struct Request<'a> {
     /// This server has not heard the wanted hosts, but they may well exist.
     are_away: bool,
     pass: Pass,
+    courier: Courier,
 }
 
 pub struct Plan {
@@ -70,7 +71,8 @@ impl<'a> Request<'a> {
             Some(names) => may_exist(&leader.node, names).await,
             None => false,
         };
-        Self { leader, call_key, attempt, wanted, terms, fsync, are_away, pass: Pass::default() }
+        let (pass, courier) = Default::default();
+        Self { leader, call_key, attempt, wanted, terms, fsync, are_away, pass, courier }
     }
 
     pub fn owner(&self) -> Option<Owner> {
@@ -319,7 +321,7 @@ impl<'a> Request<'a> {
         let role = counted.role_of(session.id).filter(|_| count == 0).unwrap_or(role);
         places::record(txn, session.lease(), role);
         // This notes the end of the earlier lease, which must still have the place then.
-        self.leader.holders.granted(session.lease(), self.terms.ttl_ms);
+        self.leader.holders.granted(session.lease(), self.terms.ttl_ms, &self.courier);
         counted.grant(session.lease(), role, is_move);
         Ok(Assignment::new(session.lease(), holder, files))
     }

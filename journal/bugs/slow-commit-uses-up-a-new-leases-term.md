@@ -1,0 +1,19 @@
+# A slow commit used up a new lease's term before its host had heard of it
+
+**Found by** the independent test of the core, in three scripts.
+
+**How it showed.** Each needed only a store that stalled for 8 to 14 s under a resume or a spawn.
+
+- A plain `delete` or `resume` took the new lease from a healthy host, 8 times in 12. Four callers were given a mount of a deleted session.
+- `list` named a child that was still being delivered. A worker wrote in it, the child was moved, and the write was gone.
+- While a repeat was mounting, a fork of a bare child lacked a write that had finished in its mount.
+
+**Cause.** The leader guessed from the clock whether a lease was still being delivered: it was, for 7 s from its grant. The clock was there for calls that are dropped half way. But a grant is noted before its commit, and no host hears of it until after. And a lease whose commit had timed out was marked as one that no host knows, and kept that mark while a repeat mounted it.
+
+**Fix.** The call holds a token, and a lease is on its way for as long as that exists, so a dropped call needs no clock. Such a lease cannot lapse. A repeat clears the mark before it tells a host.
+
+**A wrong guess.** We had seen the 7 s while fixing [the move of a listed lease](repeat-moves-a-listed-lease.md), and left it, since no mount takes that long. We had not counted the commit.
+
+**Tests.** `a_lease_whose_delivery_outlasts_a_term_is_neither_taken_nor_named` and `a_fork_has_a_holder_save_whose_lease_a_repeat_has_taken_up` in `crates/control/server/tests/sessions/arriving_mounts.rs`.
+
+**Cost.** If a host dies under a spawn, its leases lapse no sooner than the spawn is answered.
