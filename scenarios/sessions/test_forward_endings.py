@@ -175,20 +175,29 @@ def test_an_answer_waits_for_its_reader_after_its_service_has_gone(cluster: Clus
 
 
 def test_an_upload_waits_for_its_service_after_its_caller_has_gone(cluster: Cluster) -> None:
-    late = "until [ -e go ]; do sleep 1; done; wc -c >> sizes"
-    mount = listening(cluster, f"nc -ll -p 80 -e sh -c '{late}'", setup="touch work/sizes")
+    late = "echo >> accepted; until [ -e go ]; do sleep 1; done; wc -c >> sizes"
+    mount = listening(
+        cluster, f"nc -ll -p 80 -e sh -c '{late}'", setup="cd work; touch sizes accepted"
+    )
     # Some fit in the host's socket, some end in each hop, and some hold their caller up.
     sizes, results = range(200_000, 6_000_000, 200_000), mount.path / "work/sizes"
 
-    def upload(address: str, size: int) -> None:
-        with connect(address) as connection:
+    def accepted(address: str) -> socket.socket:
+        """The kernel resets some of a burst that overflows the short backlog of `nc`."""
+        before = (marks := mount.path / "work/accepted").stat().st_size
+        connection = connect(address)
+        eventually(lambda: marks.stat().st_size > before)
+        return connection
+
+    def upload(connection: socket.socket, size: int) -> None:
+        with connection:
             connection.settimeout(300)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_LINGER2, 1)
             connection.sendall(bytes(size))
 
     with cluster.client() as client, ThreadPoolExecutor(2 * len(sizes)) as pool:
         addresses = [by_command(cluster, mount, 80), client.forward(mount.lease, 80).address]
-        uploads = [pool.submit(upload, it, size) for it in addresses for size in sizes]
+        uploads = [pool.submit(upload, accepted(it), size) for it in addresses for size in sizes]
         time.sleep(55 * TRIGGER)
         (mount.path / "work/go").touch()
         within(60, lambda: len(results.read_text().split()) == len(uploads))
