@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TRIGGER, Cluster, Mount, Scene, promise, within
+from harness import TRIGGER, Cluster, Mount, Scene, eventually, promise, within
 from harness.processes import child_of, kill_and_await, listening_shim
 from sessions.test_forward import connect, echoing, is_reset
 
