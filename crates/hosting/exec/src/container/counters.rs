@@ -46,7 +46,7 @@ pub struct Counts {
     /// How many were in the cells of commands that had ended.
     pub background_kills: u64,
     /// How many followed no shortage of its own.
-    foreign_kills: u64,
+    pub foreign_kills: u64,
     /// How often it has run out of its own memory. `None` if the machine does not count that.
     shortages: Option<u64>,
     pub refused_forks: u64,

@@ -10,8 +10,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use forklog_core::{Error, ErrorKind, Result};
@@ -31,6 +31,7 @@ use super::bundle::{self, BUNDLE, Layout, WORKSPACE};
 use super::cgroups;
 use super::children::{self, Children, Exits};
 use super::images;
+use super::losses::{Loss, Losses, Subject};
 use super::mount_points::MountPoints;
 use super::rooted::Root;
 use super::runtime::{Runtime, no_runtime};
@@ -94,6 +95,7 @@ type Image = (Arc<ImageConfig>, Arc<BTreeSet<String>>);
 
 pub struct Containers {
     pub record: Arc<Record>,
+    pub losses: Losses,
     settings: Settings,
     registry: Arc<File>,
     children: Children,
@@ -105,12 +107,6 @@ pub struct Containers {
     current: Mutex<Option<Arc<Container>>>,
     /// The workspace's count of errors for damage when a command was last told of them.
     told_damage: Arc<AtomicU64>,
-    /// What the next command must be told.
-    loss: parking_lot::Mutex<Option<Error>>,
-    /// How many losses a caller has heard of.
-    told_losses: AtomicU64,
-    /// Whether there has ever been such a loss.
-    has_lost: AtomicBool,
     /// Whether the session's working directory has been made.
     has_workdir: Mutex<bool>,
     /// Whether the directories of the image's volumes have been made.
@@ -121,7 +117,7 @@ impl Containers {
     pub fn new(settings: Settings, registry: File, record: Arc<Record>) -> io::Result<Arc<Self>> {
         let children = Children::watch()?;
         let own = settings.image.clone().map(|own| (own.into(), settings.volumes.clone().into()));
-        let (mounting_image, image_names, current, loss) = Default::default();
+        let (mounting_image, image_names, current) = Default::default();
         Ok(Arc::new(Self {
             record,
             settings,
@@ -132,9 +128,7 @@ impl Containers {
             image_names,
             current,
             told_damage: Arc::default(),
-            loss,
-            told_losses: AtomicU64::new(0),
-            has_lost: AtomicBool::new(false),
+            losses: Losses::default(),
             has_workdir: Mutex::default(),
             has_volumes: Mutex::default(),
         }))
@@ -278,7 +272,7 @@ impl Containers {
             // This also reads the last counts of a dead one, for which its commands may yet ask.
             let (is_alive, loss) = container.untold_loss().await;
             if let Some(loss) = loss {
-                self.note_loss(loss);
+                self.losses.note(&loss);
             }
             if is_alive {
                 return Ok(container.clone());
@@ -305,10 +299,12 @@ impl Containers {
 
     /// Fails if forklog has failed the files of a command since it `started`. Damage that a background
     /// process has met since the last command counts too.
-    pub async fn check_files(&self, started: Instant) -> Result<()> {
+    pub async fn check_files(&self, started: Instant) -> Result<(), Loss> {
         let told = self.told_damage.clone();
         let is_news = move |count| told.fetch_max(count, Relaxed) < count;
-        blocking(move || check_all_told(WORKSPACE.as_ref(), started, is_news)).await
+        let checked = blocking(move || check_all_told(WORKSPACE.as_ref(), started, is_news)).await;
+        let serial = (0, self.told_damage.load(Relaxed));
+        checked.map_err(|error| Loss { subject: Subject::Files, serial, error })
     }
 
     /// The process that `call` asks for, and the container to run it in. Nothing has run if this fails.
@@ -392,32 +388,9 @@ impl Containers {
         prepared
     }
 
-    pub fn note_loss(&self, loss: Error) {
-        *self.loss.lock() = Some(loss);
-        self.has_lost.store(true, Relaxed);
-    }
-
     /// Whether the machine has ever failed the lease's processes.
     pub async fn has_lost(&self) -> Result<bool> {
-        self.running().await.map(|_| self.has_lost.load(Relaxed))
-    }
-
-    /// Fails once after processes that earlier commands left were lost, since later ones rely on them.
-    pub fn tell_loss(&self) -> Result<()> {
-        let Some(loss) = self.loss.lock().take() else { return Ok(()) };
-        self.told_losses.fetch_add(1, Relaxed);
-        Err(loss)
-    }
-
-    pub fn told_losses(&self) -> u64 {
-        self.told_losses.load(Relaxed)
-    }
-
-    /// A caller has been sent the loss that befell a command, at whose start `before` had been told.
-    pub fn note_told(&self, before: u64) {
-        if self.told_losses() == before {
-            let _ = self.tell_loss();
-        }
+        self.running().await.map(|_| self.losses.has_any())
     }
 
     pub async fn stop(&self) {

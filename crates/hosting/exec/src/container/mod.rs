@@ -10,6 +10,7 @@ mod cpu_times;
 pub(crate) mod images;
 pub(crate) mod lifecycle;
 pub(crate) mod limits;
+pub mod losses;
 mod mount_points;
 pub(crate) mod rooted;
 pub(crate) mod runtime;

@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use super::command_cgroups::{Stay, Tenant};
 use super::counters::{Counters, Counts};
+use super::losses::{Loss, Subject};
 use super::termination::{OwnSigterms, Sender, sender_of_sigterm};
 use crate::greeting;
 use crate::network::ContainerNetwork;
@@ -86,6 +87,8 @@ pub struct Container {
     pub exit: Exit,
     /// It tells this container from the lease's others, also from those of another shim.
     pub instance: u64,
+    /// This process's later containers have higher ones.
+    ordinal: u64,
     /// That of gVisor's file server.
     gofers_exit: Option<Exit>,
     /// Whether this process has killed it. It may take seconds to die.
@@ -96,8 +99,8 @@ pub struct Container {
     started: AtomicU64,
     /// The counts for which a command has answered.
     judged: Mutex<Counts>,
-    /// Whether a command's outcome has told of its death.
-    is_mourned: AtomicBool,
+    /// Whether its death has been put down to a command.
+    is_self_inflicted: AtomicBool,
     network: Option<ContainerNetwork>,
     /// Whether it was found to have been sent SIGTERM from outside.
     is_terminated: AtomicBool,
@@ -115,14 +118,16 @@ impl Container {
         network: Option<ContainerNetwork>,
         is_gvisor: bool,
     ) -> io::Result<Self> {
+        static MADE: AtomicU64 = AtomicU64::new(0);
         let counters = Arc::new(Counters::of(process, id, !is_gvisor)?);
         Ok(Self {
             judged: Mutex::new(counters.counts()),
-            is_mourned: AtomicBool::new(false),
+            is_self_inflicted: AtomicBool::new(false),
             id: id.to_owned(),
             process,
             exit,
             instance: rand::random(),
+            ordinal: MADE.fetch_add(1, Relaxed),
             gofers_exit,
             is_killed: AtomicBool::new(false),
             counters,
@@ -215,16 +220,15 @@ impl Container {
         Ok(())
     }
 
-    /// Whether it is alive, and what it has lost that was not its own doing, if no command has been told
-    /// of that yet.
-    pub async fn untold_loss(&self) -> (bool, Option<Error>) {
+    /// Whether it is alive, and what it has lost since its last command that was not its own doing.
+    pub async fn untold_loss(&self) -> (bool, Option<Loss>) {
         self.end_if_terminated().await;
         let (is_alive, now) = (self.is_alive(), self.counters.counts());
         let before = std::mem::replace(&mut *self.judged.lock(), now);
-        let loss = if self.started.load(Relaxed) == 0 || self.is_mourned.load(Relaxed) {
+        let loss = if self.started.load(Relaxed) == 0 || self.is_self_inflicted.load(Relaxed) {
             None
         } else if now.has_foreign_kill(before) {
-            Some(host_out_of_memory())
+            Some(self.loss(host_out_of_memory(), is_alive.then_some(now)))
         } else if !is_alive && self.own_death(before).await.is_none() {
             Some(self.death("since its last command"))
         } else {
@@ -257,14 +261,21 @@ impl Container {
         })
     }
 
-    fn death(&self, when: &str) -> Error {
+    /// It has `counts` only if it lives on. Its death comes after any number of kills.
+    fn loss(&self, error: Error, counts: Option<Counts>) -> Loss {
+        let serial = (self.ordinal, counts.map_or(u64::MAX, |it| it.foreign_kills));
+        Loss { subject: Subject::Container, serial, error }
+    }
+
+    fn death(&self, when: &str) -> Loss {
         let what = match (self.is_terminated.load(Relaxed), self.is_cut_off()) {
             (true, _) => "was sent SIGTERM from outside",
             (_, true) => "has lost its network",
             _ => "was killed",
         };
-        Error::interrupted(format!("the container {what} {when}"))
-            .with_hint("do not score it; the lease's next command gets a new container")
+        let error = Error::interrupted(format!("the container {what} {when}"))
+            .with_hint("do not score it; the lease's next command gets a new container");
+        self.loss(error, None)
     }
 
     /// No two of its commands have the same.
@@ -356,38 +367,44 @@ impl Tenancy {
         }
     }
 
-    /// Finds out what befell the container under the command. Also returns its peak of memory.
-    pub async fn end(self, ending: Result<Ending>) -> (Evidence, Option<u64>) {
+    /// Finds out what befell the container under the command, and has any loss noted. Also returns its
+    /// peak of memory.
+    pub async fn end(
+        self,
+        ending: Result<Ending>,
+        note: impl FnOnce(Loss) -> Error,
+    ) -> (Evidence, Option<u64>) {
         let container @ Container { counters, .. } = &*self.container;
         container.end_if_terminated().await;
         if let Ok(Ending::Unconfirmed(_)) = ending {
+            container.is_self_inflicted.fetch_or(container.is_alive(), Relaxed);
             container.kill();
         }
         let now = counters.counts();
-        if container.is_alive() {
-            *container.judged.lock() = now;
-        }
-        if matches!(ending, Ok(Ending::Unconfirmed(_) | Ending::Unknown)) || container.is_cut_off()
-        {
-            container.is_mourned.store(true, Relaxed);
-        }
+        let lives_on = container.is_alive() && !matches!(ending, Ok(Ending::Unknown));
         let mut memory_kills = MemoryKills {
             has_own: self.cell.is_some_and(|cell| cell.kills() > 0),
             has_daemon: now.background_kills > self.counts.background_kills,
         };
         let surroundings = if now.has_foreign_kill(self.counts) {
-            Err(host_out_of_memory())
+            Err(container.loss(host_out_of_memory(), lives_on.then_some(now)))
         } else if container.is_cut_off() {
             Err(container.death("under the command"))
         } else if let Ok(Ending::Unknown) = ending {
             let own = container.own_death(self.counts).await;
-            // An init that lives on, and has failed this command, would fail the next too.
-            container.kill();
+            container.is_self_inflicted.fetch_or(own.is_some(), Relaxed);
             memory_kills.has_own = own.is_some_and(|it| it.out_of_memory);
             own.map(drop).ok_or_else(|| container.death("under the command"))
         } else {
             Ok(())
         };
+        let surroundings = surroundings.map_err(note);
+        match lives_on {
+            true => *container.judged.lock() = now,
+            // An init that has failed this command would fail the next too.
+            false if matches!(ending, Ok(Ending::Unknown)) => container.kill(),
+            false => {}
+        }
         let evidence =
             Evidence { surroundings, is_kill_certain: true, memory_kills, ..Evidence::of(ending) };
         (evidence, Some(counters.peak_bytes()).filter(|bytes| *bytes > 0))

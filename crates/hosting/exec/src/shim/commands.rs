@@ -198,7 +198,9 @@ impl Commands {
         let progress = while_wanted(async { Ok(command.progress(from, patience).await) }).await?;
         if !progress.as_ref().is_ok_and(|it| it.outcome.is_none()) {
             self.table.lock().note_sent(key);
-            command.earlier_losses.get().inspect(|before| self.containers.note_told(**before));
+        }
+        if progress.as_ref().is_err_and(|it| it.kind == ErrorKind::Interrupted) {
+            command.loss.get().inspect(|loss| self.containers.losses.note_told(loss));
         }
         progress
     }
@@ -292,7 +294,7 @@ impl Commands {
         }
         table.check_room()?;
         let (container, request) =
-            match prepared.and_then(|it| self.containers.tell_loss().map(|()| it)) {
+            match prepared.and_then(|it| self.containers.losses.tell().map(|()| it)) {
                 Err(error) if error.kind == ErrorKind::Interrupted => {
                     let command = Command::never_run(Some(asked), Err(error));
                     table.by_key.insert(key, command.clone());

@@ -27,6 +27,7 @@ use super::pipes::{Reader, Writer};
 use super::streams::{Input, Output};
 use crate::clock::{Clock, Streams};
 use crate::container::lifecycle::Containers;
+use crate::container::losses::Loss;
 use crate::container::tenancy::{Container, InputKind, Remains, Tenancy};
 use crate::supervisor::{Ending, Supervisor};
 
@@ -53,8 +54,8 @@ pub struct Command {
     pub killed: CancellationToken,
     /// It is set if the command has ended with no kill of all its processes.
     pub remains: OnceLock<Remains>,
-    /// If its outcome tells of a loss, how many had been told at its start.
-    pub earlier_losses: OnceLock<u64>,
+    /// What the machine took from the lease while it ran.
+    pub loss: OnceLock<Box<Loss>>,
     entered: Arc<SetOnce<()>>,
     /// It is gone once the command's first process is.
     supervisor: Weak<Supervisor>,
@@ -242,7 +243,7 @@ impl Command {
             input: stdin,
             outputs: [mut stdout, mut stderr],
         } = launched;
-        let (waits, earlier_losses) = (clock.meter_waits(), containers.told_losses());
+        let waits = clock.meter_waits();
         let ending = {
             tokio::spawn(self.clone().feed(stdin.clone()));
             let pumps =
@@ -278,18 +279,13 @@ impl Command {
         }
         *self.controls.lock() = VecDeque::new();
         let throttled = tenancy.throttled().min(started.elapsed());
-        // The host looks at the lease, as it passes the outcome on.
-        let (mut evidence, peak_memory_bytes) = tenancy.end(ending).await;
         // Nobody may ever ask for this outcome, so until then the next command is to hear of it too.
-        let note_loss = |found: &Result<()>| {
-            if let Err(loss @ Error { kind: ErrorKind::Interrupted, .. }) = found
-                && containers.told_losses() == earlier_losses
-            {
-                containers.note_loss(loss.clone());
-                let _ = self.earlier_losses.set(earlier_losses);
-            }
+        let note = |loss: Loss| {
+            containers.losses.note(&loss);
+            self.loss.get_or_init(|| loss.into()).error.clone()
         };
-        note_loss(&evidence.surroundings);
+        // The host looks at the lease, as it passes the outcome on.
+        let (mut evidence, peak_memory_bytes) = tenancy.end(ending, note).await;
         let mut output_open = false;
         if matches!(evidence.ending, Ok(Ending::Exited(_)))
             && evidence.verdict().is_ok()
@@ -301,8 +297,7 @@ impl Command {
         }
         // Damage is told only once, so a command that has no score anyway leaves it for the next.
         if evidence.verdict().is_ok() {
-            evidence.files = containers.check_files(started).await;
-            note_loss(&evidence.files);
+            evidence.files = containers.check_files(started).await.map_err(note);
         }
         let rests: [_; 2] = tokio::join!(stdout.drain(), stderr.drain()).into();
         output_open |= rests.iter().any(|(_, is_locked)| *is_locked);

@@ -25,6 +25,7 @@ use super::running::give_streams;
 use crate::clock::{Limits, Streams};
 use crate::container::bundle::WORKSPACE;
 use crate::container::lifecycle::{Containers, Launch};
+use crate::container::losses::{Loss, Subject};
 use crate::container::tenancy::{Container, InputKind, Tenancy};
 use crate::mount::take_in_stores;
 use crate::supervisor::{Ending, Supervisor};
@@ -240,8 +241,10 @@ impl Services {
     /// No command may be scored as though the task had kept a service from starting, if it had not.
     fn blame_machine(&self, name: &str, error: &Error) {
         if error.kind != forklog_core::ErrorKind::Invalid {
-            let loss = Error::interrupted(format!("the service {name} did not start: {error}"));
-            self.containers.note_loss(loss.with_hint("do not score it; pause and resume"));
+            let error = Error::interrupted(format!("the service {name} did not start: {error}"))
+                .with_hint("do not score it; pause and resume");
+            let serial = (0, self.states.borrow().revision);
+            self.containers.losses.note(&Loss { subject: Subject::Services, serial, error });
         }
     }
 
