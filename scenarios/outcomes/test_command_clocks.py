@@ -274,7 +274,10 @@ def read_through_a_queue(scene: Scene, queue: str, rest: str, *flags: str) -> Re
         shape = f"tc qdisc add dev lo root tbf burst 128k {queue}"
         subprocess.run([*inside, *shape.split()], check=True)
     script = f"for it in /data/*; do dd if=$it of=/dev/null bs=128k & done; {rest}"
-    return cluster.exec(mount, script, "--json", *flags)
+    caller = cluster.start("--json", "exec", mount.lease, *flags, "--", "sh", "-c", script)
+    # The reads alone take over half of the usual patience.
+    caller.wait()
+    return Result.of(caller)
 
 
 def test_a_commands_own_reads_do_not_pass_for_a_slow_store(scene: Scene) -> None:

@@ -3,8 +3,10 @@
 //! Both leave requests unanswered, but a lease can fill a link on purpose, and must not turn its timeout
 //! into an outage by that. So when a service falls silent, the host looks for signs of life that no
 //! traffic can hide: the store answers a small request of the same kind, or the store's kernel takes a
-//! connection after a round trip that shows a long queue.
+//! connection after a round trip that shows a long queue. Such a connection may itself be late, or be
+//! dropped. If other transfers advance meanwhile, the link is not cut, and so that shows a queue too.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +15,7 @@ use forklog_core::retry::retry;
 use forklog_core::{Condition, Env, Outages, Service, Store};
 use forklog_exec::round_trip;
 use futures::{StreamExt, stream};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 /// More than a packet holds, since a path may lose only the large ones.
 const WRITTEN: &[u8] = &[0; 4 << 10];
@@ -31,7 +33,7 @@ pub async fn probe_silences(outages: Outages, store: Arc<dyn Store>, first_hop: 
     tokio::join!(
         probe_reads(&outages, &*store),
         probe_writes(&outages, &store),
-        probe_link(&outages, &first_hop)
+        probe_link(&outages, || round_trip(&first_hop, ROUND_TRIP_MAX))
     );
 }
 
@@ -63,17 +65,65 @@ async fn probe_writes(outages: &Outages, store: &Arc<dyn Store>) {
 }
 
 /// The connections overlap, because each may take longer than a service may be silent.
-async fn probe_link(outages: &Outages, first_hop: &str) {
+async fn probe_link<F: Future<Output = Option<Duration>>>(
+    outages: &Outages,
+    measure: impl Fn() -> F,
+) {
     let doubts = stream::repeat(()).then(async |()| {
         sleep(PAUSE).await;
         outages.doubted(|_| true).await;
     });
     doubts
         .for_each_concurrent(CONNECTIONS_MAX, async |()| {
-            let measured = round_trip(first_hop, ROUND_TRIP_MAX).await;
+            let (began, mut measuring) = (Instant::now(), pin!(measure()));
+            let measured = loop {
+                match timeout(PAUSE, &mut measuring).await {
+                    Ok(measured) => break measured,
+                    Err(_) if outages.has_traffic() => {
+                        outages.allow_for_queue(began.elapsed() * SILENT_ROUND_TRIPS_MAX);
+                    }
+                    Err(_) => {}
+                }
+            };
             if let Some(queue) = measured.filter(|it| *it > QUEUE_MIN) {
                 outages.allow_for_queue(queue * SILENT_ROUND_TRIPS_MAX);
             }
         })
         .await;
+}
+
+#[cfg(test)]
+mod tests {
+    use forklog_core::Error;
+    use forklog_core::flow::Progress;
+    use futures::FutureExt;
+
+    use super::*;
+
+    /// The outage that is counted while no probe returns, and a server's connection starves for 4 s.
+    async fn outage_beside_a_read(does_advance: bool) -> Duration {
+        let outages = &Outages::default();
+        let read = Progress::default().watch(outages.watch(Service::StoreReads, async {
+            for _ in 0..20 {
+                sleep(PAUSE / 2).await;
+                does_advance.then(Progress::report);
+            }
+            Ok(())
+        }));
+        let call = async |start: u32| {
+            sleep(PAUSE * start).await;
+            let lost = sleep(PAUSE * (8 - start)).map(|()| Err::<(), _>(Error::unavailable("")));
+            outages.watch(Service::Leader(None), lost).await
+        };
+        tokio::select! {
+            _ = async { tokio::join!(read, call(0), call(7)) } => outages.total(),
+            () = probe_link(outages, || sleep(ROUND_TRIP_MAX).map(|()| None)) => unreachable!(),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn lost_probes_show_a_full_link_only_while_it_carries_data() {
+        assert_eq!(outage_beside_a_read(true).await, Duration::ZERO);
+        assert_eq!(outage_beside_a_read(false).await, PAUSE * 10);
+    }
 }

@@ -64,6 +64,8 @@ struct State {
     lost_to_store_errors: Duration,
     /// For how long leaders have found their log slow, and until when that is counted.
     slow_log: (Duration, Instant),
+    /// When a transfer was last seen halfway.
+    last_traffic: Option<Instant>,
 }
 
 struct Health {
@@ -79,6 +81,8 @@ struct Health {
     was_starved: bool,
     /// Until when an answer or a queue shows that it may be the link that starves a request.
     may_starve_until: Instant,
+    /// Until when a queue alone does.
+    queued_until: Instant,
     last_ended: Instant,
 }
 
@@ -101,6 +105,7 @@ impl Outages {
             counted_until: Instant::now(),
             lost_to_store_errors: Duration::ZERO,
             slow_log: (Duration::ZERO, Instant::now()),
+            last_traffic: None,
         });
         let (total, doubts) = (watch::Sender::default(), Notify::new());
         Self(Arc::new(Inner { silence_max, state, total, doubts }))
@@ -153,6 +158,11 @@ impl Outages {
         for service in services {
             self.0.note(service, Event::SignOfLife { explains: self.0.silence_max + delay });
         }
+    }
+
+    /// Whether a lasting transfer has advanced within the time that a service may be silent.
+    pub fn has_traffic(&self) -> bool {
+        self.0.state.lock().last_traffic.is_some_and(|it| it.elapsed() < self.0.silence_max)
     }
 
     /// Also returns for how long the store was failing requests meanwhile. A node that works for
@@ -213,6 +223,7 @@ impl Outages {
             match timeout(TICK, &mut attempt).await {
                 Ok(outcome) => break outcome,
                 Err(_) if Progress::current().last().is_some_and(|it| it.elapsed() <= TICK) => {
+                    self.0.state.lock().last_traffic = Some(Instant::now());
                     request.note(Event::Answered);
                 }
                 Err(_) => request.note(Event::Waiting),
@@ -247,7 +258,12 @@ impl Inner {
         let State { services, counted_until, lost_to_store_errors, .. } = &mut *self.state.lock();
         let Some(health) = services.get_mut(&service).filter(|it| it.requests > 0) else { return };
         let now = Instant::now();
-        if event == Event::FailedLate && now < health.may_starve_until {
+        // Calls to a server share a connection, so the newest fail with the one that has starved.
+        let is_late = event == Event::FailedLate;
+        let is_with_late = event == Event::Failed && matches!(service, Service::Leader(_));
+        if is_late && now < health.may_starve_until
+            || (is_late || is_with_late) && now < health.queued_until
+        {
             health.was_starved = true;
         } else if matches!(event, Event::Failed | Event::FailedLate) {
             (health.has_error, health.silent_since) = (true, health.unanswered_since);
@@ -270,6 +286,7 @@ impl Inner {
                 // Only a queue explains a bounded time. A probe's answer shows no full link.
                 if explains < Duration::MAX {
                     health.may_starve_until = now + self.silence_max;
+                    health.queued_until = health.may_starve_until;
                 }
             }
             Event::Waiting if health.is_doubted() => return self.doubts.notify_waiters(),
@@ -303,6 +320,7 @@ impl<'a> Request<'a> {
             has_error: false,
             was_starved: false,
             may_starve_until: now,
+            queued_until: now,
             last_ended: now,
         };
         let services = &mut outages.state.lock().services;
