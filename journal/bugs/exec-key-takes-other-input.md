@@ -10,7 +10,7 @@
 
 The command line prints output meanwhile. Holding that back would hang a caller that writes its next line only after it has read an answer.
 
-**What is left.** Two callers that both start before either has sent anything are not compared (`test_two_early_callers_cannot_mix_their_inputs` is the expected failure). Nor is typed input, which is new each time.
+**What is left.** Typed input is not compared, since it is new each time. [Two early callers](early-callers-mix-inputs.md) needed another fix.
 
 **Tests.** `test_a_key_with_another_input_is_refused` in `scenarios/commands/test_later_calls.py`, and two in `scenarios/commands/test_second_tries.py`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A loss counted as told once it was in some command's outcome, whether or not anybody asked for that. The same held for a kill for the host's memory, for damage, and for a killed shim, where the kill at the end of the block counted.
 
-**Fix.** Such a loss stays due to the next command until an outcome with it has been sent. Python raises it at the end of the block if it went to a read that had timed out.
+**Fix.** Such a loss stays due to the next command until an outcome with it has been sent. [A read that was given up](timed-out-read-swallows-a-loss.md) does not count.
 
 **Test.** `test_only_an_outcome_that_is_read_tells_of_a_loss` in `scenarios/outcomes/test_unheard_losses.py` has the killed container. The other forms have no test of their own.
 

@@ -2,13 +2,27 @@
 
 import os
 import signal
+import subprocess
+import threading
 from pathlib import Path
 
 import pytest
 
 import forklog
-from harness import TRIGGER, Cluster, Mount, Scene, eventually, promise
-from harness.processes import child_of, listening_shim
+from harness import (
+    PATIENCE,
+    TRIGGER,
+    Cluster,
+    Mount,
+    Reply,
+    Request,
+    Result,
+    Scene,
+    eventually,
+    known_issue,
+    promise,
+)
+from harness.processes import child_of, kill_and_await, listening_shim
 from outcomes.test_command_damage import damaged
 
 # As crun does for a moment, it leaves a process of its own as the init's parent.
@@ -78,3 +92,46 @@ def test_a_death_is_told_once_and_its_late_readers_hide_no_other(cluster: Cluste
                 late.wait()
             kinds = [cluster.exec(mount, ":", "--json").kind for _ in range(2)]
     promise(kinds == ["interrupted", "ok"], kinds)
+
+
+@pytest.mark.parametrize("is_read", [False, True])
+@pytest.mark.parametrize("victim", ["init", "shim"])
+def test_a_read_that_was_given_up_tells_of_no_loss(
+    cluster: Cluster, victim: str, is_read: bool
+) -> None:
+    mount, answered = cluster.container(), threading.Event()
+    proxy = cluster.scene.proxy(cluster.address("server-0"))
+
+    def watch(request: Request) -> Reply:
+        reply = request.forward()
+        if b"interrupted" in reply.body:
+            answered.set()
+        return reply
+
+    proxy.rule, shim = watch, listening_shim(mount)
+    with cluster.client(proxy.url, token=cluster.admin_token) as client:
+        server = client.start(mount.lease, "sleep", "999")
+        kill_and_await(shim if victim == "shim" else child_of(shim, "/dev/init"))
+        assert not any(server.read(timeout=0)) and answered.wait(PATIENCE)
+        if is_read:
+            with pytest.raises(forklog.Interrupted):
+                server.wait()
+        kinds = [cluster.exec(mount, ":", "--json").kind for _ in range(2)]
+    promise(kinds == ["ok" if is_read else "interrupted", "ok"], kinds)
+
+
+@known_issue(
+    harm="other",
+    text="A command is `interrupted`, although its lease goes on, if the machine kills its"
+    " container, sandbox, shim or `slirp4netns`, runs out of memory or disk, or replaces a path"
+    " that its sandbox covers.",
+)
+def test_a_command_keeps_its_exit_code_when_its_shim_is_killed(cluster: Cluster) -> None:
+    mount, script = cluster.container(), "echo; read line; exit 7"
+    caller = cluster.start("exec", mount.lease, "--", "sh", "-c", script, stdin=subprocess.PIPE)
+    assert caller.stdout and caller.stdout.readline()
+    if TRIGGER:
+        kill_and_await(listening_shim(mount))
+    done = Result.of(caller)
+    assert done.code in (7, 125), done
+    promise(done.code == 7, done)

@@ -95,7 +95,11 @@ class AsyncProcess:
         self._unsent, self._sent = bytearray(), 0
         self._is_closed = self._has_killed = False
         # A repeated `exec` sends its input again, so only a handle counts its own bytes apart.
-        self._writer: dict[str, str] = {}
+        self._writer: dict[str, object] = {}
+        # A handle's read outlasts a caller who gives up, and then tells nobody of a loss.
+        self._peek: dict[str, bool] = {}
+        # All the input of an `exec`, if another caller of its key may bring one too.
+        self._whole_input: bytes | None = None
         self._was_output_held_up = False
         # How often a call has failed after a long wait. Past the next, that held up the input.
         self._silences = 0
@@ -108,11 +112,19 @@ class AsyncProcess:
 
     async def read(self, timeout: float | None = None) -> Printed:
         """Waits for output. There is none if it has `ended`, or after `timeout` seconds."""
-        with contextlib.suppress(TimeoutError):
+        try:
             async with asyncio.timeout(timeout), self._reading:
                 while not self.ended:
                     if any(printed := self._take(await self._poll())):
                         return printed
+        except TimeoutError:
+            pass
+        except Interrupted:
+            if self._peek:
+                # The caller is about to hear of it, so the next command need not.
+                with contextlib.suppress(ForklogError):
+                    await self._call("exec/read", {f"{name}_offset": 0 for name in STREAMS})
+            raise
         return Printed()
 
     async def __aiter__(self) -> AsyncIterator[Printed]:
@@ -140,6 +152,8 @@ class AsyncProcess:
                 taken = min(written["offset"] - self._sent, len(self._unsent))
                 del self._unsent[:taken]
                 self._sent += taken
+                if earlier := self._compare_input(written):
+                    is_last = earlier["closed"]
                 if not self._unsent and (is_last or not self._is_closed):
                     return
 
@@ -175,9 +189,6 @@ class AsyncProcess:
         return self
 
     async def __aexit__(self, kind: object, error: BaseException | None, trace: object) -> None:
-        # The host tells of a loss only once, and may have told a read that its caller gave up on.
-        last = self._polling
-        unheard = last and last.done() and not last.cancelled() and last.exception()
         self._stop_polling()
         try:
             if not self.ended:
@@ -186,8 +197,6 @@ class AsyncProcess:
             if error is None:
                 raise
             error.add_note(f"the command may still be running: {failure}")
-        if isinstance(unheard, Interrupted) and error is None:
-            raise unheard
 
     async def _start(self, options: StartOptions, stdin: bytes | None) -> None:
         """`stdin` is all of its input, or `None` if that comes later."""
@@ -218,8 +227,11 @@ class AsyncProcess:
             self._first = None
             return first
         offsets = {f"{name}_offset": len(output) for name, output in self._outputs.items()}
-        polling = self._polling or asyncio.create_task(self._call("exec/read", offsets))
-        self._polling = polling
+        if (polling := self._polling) is None:
+            polling = asyncio.create_task(self._call("exec/read", offsets | self._peek))
+            # Nobody may ever take its error.
+            polling.add_done_callback(lambda task: task.cancelled() or task.exception())
+            self._polling = polling
         # Even a wait for a task that is done gives way, and so to a timeout of 0.
         if not polling.done():
             await asyncio.wait([polling])
@@ -230,9 +242,18 @@ class AsyncProcess:
         if polling := self._polling:
             self._polling = None
             polling.cancel()
-            polling.add_done_callback(lambda task: task.cancelled() or task.exception())
+
+    def _compare_input(self, answer: Any) -> Any:
+        """Returns what `answer` says of the input that the command has been given."""
+        earlier, whole = answer.get("earlier_input"), self._whole_input
+        if earlier and whole is not None:
+            own = whole if earlier["closed"] else memoryview(whole)[: earlier["bytes"]]
+            if encoded(hashlib.sha256(own).digest()) != earlier["sha256_base64"]:
+                raise KeyReused(f"the key {self.key!r} was first used with another input")
+        return earlier
 
     def _take(self, progress: Any) -> Printed:
+        self._compare_input(progress)
         parts = []
         for name, output in self._outputs.items():
             data = base64.b64decode(progress[name]["data_base64"])
@@ -290,7 +311,7 @@ async def start(
     process = AsyncProcess(servers, lease, words, options)
     async with process._killed_if_abandoned():
         await process._start(options, None)
-    process._writer = {"writer": key_or_fresh(None)}
+    process._writer, process._peek = {"writer": key_or_fresh(None)}, {"peek": True}
     return process
 
 
@@ -305,16 +326,11 @@ async def execute(
         if is_inline:
             await _follow(process, options)
         else:
-            _check_is_same_input(process, stdin)
+            if options.get("key") is not None:
+                process._whole_input, process._writer = stdin, {"exact": True}
+            process._compare_input(process._first)
             await _follow_and_feed(process, options)
     return await process.wait()
-
-
-def _check_is_same_input(process: AsyncProcess, stdin: bytes) -> None:
-    if earlier := process._first.get("earlier_input"):
-        own = stdin if earlier["closed"] else memoryview(stdin)[: earlier["bytes"]]
-        if encoded(hashlib.sha256(own).digest()) != earlier["sha256_base64"]:
-            raise KeyReused(f"the key {process.key!r} was first used with another input")
 
 
 async def _follow(process: AsyncProcess, options: ExecOptions) -> None:

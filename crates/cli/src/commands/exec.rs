@@ -16,7 +16,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, read, write};
 use sha2::{Digest, Sha256};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{SetOnce, mpsc};
+use tokio::sync::{mpsc, watch};
 
 use super::flags::{Key, pair};
 use crate::context::{Context, seconds};
@@ -79,7 +79,7 @@ impl ExecArgs {
             command,
         } = self;
         env.extend(no_git_hook.then(|| (NO_GIT_HOOK.into(), "1".into())));
-        let is_truncated = AtomicBool::new(false);
+        let (is_truncated, has_given_key) = (AtomicBool::new(false), key.is_given());
         let exec = async |key| {
             let call = Exec {
                 lease,
@@ -103,6 +103,7 @@ impl ExecArgs {
                 client: cx.client()?,
                 call,
                 as_json: cx.json,
+                has_given_key,
                 is_truncated: &is_truncated,
                 harmless_silences: u64::MAX.into(),
             }
@@ -125,6 +126,7 @@ struct Remote<'a> {
     client: Client,
     call: Exec,
     as_json: bool,
+    has_given_key: bool,
     is_truncated: &'a AtomicBool,
     /// If the client has met more silent servers than this, one has held up the command's input.
     harmless_silences: AtomicU64,
@@ -185,10 +187,12 @@ impl Remote<'_> {
     async fn follow(&self) -> Result<ExecOutcome, Stop> {
         let mut silences = self.client.silences();
         let mut progress = self.client.call_long_until(&self.call, |it| it.started).await?;
-        let (earlier_input, compared) = (progress.earlier_input.take(), SetOnce::new());
+        let (earlier_input, compared) =
+            (progress.earlier_input.take(), watch::Sender::new((0, false)));
         let receive = async {
             let (lease, key) = (self.call.lease, self.call.key.clone());
-            let mut read = ReadOutput { lease, key, stdout_offset: 0, stderr_offset: 0 };
+            let mut read =
+                ReadOutput { lease, key, stdout_offset: 0, stderr_offset: 0, peek: false };
             let mut was_held_up = false;
             loop {
                 if self.client.silences() > silences {
@@ -204,8 +208,11 @@ impl Remote<'_> {
                 print(&progress.stdout, &mut read.stdout_offset, self.as_json).await?;
                 print(&progress.stderr, &mut read.stderr_offset, true).await?;
                 if let Some(outcome) = progress.outcome {
-                    if earlier_input.is_some() {
-                        compared.wait().await;
+                    if let Some(all) = progress.earlier_input.as_ref().or(earlier_input.as_ref()) {
+                        let _ = compared
+                            .subscribe()
+                            .wait_for(|it| *it >= (all.bytes, all.closed))
+                            .await;
                     }
                     was_held_up |=
                         self.client.silences() > self.harmless_silences.load(Ordering::Relaxed);
@@ -224,7 +231,7 @@ impl Remote<'_> {
         tokio::select! {
             biased;
             outcome = receive => outcome,
-            Err(error) = self.send_input(earlier_input.as_ref(), &compared), if self.call.stdin_open => Err(error),
+            Err(error) = self.send_input(earlier_input.clone(), &compared), if self.call.stdin_open => Err(error),
             Err(error) = self.send_sizes(), if self.call.terminal.is_some() => Err(error),
         }
     }
@@ -243,68 +250,89 @@ impl Remote<'_> {
         }
     }
 
-    /// It sets `compared` once its input is known to agree with the `earlier`.
+    /// `compared` has how many bytes are known to agree with the command's input, and whether its end does.
     async fn send_input(
         &self,
-        earlier: Option<&EarlierInput>,
-        compared: &SetOnce<()>,
+        mut earlier: Option<EarlierInput>,
+        compared: &watch::Sender<(u64, bool)>,
     ) -> Result<(), Stop> {
-        let (mut pieces, mut offset) = (read_input(), 0);
+        const ALL: (u64, bool) = (u64::MAX, true);
+        let (mut pieces, mut sent, mut is_full) = (read_input(), Sent::default(), false);
         // A repeat sends a file again from its start, but what is typed is always new.
         let writer = io::stdin().is_terminal().then(fresh_key);
-        let mut left = None;
-        if let Some(earlier) = earlier.filter(|_| writer.is_none()) {
-            (left, offset) = (Some(self.skip(earlier, &mut pieces).await?), earlier.bytes);
-        }
-        let _ = compared.set(());
         loop {
-            let piece = if left.is_some() { left.take() } else { next(&mut pieces).await? };
-            let (start, close, data) = (offset, piece.is_none(), piece.unwrap_or_default());
-            let (end, mut is_full) = (start + data.len() as u64, false);
-            loop {
-                let rest = if is_full { &[] } else { &data[(offset - start) as usize..] };
-                let (lease, key) = (self.call.lease, self.call.key.clone());
-                let write = WriteInput {
-                    lease,
-                    key,
-                    offset,
-                    data_base64: Base64::new(rest),
-                    close,
-                    writer: writer.clone(),
-                };
-                let silences = self.client.silences();
-                let harmless = self.harmless_silences.fetch_min(silences, Ordering::Relaxed);
-                let written = self.client.call_long(&write).await?;
-                if self.client.silences() == silences {
-                    self.harmless_silences.store(harmless, Ordering::Relaxed);
-                }
-                (offset, is_full) = (written.offset.clamp(offset, end), written.full);
-                if offset == end {
+            if let Some(earlier) = earlier.filter(|_| writer.is_none()) {
+                self.skip(&earlier, &mut sent, &mut pieces).await?;
+                if earlier.closed {
                     break;
                 }
             }
-            if close {
-                return Ok(());
+            compared.send_replace(if writer.is_some() { ALL } else { (sent.bytes, false) });
+            if sent.rest.is_empty() {
+                sent.rest = next(&mut pieces).await?.unwrap_or_default();
+            }
+            let write = WriteInput {
+                lease: self.call.lease,
+                key: self.call.key.clone(),
+                offset: sent.bytes,
+                data_base64: Base64::new(if is_full { &[] } else { &sent.rest }),
+                close: sent.rest.is_empty(),
+                writer: writer.clone(),
+                exact: self.has_given_key && writer.is_none(),
+            };
+            let silences = self.client.silences();
+            let harmless = self.harmless_silences.fetch_min(silences, Ordering::Relaxed);
+            let written = self.client.call_long(&write).await?;
+            if self.client.silences() == silences {
+                self.harmless_silences.store(harmless, Ordering::Relaxed);
+            }
+            (earlier, is_full) = (written.earlier_input, written.full);
+            match earlier {
+                None if write.close => break,
+                None => sent.advance_to(written.offset),
+                Some(_) => {}
             }
         }
+        compared.send_replace(ALL);
+        Ok(())
     }
 
-    /// Reads as much as the command has been given, which must be the same. Returns what it read past that.
-    async fn skip(&self, earlier: &EarlierInput, pieces: &mut Pieces) -> Result<Vec<u8>, Stop> {
-        let (mut hash, mut missing, mut left) = (Sha256::new(), earlier.bytes, Vec::new());
-        while (missing > 0 || earlier.closed && left.is_empty())
-            && let Some(mut piece) = next(pieces).await?
+    /// Reads as much as the command has been given, which must be the same.
+    async fn skip(
+        &self,
+        earlier: &EarlierInput,
+        sent: &mut Sent,
+        pieces: &mut Pieces,
+    ) -> Result<(), Stop> {
+        sent.advance_to(earlier.bytes);
+        while (sent.bytes < earlier.bytes || earlier.closed && sent.rest.is_empty())
+            && let Some(piece) = next(pieces).await?
         {
-            left = piece.split_off(missing.min(piece.len() as u64) as usize);
-            missing -= piece.len() as u64;
-            hash.update(piece);
+            sent.rest = piece;
+            sent.advance_to(earlier.bytes);
         }
-        let is_longer = earlier.closed && !left.is_empty();
-        if is_longer || Base64::new(&hash.finalize()) != earlier.sha256_base64 {
+        let is_longer = earlier.closed && !sent.rest.is_empty();
+        if is_longer || Base64::new(&sent.hash.clone().finalize()) != earlier.sha256_base64 {
             let message = format!("the key {:?} was first used with another input", self.call.key);
             return Err(Error::new(ErrorKind::KeyReused, message).into());
         }
-        Ok(left)
+        Ok(())
+    }
+}
+
+/// The part of the input that the command has, and the `rest` of what has been read.
+#[derive(Default)]
+struct Sent {
+    bytes: u64,
+    hash: Sha256,
+    rest: Vec<u8>,
+}
+
+impl Sent {
+    fn advance_to(&mut self, offset: u64) {
+        let len = offset.saturating_sub(self.bytes).min(self.rest.len() as u64);
+        self.hash.update(self.rest.drain(..len as usize));
+        self.bytes += len;
     }
 }
 

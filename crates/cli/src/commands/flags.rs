@@ -15,6 +15,10 @@ pub struct Key {
 }
 
 impl Key {
+    pub fn is_given(&self) -> bool {
+        self.key.is_some()
+    }
+
     /// Gives `work` the user's key or a fresh one, which they need to know if it ends in doubt.
     pub async fn with<T>(&self, work: impl AsyncFnOnce(String) -> Result<T>) -> Result<T> {
         let key = self.key.clone().unwrap_or_else(forklog_client::fresh_key);

@@ -95,7 +95,8 @@ pub struct ExecProgress {
     pub stderr: Piece,
     /// It comes with the last of the output.
     pub outcome: Option<ExecOutcome>,
-    /// A repeated `exec` with `stdin_open` gets it. A caller whose input differs has reused the key.
+    /// A repeated `exec` with `stdin_open` gets it, and it comes with the outcome after an `exact` write. A
+    /// caller whose input differs has reused the key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub earlier_input: Option<EarlierInput>,
     /// Only an `exec/read` with an empty key gets it: for how many seconds outages have kept any
@@ -196,6 +197,9 @@ pub struct ReadOutput {
     pub key: String,
     pub stdout_offset: u64,
     pub stderr_offset: u64,
+    /// Says that nobody may ever look at the answer, so a loss in it stays due to the next command.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub peek: bool,
 }
 call!(ReadOutput => ExecProgress, "exec/read", Json, Write, |c| [c.lease.session.family]);
 
@@ -215,6 +219,10 @@ pub struct WriteInput {
     /// With a name that is its own, the offsets count only this caller's bytes, so several can write.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub writer: Option<String>,
+    /// For a key that another caller may be using too. Nothing is then taken unless the input is open and
+    /// ends just at `offset`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub exact: bool,
 }
 call!(WriteInput => InputWritten, "exec/write", Json, Write, |c| [c.lease.session.family]);
 
@@ -225,6 +233,9 @@ pub struct InputWritten {
     /// There was no room. Send no input until an answer lacks this.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub full: bool,
+    /// An `exact` call that came too late gets it. If your input agrees, send the rest from its end.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_input: Option<EarlierInput>,
 }
 
 /// Signals a command's first process, or resizes its terminal. It does nothing once that has exited.

@@ -95,7 +95,8 @@ impl Run {
         };
         let mut progress = builder.client.call_long_until(&exec, |it| it.started).await?;
         builder.go_on();
-        let mut read = ReadOutput { lease, key: exec.key, stdout_offset: 0, stderr_offset: 0 };
+        let mut read =
+            ReadOutput { lease, key: exec.key, stdout_offset: 0, stderr_offset: 0, peek: false };
         let (mut stdout, mut stderr, mut tail) = (Vec::new(), Vec::new(), VecDeque::new());
         loop {
             let text = decode(&progress.stdout, &mut read.stdout_offset, &mut stdout)?

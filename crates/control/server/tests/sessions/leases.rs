@@ -549,7 +549,13 @@ async fn an_answer_waits_for_the_store_and_then_has_the_output_that_came_meanwhi
     for (reply, waits) in [(progress(b"begun", None), false), (ended, true), (counted, true)] {
         *rig.wires.shim_replies.lock() = vec![Exec::WIRE.encode(&reply)];
         let outage = rig.store.outage.write().await;
-        let read = rig.ok(ReadOutput { lease, key: rig.key(), stdout_offset: 0, stderr_offset: 0 });
+        let read = rig.ok(ReadOutput {
+            lease,
+            key: rig.key(),
+            stdout_offset: 0,
+            stderr_offset: 0,
+            peek: false,
+        });
         let mut read = std::pin::pin!(futures::future::maybe_done(read));
         let early = tokio::time::timeout(Duration::from_millis(100), &mut read).await;
         drop(outage);

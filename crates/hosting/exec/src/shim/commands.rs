@@ -130,7 +130,7 @@ impl Commands {
             return Err(key_reused(&call.key));
         }
         let patience = if call.stdin_open { Duration::ZERO } else { WAIT_MAX };
-        let progress = self.answer(key, &command, [0; 2], patience).await?;
+        let progress = self.answer(key, &command, [0; 2], patience, false).await?;
         let earlier_input = call.stdin_open.then(|| command.input.borrow().so_far()).flatten();
         Ok(ExecProgress { earlier_input, ..progress })
     }
@@ -185,7 +185,13 @@ impl Commands {
                 output.note_taken(offset);
             }
         });
-        self.answer(key, &command, offsets, WAIT_MAX).await
+        let progress = self.answer(key, &command, offsets, WAIT_MAX, call.peek).await?;
+        let input = command.input.borrow();
+        let is_to_compare = progress.outcome.is_some() && input.given.is_shared;
+        Ok(ExecProgress {
+            earlier_input: is_to_compare.then(|| input.so_far()).flatten(),
+            ..progress
+        })
     }
 
     async fn answer(
@@ -194,12 +200,13 @@ impl Commands {
         command: &Command,
         from: [u64; 2],
         patience: Duration,
+        peeks: bool,
     ) -> Result<ExecProgress> {
         let progress = while_wanted(async { Ok(command.progress(from, patience).await) }).await?;
         if !progress.as_ref().is_ok_and(|it| it.outcome.is_none()) {
             self.table.lock().note_sent(key);
         }
-        if progress.as_ref().is_err_and(|it| it.kind == ErrorKind::Interrupted) {
+        if !peeks && progress.as_ref().is_err_and(|it| it.kind == ErrorKind::Interrupted) {
             command.loss.get().inspect(|loss| self.containers.losses.note_told(loss));
         }
         progress
@@ -213,10 +220,12 @@ impl Commands {
             let patience = if only_waits { WAIT_MAX } else { PIECE_WAIT_MAX };
             let _ = timeout(patience, command.input.subscribe().wait_for(|it| !it.is_full())).await;
         }
-        let WriteInput { offset, close, writer, .. } = call;
-        let mut taken = Ok((false, 0));
+        let WriteInput { offset, close, writer, exact, .. } = call;
+        let (mut taken, mut earlier_input) = (Ok((false, 0)), None);
         command.input.send_modify(|input| {
+            earlier_input = exact.then(|| input.unless_open_at(offset)).flatten();
             taken = match writer {
+                _ if earlier_input.is_some() => Ok((true, input.offset)),
                 Some(name) => input.take_from(blake3::hash(name.as_bytes()), offset, &data, close),
                 None => input.take(offset, &data, close).map(|it| (it, input.offset)),
             }
@@ -225,6 +234,7 @@ impl Commands {
         Ok(InputWritten {
             offset,
             full: !has_room || only_waits && command.input.borrow().is_full(),
+            earlier_input,
         })
     }
 

@@ -135,6 +135,8 @@ impl Record {
         #[derive(Deserialize)]
         struct Keyed {
             key: String,
+            #[serde(default)]
+            peek: bool,
         }
         let is_put = [Put::NAME, RefusePut::NAME].contains(&name);
         let spends = is_put || [Exec::NAME, RefuseExec::NAME, KillCommand::NAME].contains(&name);
@@ -142,7 +144,7 @@ impl Record {
         if !spends && self.inherited.is_empty() && state.told.is_none() {
             return Ok(());
         }
-        let Ok(Keyed { key }) = serde_json::from_str(body) else { return Ok(()) };
+        let Ok(Keyed { key, peek }) = serde_json::from_str(body) else { return Ok(()) };
         // The calls of one `put` stand or fall together.
         let key = key.rsplit_once('/').filter(|_| is_put).map_or(&*key, |(series, _)| series);
         let hash = hash_of(key, is_put);
@@ -161,7 +163,7 @@ impl Record {
         }
         // Whoever repeats a command that had ended need not be the one who relies on the container.
         // Nor does whoever kills one ask how it ended.
-        state.is_death_untold &= count != Some(&RUNNING) || name == KillCommand::NAME;
+        state.is_death_untold &= count != Some(&RUNNING) || name == KillCommand::NAME || peek;
         Err(Error::interrupted("the lease's shim was killed, and its commands with it")
             .with_hint("do not score them; a new key gets a new container"))
     }

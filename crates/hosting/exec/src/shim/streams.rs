@@ -80,17 +80,25 @@ pub struct Given {
     hash: Option<Box<Sha256>>,
     is_whole: bool,
     has_writers: bool,
+    /// Whether a caller has said that its key may be in use twice.
+    pub is_shared: bool,
 }
 
 impl Input {
     pub fn so_far(&self) -> Option<EarlierInput> {
-        let Given { bytes, ref hash, is_whole: closed, has_writers } = self.given;
+        let Given { bytes, ref hash, is_whole: closed, has_writers, .. } = self.given;
         let sha256_base64 = Base64::new(&hash.clone().unwrap_or_default().finalize());
         (!has_writers && (bytes > 0 || closed)).then_some(EarlierInput {
             bytes,
             sha256_base64,
             closed,
         })
+    }
+
+    /// What a caller must compare, if it cannot simply go on from `offset`.
+    pub fn unless_open_at(&mut self, offset: u64) -> Option<EarlierInput> {
+        self.given.is_shared = true;
+        (offset < self.offset || self.given.is_whole).then(|| self.so_far())?
     }
 
     pub fn is_full(&self) -> bool {

@@ -192,7 +192,8 @@ async fn run(client: &Client, lease: LeaseId, key: String, script: Script) -> Re
             return check(is_right, format_args!("command {key} ended wrongly: {outcome:?}"));
         }
         let stdout_offset = (script.bytes - left.len()) as u64;
-        let read = ReadOutput { lease, key: key.clone(), stdout_offset, stderr_offset: 0 };
+        let read =
+            ReadOutput { lease, key: key.clone(), stdout_offset, stderr_offset: 0, peek: false };
         progress = client.call(&read).await?;
     }
 }
