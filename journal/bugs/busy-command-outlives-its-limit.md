@@ -8,7 +8,7 @@
 
 **Fix.** A command's processes carry a mark. If the supervisor has not confirmed the kill after 1 s, the shim kills by that mark from outside the quota, until a search finds no process that it had not killed already. If nothing confirms the kill within 15 s, the shim kills the container, and `enter` says `unavailable`.
 
-**Test.** `test_a_busy_command_is_dead_when_it_has_timed_out` in `scenarios/commands/test_command_kills.py`.
+**Test.** `test_a_busy_command_is_dead_when_it_has_timed_out` in `scenarios/commands/test_command_kills.py`. It used to give the processes 5 s to vanish, but a killed process needs some of its quota to exit. It now demands that each has SIGKILL pending as soon as the outcome is in.
 
 **Cost.** The mark is the soft limit on resident memory, which no kernel enforces, so `ulimit -m` prints a huge number in place of `unlimited`.
 

@@ -8,7 +8,7 @@
 
 **Fix for memory.** libslirp gives each connection two buffers of 128 KiB. So the guard refuses a new one once the helper has one open for each 256 KiB of its session's memory, or has that much memory in use.
 
-**A fix that made a new bug.** The first fix was a plain limit on the helper's descriptors. The independent test of it lost its network in a container that never had two sockets open, since libslirp keeps a closed connection for 10 s and a UDP socket for 4 minutes. An earlier note here had warned of just that. Closed sockets now count only by the memory that they really hold. That was still about 107 KB each, and a fixed `MALLOC_MMAP_THRESHOLD_` of 128 KiB brought it to about 38 KB. A small container that makes thousands of connections in 10 s can still be refused.
+**A fix that made a new bug.** The first fix was a plain limit on the helper's descriptors. The independent test of it lost its network in a container that never had two sockets open, since libslirp keeps a closed connection for 10 s and a UDP socket for 4 minutes. An earlier note here had warned of just that. Closed sockets now count only by the memory that they really hold. That was still about 107 KB each, and a fixed `MALLOC_MMAP_THRESHOLD_` of 128 KiB brought it to about 38 KB. [A quick series of connections](quick-connections-are-refused.md) needed one more fix.
 
 **Fix for ports.** The guard already holds each `sendto`, and `connect` with `AF_UNSPEC` makes a socket that was never bound give up its port. So only the latest senders keep theirs, a thirty-second of the machine's range. Nothing is refused, and a socket that sends again gets a new port, as behind a router.
 
@@ -16,7 +16,7 @@
 
 **What was rejected.** In the container's cgroup, the helper could be the one that is killed for memory, which voids a score. A fixed share of 256 ports could have lost answers for a resolver that asks hundreds of questions at once.
 
-**What is left.** The helper's CPU time is still outside the limits, and its memory comes on top of the container's, twice over at worst. Thirty-two leases that all flood can still use up the ports. A container's helper still runs as root, under its own seccomp filter and the guard. Its `--enable-sandbox` was not tried.
+**What is left.** The helper's memory comes on top of the container's, twice over at worst. Thirty-two leases that all flood can still use up the ports. [Its privilege and its CPU time](network-helper-runs-as-root.md) were bounded later.
 
 **Test.** The first three in `scenarios/confinement/test_helper_bounds.py`.
 

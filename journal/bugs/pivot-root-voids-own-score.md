@@ -14,4 +14,4 @@
 
 **Cost.** Each command copies the sandbox's mount table. On an overloaded machine `enter -- true` took 57 ms, against 45 with the program from before this and other changes (medians of 100, in turns, debug builds).
 
-The independent test of the fix found what shared mounts bring, as under systemd: `mount --move` fails, and a mount or unmount below a bind reaches its source, even if that is the workspace. It also found that what a command mounts after `--make-rprivate` ends with it. That is open, as the lesser harm, and `test_a_private_mount_lasts_as_long_as_the_sandbox` is its expected failure.
+Shared mounts made [new bugs](shared-mounts-cover-and-drop-files.md), and were replaced.

@@ -21,6 +21,17 @@ def until(name: str) -> str:
     return f"until [ -e {name} ]; do sleep 0.1; done"
 
 
+def can_run(pid: int) -> bool:
+    """A killed process needs some of its container's time to exit, and so may stay for long."""
+    try:
+        lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    facts = {name: rest for name, *rest in map(str.split, lines)}
+    is_killed = int(facts["ShdPnd:"][0], 16) >> (signal.SIGKILL - 1) & 1
+    return not is_killed and facts["State:"][0] not in "ZX" and facts["Threads:"] != ["0"]
+
+
 def test_a_busy_command_is_dead_when_it_has_timed_out(cluster: Cluster) -> None:
     mount, count = cluster.container("", "--cpus=0.25"), 1000 if TRIGGER else 5
     command = Marked(
@@ -32,7 +43,7 @@ def test_a_busy_command_is_dead_when_it_has_timed_out(cluster: Cluster) -> None:
     def outlives(limit: int) -> bool:
         done = cluster.run("exec", mount.lease, f"--time-limit={limit}", *command.words)
         assert done.code in (124, 125), done
-        return done.code == 124 and not within(5, lambda: not command.pids())
+        return done.code == 124 and any(map(can_run, command.pids()))
 
     # On a slow machine the first limit may pass before the processes are all busy.
     promise(not any(outlives(limit) for limit in (10, 30)))

@@ -3,9 +3,11 @@
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from confinement.test_container_helpers import ANSWERER, ASKER, NEAR, apart  # noqa: F401
 from confinement.test_network_guard import start_beside
-from harness import TRIGGER, Cluster, Result, promise
+from harness import TRIGGER, Cluster, Result, eventually, promise
 from harness.processes import child_of, listening_shim
 
 SINK = f"""import socket, time
@@ -39,7 +41,7 @@ REPEATER = f"""#include <arpa/inet.h>
 #include <unistd.h>
 int main(void) {{
     struct sockaddr_in to = {{AF_INET, htons(7001), {{inet_addr("{NEAR}")}}}};
-    for (int count = 0, byte; count < 300; count++) {{
+    for (int count = 0, byte; count < 1000; count++) {{
         int own = socket(AF_INET, SOCK_DGRAM, 0);
         sendto(own, "?", 1, 0, (void *)&to, sizeof to);
         close(own);
@@ -114,3 +116,27 @@ def test_no_datagram_comes_from_a_sibling_with_the_same_list(apart: Cluster) -> 
     asker = apart.start("exec", first.lease, "--", "/program")
     apart.exec(second, "/program").ok()
     promise(Result.of(asker).ok().out == "answer")
+
+
+@pytest.mark.parametrize("run", [Cluster.exec, Cluster.enter], ids=["exec", "enter"])
+def test_a_helper_has_no_privilege(apart: Cluster, run) -> None:  # noqa: F811
+    start_beside(apart, SINK)
+    mount = apart.container(compiled(ASKER), f"--network=out,{NEAR}")
+    assert run(apart, mount, "$FORKLOG_WORKSPACE/program").ok().out == "?"
+    ours = ["pgrep", f"--ns={apart.pid('host-0')}", "--nslist=net", "-nx", "slirp4netns"]
+    status = Path(f"/proc/{int(subprocess.check_output(ours))}/status").read_text()
+    facts = {name: rest for name, *rest in map(str.split, status.splitlines())}
+    promise("0" not in facts["Uid:"] + facts["Gid:"] + facts["Groups:"], status)
+    promise(int(facts["CapPrm:"][0], 16) == 0 and facts["NoNewPrivs:"] == ["1"], status)
+
+
+def test_a_helper_gets_no_more_cores_than_its_session(apart: Cluster) -> None:  # noqa: F811
+    mount = apart.container("", f"--network=out,{NEAR}", "--cpus=0.25")
+    table = Path(f"/proc/{child_of(listening_shim(mount), 'slirp4netns')}/cgroup").read_text()
+    lines = [line.split(":", 2) for line in table.split()]
+    own = {name: path for _, names, path in lines for name in names.split(",")}
+    place = f"cpu{own['cpu']}/cpu.cfs_quota_us" if "cpu" in own else f"{own['']}/cpu.max"
+    limit = Path(f"/sys/fs/cgroup/{place}")
+    promise(limit.read_text().split()[0] == "25000", table)
+    apart.call("pause", mount.lease)
+    eventually(lambda: not limit.exists())

@@ -68,3 +68,23 @@ def test_a_file_lease_from_outside_holds_up_no_command(scene: Scene, cluster: Cl
     hold(scene, mount, signal.SIG_IGN)
     done = cluster.exec(mount, "exit 3", "--timeout=3" if TRIGGER else "--timeout=120")
     promise(done.code == 3, done)
+
+
+WRITE_BACK = """
+import fcntl, os, signal, sys, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
+file = os.open(sys.argv[1], os.O_RDWR | os.O_APPEND)
+fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+print(flush=True)
+signal.sigwait([signal.SIGIO])
+time.sleep(4)
+os.write(file, b"late:x:77:root\\n")
+"""
+
+
+def test_a_command_sees_what_a_leases_holder_had_kept_back(scene: Scene, cluster: Cluster) -> None:
+    mount = cluster.container("touch etc/group")
+    words = [sys.executable, "-c", WRITE_BACK, mount.path / "etc/group"]
+    holder = scene.spawn(*words, stdout=subprocess.PIPE)
+    assert holder.stdout and holder.stdout.readline()
+    promise("77" in cluster.exec(mount, "id -G").ok().out.split())

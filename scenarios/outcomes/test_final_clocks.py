@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 import forklog
-from harness import BINARY, TRIGGER, Cluster, Result, Scene, eventually, known_issue, promise
+from harness import BINARY, TRIGGER, Cluster, Result, Scene, eventually, promise
 from harness.processes import Marked, child_of, kill_and_await, listening_shim
 
 # It stands for a shell, and says whether the program that it has started in its terminal stops.
@@ -143,15 +143,26 @@ def test_a_command_that_moves_its_root_keeps_its_exit_code(cluster: Cluster) -> 
     promise(cluster.enter(mount, "cat file").out == "first\n")
 
 
-@known_issue(
-    harm="other",
-    text="In root's sandbox, what a command mounts after `mount --make-rprivate /` is gone for the"
-    " next command.",
-)
 def test_a_private_mount_lasts_as_long_as_the_sandbox(cluster: Cluster) -> None:
     mount, first = cluster.resume(), "mount --make-rprivate / &&" * TRIGGER
     cluster.enter(mount, f"{first} mkdir /tmp/new && mount -t tmpfs new /tmp/new").ok()
     promise(cluster.enter(mount, "mountpoint /tmp/new").code == 0)
+
+
+def test_a_mount_below_a_bind_leaves_the_workspace_alone(cluster: Cluster) -> None:
+    mount, cover = cluster.resume(), "mount -t tmpfs new /tmp/view/out" if TRIGGER else ":"
+    cluster.enter(mount, f"mkdir /tmp/view out && mount --bind . /tmp/view && {cover}").ok()
+    cluster.enter(mount, "touch out/file").ok()
+    promise((mount.path / "out/file").exists())
+
+
+def test_a_mount_can_be_moved_and_keeps_its_flags(cluster: Cluster) -> None:
+    mount = cluster.resume()
+    script = """set -e; cd /tmp; mkdir first moved all; mount -t tmpfs new first; touch first/file
+        mount --move first moved; mount --rbind / all; umount -l all
+        mount -o remount,bind,ro moved"""
+    promise(cluster.enter(mount, script).code == 0)
+    promise(cluster.enter(mount, "test -e /tmp/moved/file && ! touch /tmp/moved/file").code == 0)
 
 
 def test_a_mount_reaches_earlier_and_later_commands(cluster: Cluster) -> None:

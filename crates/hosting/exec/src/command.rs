@@ -17,14 +17,16 @@ use std::sync::Arc;
 use forklog_core::{Error, LeaseId, Result};
 use forklog_init::{Order, Request};
 use rustix::io::{FdFlags, dup, fcntl_getfd, fcntl_setfd};
-use rustix::process::{Pid, Signal};
-use rustix::thread::{ThreadNameSpaceType, move_into_thread_name_spaces};
+use rustix::process::{Pid, Signal, geteuid};
+use rustix::thread::{
+    ThreadNameSpaceType, move_into_link_name_space, move_into_thread_name_spaces,
+};
 
 use crate::clock::{Clock, Limits, Streams};
 use crate::process::{fork, reap};
 use crate::registry::registry_of;
 use crate::supervisor::{Ending, Supervisor};
-use crate::view::make_home_private;
+use crate::view::{Inside, make_home_private};
 use crate::{LeaseMount, Sandbox, User, init};
 
 /// The caller sees every process of the machine, so these leave out the numbers that containers count.
@@ -45,11 +47,13 @@ impl Invocation {
     pub fn start(self, mount: &LeaseMount, sandbox: Option<&Sandbox>) -> Result<Running> {
         let start = || {
             let (request, registry) = (self.request(), File::open(registry_of(&mount.mount_dir))?);
+            let roots = sandbox.filter(|_| geteuid().is_root());
+            let mounts = roots.map(|it| Inside::of(&it.init)?.common_mounts()).transpose()?;
             if let Some((sandbox, home)) = sandbox.zip(request.variables.get(OsStr::new("HOME"))) {
-                prepare_home(sandbox, Path::new(home))?;
+                prepare_home(sandbox, mounts.as_ref(), Path::new(home))?;
             }
             let (supervisor, caller) = Supervisor::new(request)?;
-            let joiner = self.start_joiner(sandbox, &caller)?;
+            let joiner = self.start_joiner(sandbox, mounts, &caller)?;
             let (lease, limits) = (mount.lease, self.limits);
             Ok(Running { supervisor, joiner, registry: registry.into(), lease, limits })
         };
@@ -75,7 +79,12 @@ impl Invocation {
     }
 
     /// No other thread may start a program meanwhile, which would inherit the descriptors too.
-    fn start_joiner(&self, sandbox: Option<&Sandbox>, caller: &UnixStream) -> io::Result<Pid> {
+    fn start_joiner(
+        &self,
+        sandbox: Option<&Sandbox>,
+        mounts: Option<File>,
+        caller: &UnixStream,
+    ) -> io::Result<Pid> {
         let (mut joiner, _program) = init::command("join")?;
         fcntl_setfd(caller, FdFlags::empty())?;
         joiner.arg(caller.as_raw_fd().to_string());
@@ -83,6 +92,10 @@ impl Invocation {
         let inherited = sandbox.map(|it| dup(&it.init)).transpose()?;
         if let Some((sandbox, init)) = sandbox.zip(inherited.as_ref()) {
             joiner.args([init.as_raw_fd().to_string(), sandbox.description.namespaces.to_string()]);
+        }
+        if let Some(mounts) = &mounts {
+            fcntl_setfd(mounts, FdFlags::empty())?;
+            joiner.arg(mounts.as_raw_fd().to_string());
         }
         if self.prints_to_stderr {
             joiner.stdout(io::stderr());
@@ -95,7 +108,7 @@ impl Invocation {
 }
 
 /// A sandbox is made with its first command's home. Only another takes a fork of this large program.
-fn prepare_home(sandbox: &Sandbox, home: &Path) -> io::Result<()> {
+fn prepare_home(sandbox: &Sandbox, mounts: Option<&File>, home: &Path) -> io::Result<()> {
     let description = &sandbox.description;
     if description.home.as_ref().is_some_and(|first| home == Path::new(first)) {
         return Ok(());
@@ -104,11 +117,13 @@ fn prepare_home(sandbox: &Sandbox, home: &Path) -> io::Result<()> {
     let registration = File::open(sandbox.mount.registration())?;
     // If this fails, so does the joiner, or else the home stays read-only.
     let prepare = || {
-        if move_into_thread_name_spaces(sandbox.init.as_fd(), namespaces).is_ok() {
-            let _ = make_home_private(home, description, &registration);
-        }
+        // The sandbox's own `/proc` does not show this process.
+        let own = File::open("/proc/self")?;
+        move_into_thread_name_spaces(sandbox.init.as_fd(), namespaces)?;
+        mounts.map_or(Ok(()), |it| move_into_link_name_space(it.as_fd(), None))?;
+        make_home_private(home, description, &registration, &own)
     };
-    fork(prepare).map(reap)
+    fork(|| _ = prepare()).map(reap)
 }
 
 /// Dropping it kills every process of a command that has not exited.

@@ -321,10 +321,10 @@ impl Starter<'_> {
         let (lifeline, held) = io::pipe()?;
         let connect = |helper: Result<PathBuf, String>| {
             let helper = helper?;
-            let (made, link) = greeting::receive::<Result<(), String>, 3>(&to_init)
+            let (made, [link]) = greeting::receive::<Result<(), String>, 1>(&to_init)
                 .map_err(|cause| format!("its interface did not come: {cause}"))?;
             made?;
-            let connected = Link(link).connect(helper, reached, wanted.is_roots, lifeline);
+            let connected = Link(link).connect(helper, reached, lifeline);
             connected.map_err(|cause| format!("its helper cannot start: {cause}"))
         };
         let connected = helper.map(connect);
@@ -357,8 +357,7 @@ impl Starter<'_> {
             let link =
                 Link::make().map_err(|cause| format!("it cannot have an interface: {cause}"));
             // A greeting has a fixed number of descriptors, so the socket stands in for a link.
-            let fds =
-                link.as_ref().map_or([starter.as_fd(); 3], |it| it.0.each_ref().map(AsFd::as_fd));
+            let fds = [link.as_ref().map_or(starter.as_fd(), |it| it.0.as_fd())];
             greeting::send(&starter, &link.as_ref().map(drop), &fds)
                 .map_err(failed("set up its network"))?;
         }

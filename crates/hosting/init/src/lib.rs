@@ -21,9 +21,9 @@ mod request;
 mod main_static;
 
 pub use program::process_tree::{Found, Killer};
-pub use program::sandbox::{GREETING_BYTES_MAX, NAME as SANDBOX_INIT_NAME};
+pub use program::sandbox::{COMMON_MOUNTS, GREETING_BYTES_MAX, NAME as SANDBOX_INIT_NAME};
 pub use program::wire::{Order, Rank, Report, Size, Step, VERSION};
-pub use program::{egress, first_process};
+pub use program::{egress, first_process, helper};
 pub use request::{Ids, Request};
 
 /// A static executable for this architecture.

@@ -16,6 +16,7 @@ use async_trait::async_trait;
 use forklog_core::{LeaseId, Result};
 use forklog_host::Sandboxes;
 use forklog_protocol::api::Limits;
+use rustix::process::Pid;
 
 use super::command_cgroups::remove_with_cells;
 
@@ -23,6 +24,10 @@ const MOUNT_POINT: &str = "/sys/fs/cgroup";
 /// The processes of a shim that has just been killed may take this many pauses to finish dying.
 const PAUSES_MAX: u32 = 500;
 const PAUSE: Duration = Duration::from_millis(20);
+const RANDOM_DIGITS: usize = 8;
+/// Version 1 has the first three, and version 2 the others.
+const CPU_LIMITS: [&str; 5] =
+    ["cpu.cfs_period_us", "cpu.cfs_quota_us", "cpu.shares", "cpu.max", "cpu.weight"];
 
 /// Where a machine with version 1 may have version 2 as well, with no controller in it.
 pub const HYBRID_MOUNT_POINT: &str = "/sys/fs/cgroup/unified";
@@ -39,13 +44,32 @@ pub fn can_limit_swap() -> bool {
 /// A new container's id. A machine may have several hosts, and several clusters whose leases have the
 /// same ids, so it says which host's it is. `mount_dir` is a real name.
 pub fn container_id(mount_dir: &Path, lease: LeaseId) -> String {
-    format!("forklog-{lease}-{}{:08x}", tag_of(mount_dir), rand::random::<u32>())
+    format!("forklog-{lease}-{}{:0RANDOM_DIGITS$x}", tag_of(mount_dir), rand::random::<u32>())
 }
 
 /// The absolute path of a sibling of the cgroup that `table` gives for version 2.
 pub fn beside(table: &str, id: &str) -> PathBuf {
     let own = table.lines().find_map(|line| line.strip_prefix("0::"));
     own.and_then(|own| Path::new(own).parent()).unwrap_or("/".as_ref()).join(id)
+}
+
+/// Gives a network's `helper` a cgroup with the same share of cores as its `container`'s.
+///
+/// In that one it would starve behind busy commands, and in version 2 it could be killed for their memory.
+/// All of a lease's containers use one name, which is swept with theirs.
+pub fn limit_helper(container: &Path, id: &str, helper: Pid) -> io::Result<()> {
+    // A runtime may have been told to leave its containers in the host's own cgroup.
+    if !container.ends_with(id) {
+        return Ok(());
+    }
+    let own = container.with_file_name(format!("{}network", &id[..id.len() - RANDOM_DIGITS]));
+    fs::create_dir_all(&own)?;
+    for name in CPU_LIMITS {
+        if let Ok(limit) = fs::read(container.join(name)) {
+            fs::write(own.join(name), limit)?;
+        }
+    }
+    fs::write(own.join("cgroup.procs"), helper.to_string())
 }
 
 /// Returns whether the container had cgroups, and all of them have gone.

@@ -12,6 +12,7 @@ struct Source(PathBuf, &'static str, u64);
 /// What the machine does not count reads as 0.
 #[derive(Default)]
 pub struct CpuTimes {
+    pub group: PathBuf,
     used: Source,
     throttled: Source,
 }
@@ -19,13 +20,16 @@ pub struct CpuTimes {
 impl CpuTimes {
     /// `dir_of` gives the container's group for a controller.
     pub fn of(dir_of: impl Fn(&'static str) -> PathBuf, is_version_1: bool) -> Self {
-        let stat = dir_of("cpu").join("cpu.stat");
+        let group = dir_of("cpu");
+        let stat = group.join("cpu.stat");
         match is_version_1 {
             true => Self {
+                group,
                 used: Source(dir_of("cpuacct").join("cpuacct.usage"), "", 1),
                 throttled: Source(stat, "throttled_time ", 1),
             },
             false => Self {
+                group,
                 used: Source(stat.clone(), "usage_usec ", 1000),
                 throttled: Source(stat, "throttled_usec ", 1000),
             },

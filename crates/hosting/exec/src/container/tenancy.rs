@@ -19,6 +19,7 @@ use serde::Serialize;
 use tokio::io::AsyncReadExt;
 use tokio::time::{sleep, timeout};
 
+use super::cgroups::limit_helper;
 use super::command_cgroups::{Stay, Tenant};
 use super::counters::{Counters, Counts};
 use super::losses::{Loss, Subject};
@@ -120,6 +121,9 @@ impl Container {
     ) -> io::Result<Self> {
         static MADE: AtomicU64 = AtomicU64::new(0);
         let counters = Arc::new(Counters::of(process, id, !is_gvisor)?);
+        if let Some(network) = &network {
+            limit_helper(&counters.cpu.group, id, network.helpers_id)?;
+        }
         Ok(Self {
             judged: Mutex::new(counters.counts()),
             is_self_inflicted: AtomicBool::new(false),

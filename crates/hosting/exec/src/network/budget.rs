@@ -3,8 +3,11 @@
 //! The helper keeps a socket long after the container has closed its own, so a limit on its descriptors
 //! would refuse programs that never have two open. What counts is the memory that it has, and what its
 //! open connections may yet take.
+//!
+//! A closed connection's memory comes back by itself, so a quick series is slowed down, and not refused.
 
 use std::fs;
+use std::time::Duration;
 
 use forklog_protocol::api::Memory;
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
@@ -13,6 +16,10 @@ use super::sockets::{is_open, sockets_of};
 
 /// These are libslirp's `TCP_SNDSPACE` and `TCP_RCVSPACE`.
 const BYTES_PER_CONNECTION: u64 = 256 << 10;
+/// For how long libslirp keeps a closed connection.
+const LINGER: Duration = Duration::from_secs(10);
+/// The helper stands still in a pause, and must not miss a tick of its timers.
+const PAUSE_MAX: Duration = Duration::from_millis(500);
 
 pub struct Budget {
     bytes: u64,
@@ -32,8 +39,16 @@ impl Budget {
             self.connections = open_connections(helper).unwrap_or(most);
         }
         self.connections += u64::from(is_connection);
-        (!is_connection || self.connections <= most)
-            && resident_bytes(helper).is_none_or(|it| it < self.bytes)
+        let room = self.bytes.saturating_sub(resident_bytes(helper).unwrap_or(0));
+        if room == 0 || is_connection && self.connections > most {
+            return false;
+        }
+        if is_connection && room < self.bytes / 4 {
+            // At this pace the room lasts until the connections that are closed now have gone.
+            let pause = LINGER.mul_f64(BYTES_PER_CONNECTION as f64 / room as f64);
+            std::thread::sleep(pause.min(PAUSE_MAX));
+        }
+        true
     }
 }
 

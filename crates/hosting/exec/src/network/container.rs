@@ -1,12 +1,11 @@
 //! A container's network. It is whole before the runtime starts, so no process of the container sees
 //! it unfiltered, and gVisor, which copies it once, finds it.
 
-use std::ffi::{CStr, OsStr};
+use std::ffi::CStr;
 use std::fs::{self, File};
 use std::io::{self, PipeWriter};
 use std::net::IpAddr;
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use forklog_protocol::api::{Memory, Network};
@@ -18,7 +17,8 @@ use rustix::thread::{UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
 use super::reach::{Reach, is_metadata};
 use super::routes::Routes;
-use super::{GATEWAY, RESOLVER, RESOLVER_SETTINGS, SUBNET, arrivals, departures, filter, guard};
+use super::{GATEWAY, MTU, OWN_ADDRESS, RESOLVER, RESOLVER_SETTINGS, SUBNET};
+use super::{arrivals, departures, filter, guard};
 use super::{name_server_in, prepare_namespace, resolver_settings, start_helper, through_helper};
 use crate::process::exited;
 
@@ -29,7 +29,7 @@ pub struct ContainerNetwork {
     _lifeline: PipeWriter,
     /// A pidfd.
     helper: OwnedFd,
-    helpers_id: Pid,
+    pub helpers_id: Pid,
     _filter_of_arrivals: Option<OwnedFd>,
 }
 
@@ -41,20 +41,17 @@ impl ContainerNetwork {
             return Ok(None);
         }
         let reach = Reach::of(network);
-        let routes = make_namespace(path)?;
+        let (routes, interface) = make_namespace(path)?;
+        filter::attach(&interface, &reach)?;
         let (lifeline, held) = io::pipe()?;
-        let interface = OsStr::from_bytes(INTERFACE.to_bytes());
-        let target = ["--netns-type=path".as_ref(), path.as_os_str(), interface];
         let become_guarded = guard::start(network, memory)?;
         let helper = in_new_thread(|| {
             become_guarded()?;
-            start_helper(&target, lifeline).map_err(io::Error::other)
+            start_helper(interface, lifeline).map_err(io::Error::other)
         })?;
-        filter::attach(helper, &reach)?;
         let arrivals =
             (!reach.is_open()).then(|| filter_arrivals(path, &reach.allowed)).transpose()?;
         // With these a refused connection fails at once, where the filter would let it time out.
-        routes.remove_default(GATEWAY)?;
         for network in reach.allowed.into_iter().filter(|it| !is_metadata(*it)) {
             routes.add(network, GATEWAY)?;
         }
@@ -91,7 +88,7 @@ impl ContainerNetwork {
     }
 }
 
-fn make_namespace(path: &Path) -> io::Result<Routes> {
+fn make_namespace(path: &Path) -> io::Result<(Routes, OwnedFd)> {
     let _ = unmount(path, UnmountFlags::DETACH);
     File::create(path)?;
     in_new_thread(|| {
@@ -101,7 +98,8 @@ fn make_namespace(path: &Path) -> io::Result<Routes> {
         prepare_namespace()?;
         // The helper lets any address answer a datagram. This drops what comes from one with no route.
         fs::write("/proc/sys/net/ipv4/conf/all/rp_filter", "1")?;
-        Routes::of_this_thread()
+        let (routes, name) = (Routes::of_this_thread()?, INTERFACE.to_string_lossy());
+        routes.add_tap(&name, OWN_ADDRESS, SUBNET.netmask(), MTU).map(|tap| (routes, tap))
     })
 }
 

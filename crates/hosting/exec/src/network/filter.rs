@@ -4,15 +4,12 @@
 //! and sends to a multicast group. Every packet does pass this filter, in the kernel, and it can be
 //! changed only through the helper's descriptor, which no container sees.
 
-use std::fs;
 use std::io;
-use std::os::fd::AsRawFd;
-use std::path::Path;
+use std::os::fd::{AsRawFd, OwnedFd};
 
 use libc::{
     BPF_ABS, BPF_ALU, BPF_AND, BPF_H, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, sock_filter,
 };
-use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use super::reach::{METADATA, NEVER, Reach};
 
@@ -24,16 +21,7 @@ const PASS: u32 = u32::MAX;
 const DROP: u32 = 0;
 
 /// Lets through only ARP, and IPv4 packets to what is within `reach`.
-pub fn attach(helper: Pid, reach: &Reach) -> io::Result<()> {
-    let descriptors = fs::read_dir(format!("/proc/{}/fd", helper.as_raw_pid()))?.flatten();
-    let is_tap = |fd: &fs::DirEntry| {
-        fs::read_link(fd.path()).is_ok_and(|target| target == Path::new("/dev/net/tun"))
-    };
-    let number = descriptors.filter(is_tap).find_map(|fd| fd.file_name().to_str()?.parse().ok());
-    let number = number.ok_or_else(|| io::Error::other("the network's helper has no interface"))?;
-    let helper = pidfd_open(helper, PidfdFlags::empty())?;
-    let tap = pidfd_getfd(helper, number, PidfdGetfdFlags::empty())?;
-
+pub fn attach(tap: &OwnedFd, reach: &Reach) -> io::Result<()> {
     let mut program = program(reach);
     let program = libc::sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
     // SAFETY: the call takes a `sock_fprog`, and copies the instructions before it returns.

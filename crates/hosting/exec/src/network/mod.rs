@@ -15,10 +15,9 @@ mod routes;
 mod sandbox;
 mod sockets;
 
-use std::ffi::OsStr;
 use std::io::{self, PipeReader, Read};
 use std::net::{IpAddr, Ipv4Addr};
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
@@ -58,24 +57,27 @@ pub fn prepare_namespace() -> io::Result<()> {
 
 /// The helper connects a network to the machine's, apart from its loopback, until the other end of
 /// `lifeline` closes.
-fn helper_arguments(lifeline: &PipeReader) -> [String; 5] {
+fn helper_arguments(lifeline: &PipeReader) -> [String; 8] {
     [
         "--disable-host-loopback".into(),
         "--enable-seccomp".into(),
         format!("--mtu={MTU}"),
         format!("--cidr={SUBNET}"),
         format!("--exit-fd={}", lifeline.as_raw_fd()),
+        // It is given its interface, so these need name no real namespace.
+        "--netns-type=path".into(),
+        "/".into(),
+        SANDBOX_INTERFACE.into(),
     ]
 }
 
-/// `target` names a namespace, and the interface to make in it.
-fn start_helper(target: &[&OsStr], lifeline: PipeReader) -> Result<Pid, String> {
+fn start_helper(interface: OwnedFd, lifeline: PipeReader) -> Result<Pid, String> {
     let start = || {
         let (mut ready, tell_ready) = io::pipe()?;
         let log = ErrorLog::new()?;
         let mut helper = Command::new(HELPER);
-        helper.arg("--configure").arg(format!("--ready-fd={}", tell_ready.as_raw_fd()));
-        helper.args(helper_arguments(&lifeline)).args(target);
+        helper.arg(format!("--ready-fd={}", tell_ready.as_raw_fd()));
+        helper.args(helper_arguments(&lifeline));
         helper.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
         // glibc then maps each buffer of a connection apart, so an unused one takes no memory.
         helper.env("MALLOC_MMAP_THRESHOLD_", "131072");
@@ -83,6 +85,8 @@ fn start_helper(target: &[&OsStr], lifeline: PipeReader) -> Result<Pid, String> 
             for fd in [tell_ready.as_fd(), lifeline.as_fd()] {
                 fcntl_setfd(fd, FdFlags::empty())?;
             }
+            forklog_init::helper::prepare(interface.as_raw_fd())
+                .map_err(io::Error::from_raw_os_error)?;
             Ok(SigSet::empty().thread_set_mask()?)
         };
         // SAFETY: it only makes system calls.

@@ -60,10 +60,6 @@ impl Routes {
         self.change(libc::SIOCADDRT as _, network, gateway, libc::RTF_GATEWAY)
     }
 
-    pub fn remove_default(&self, gateway: Ipv4Addr) -> io::Result<()> {
-        self.change(libc::SIOCDELRT as _, Ipv4Net::default(), gateway, libc::RTF_GATEWAY)
-    }
-
     fn change(&self, call: libc::Ioctl, to: Ipv4Net, via: Ipv4Addr, flags: u16) -> io::Result<()> {
         // SAFETY: zeroes are a valid `rtentry`, which then names no device.
         let mut route: libc::rtentry = unsafe { std::mem::zeroed() };

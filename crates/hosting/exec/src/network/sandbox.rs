@@ -1,7 +1,7 @@
 //! A sandbox's way out. Its helper starts at the first packet, since starting and ending that costs a
 //! quarter of a sandbox, and most never send one.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, PipeReader};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::PathBuf;
@@ -15,16 +15,10 @@ use super::routes::Routes;
 use super::{GATEWAY, HELPER, MTU, OWN_ADDRESS, SANDBOX_INTERFACE, SUBNET, helper_arguments};
 use crate::init;
 
-/// The interface loses its link for a moment as the helper takes it over. These keep the packets that
-/// wait for the gateway's address, and repeat the query every 10 ms for 30 s.
-const SETTINGS: [(&str, &str, &str); 3] = [
-    ("conf", "arp_evict_nocarrier", "0"),
-    ("neigh", "retrans_time_ms", "10"),
-    ("neigh", "mcast_solicit", "3000"),
-];
+/// The first packets wait for the gateway's address while the helper starts, for so many seconds.
+const QUERIES_MAX: &str = "30";
 
-/// The interface, its network namespace, and the user namespace that its maker was in.
-pub struct Link(pub [OwnedFd; 3]);
+pub struct Link(pub OwnedFd);
 
 impl Link {
     /// Makes it in this process's network namespace.
@@ -32,13 +26,9 @@ impl Link {
         let routes = Routes::of_this_thread()?;
         let interface = routes.add_tap(SANDBOX_INTERFACE, OWN_ADDRESS, SUBNET.netmask(), MTU)?;
         routes.add(Default::default(), GATEWAY)?;
-        for (table, name, value) in SETTINGS {
-            // Linux has had the first only since 5.16. Without it a first packet may be sent twice.
-            let _ =
-                fs::write(format!("/proc/sys/net/ipv4/{table}/{SANDBOX_INTERFACE}/{name}"), value);
-        }
-        let namespace = |kind| File::open(format!("/proc/self/ns/{kind}")).map(OwnedFd::from);
-        Ok(Self([interface, namespace("net")?, namespace("user")?]))
+        let queries = format!("/proc/sys/net/ipv4/neigh/{SANDBOX_INTERFACE}/mcast_solicit");
+        let _ = fs::write(queries, QUERIES_MAX);
+        Ok(Self(interface))
     }
 
     /// Connects it to what the machine can reach, and to those of its own addresses that `reached` names,
@@ -48,13 +38,11 @@ impl Link {
         self,
         helper: PathBuf,
         reached: &Network,
-        is_roots: bool,
         lifeline: PipeReader,
     ) -> io::Result<()> {
-        let [interface, network, user] = &self.0;
-        let path = |fd: &OwnedFd| format!("/proc/self/fd/{}", fd.as_raw_fd());
+        let Self(interface) = self;
         let calls = guard::hold_calls()?;
-        for fd in self.0.iter().map(AsFd::as_fd).chain([lifeline.as_fd(), calls.as_fd()]) {
+        for fd in [interface.as_fd(), lifeline.as_fd(), calls.as_fd()] {
             fcntl_setfd(fd, FdFlags::empty())?;
         }
         // The helper takes a descriptor for each of the sandbox's connections.
@@ -64,8 +52,6 @@ impl Link {
         let fds = [interface.as_raw_fd(), lifeline.as_raw_fd(), calls.as_raw_fd()];
         standby.args(fds.map(|fd| fd.to_string())).arg(guard::exceptions(reached));
         standby.arg(helper).args(helper_arguments(&lifeline));
-        standby.args((!is_roots).then(|| format!("--userns-path={}", path(user))));
-        standby.args(["--netns-type=path", &path(network), SANDBOX_INTERFACE]);
         standby.current_dir("/").spawn().map(drop)
     }
 }

@@ -39,11 +39,12 @@ pub fn make_cache(home: &Path) {
 
 /// A sandbox is made with the homes of its first command, and a later one may have another. The
 /// process must have joined the sandbox, and is left in some other directory. Commands take turns
-/// by locking the lease's `registration`.
+/// by locking the lease's `registration`. `own` is the process's directory in `/proc`.
 pub(crate) fn make_home_private(
     home: &Path,
     sandbox: &Description,
     registration: &File,
+    own: &File,
 ) -> io::Result<()> {
     // To look into the workspace would be to wait for its host.
     let home = Some(home).filter(|it| !it.starts_with(&sandbox.fixed_path)).and_then(real_home);
@@ -62,9 +63,9 @@ pub(crate) fn make_home_private(
     if !is_settled() {
         // A step that fails leaves its path as it was, which is read-only unless it is the lease's
         // own or the caller has shared it.
-        let _ = is_read_only(&home).then(|| add_layer(&home));
+        let _ = is_read_only(&home).then(|| add_layer(&home, own));
         make_cache(&home);
-        if !cache.starts_with(workspace) && has_mounts_below(&cache).is_ok_and(|it| !it) {
+        if !cache.starts_with(workspace) && has_mounts_below(&cache, own).is_ok_and(|it| !it) {
             let _ = FileSystem::empty_like(&cache).and_then(|it| attach(&it.mount, &cache));
         }
     }
@@ -79,9 +80,9 @@ fn is_in_memory(dir: &Path) -> bool {
         && !is_read_only(dir)
 }
 
-fn add_layer(home: &Path) -> io::Result<()> {
+fn add_layer(home: &Path, own: &File) -> io::Result<()> {
     // A layer shows what lies under each mount below it, and some of those cover secrets.
-    if has_mounts_below(home)? {
+    if has_mounts_below(home, own)? {
         return Ok(());
     }
     let dir = tempfile::tempdir_in(LATER_LAYERS)?;
@@ -89,8 +90,9 @@ fn add_layer(home: &Path) -> io::Result<()> {
 }
 
 /// Such a mount may be the workspace, a shared path or the cover of a secret.
-fn has_mounts_below(dir: &Path) -> io::Result<bool> {
-    Ok(mount_table("/proc/1")?.iter().any(|it| it.path.starts_with(dir) && it.path != dir))
+fn has_mounts_below(dir: &Path, own: &File) -> io::Result<bool> {
+    rustix::process::fchdir(own)?;
+    Ok(mount_table(".")?.iter().any(|it| it.path.starts_with(dir) && it.path != dir))
 }
 
 fn is_read_only(path: &Path) -> bool {

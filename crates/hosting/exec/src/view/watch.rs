@@ -100,6 +100,11 @@ impl Inside {
         Ok(Self { root: root?.into(), process })
     }
 
+    /// The mount namespace of root's commands. It keeps the workspace mounted, so drop it soon.
+    pub fn common_mounts(&self) -> io::Result<File> {
+        File::open(self.process.join(format!("fd/{}", forklog_init::COMMON_MOUNTS)))
+    }
+
     /// Whether the real name `path` leads to the machine's own file.
     pub fn has_machines(&self, path: &Path) -> bool {
         let identity = |it: Metadata| (it.dev(), it.ino());

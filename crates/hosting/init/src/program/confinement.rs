@@ -76,11 +76,13 @@ const ARCHITECTURE_AT: u32 = 4;
 const REQUEST_AT: u32 = 24;
 
 pub const LOAD: u16 = 0x20;
-const AND: u16 = 0x54;
+pub const AND: u16 = 0x54;
 pub const IF_EQUAL: u16 = 0x15;
 const IF_AT_LEAST: u16 = 0x35;
 pub const RETURN: u16 = 0x06;
 pub const ALLOW: u32 = 0x7fff_0000;
+/// The call returns 0, and does nothing.
+pub const PRETEND: u32 = 0x5_0000;
 /// With `EPERM`, as under Docker.
 const REFUSE: u32 = 0x5_0001;
 /// With `EAGAIN`, as if another process had the file open.
@@ -107,7 +109,6 @@ pub fn keep_mark(flags: usize) -> Result {
 
 const fn mark_part(convention: &Convention) -> [Instruction; 21] {
     const RLIMIT_RSS: u32 = 5;
-    const PRETEND: u32 = 0x5_0000;
     let Convention { architecture, setrlimit, prlimit, .. } = *convention;
     [
         step(LOAD, ARCHITECTURE_AT),

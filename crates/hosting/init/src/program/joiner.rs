@@ -14,30 +14,48 @@ use super::supervisor::{Attachment, Will, supervise};
 use super::sys::{self, Change, ChildSignals, Fd, Polled, Result};
 use super::wire::{Report, Step};
 
-/// `sandbox` is a pidfd of its init, and the namespaces to take from that.
-pub fn join(caller: Fd, is_timed: bool, sandbox: Option<(Fd, usize)>) -> Result {
+#[derive(Clone, Copy)]
+pub struct Sandbox {
+    /// A pidfd, and the namespaces to take from that.
+    pub init: Fd,
+    pub namespaces: usize,
+    /// The mount namespace of commands that may mount.
+    pub mounts: Option<Fd>,
+}
+
+pub fn join(caller: Fd, is_timed: bool, sandbox: Option<Sandbox>) -> Result {
     try_join(caller, is_timed, sandbox)
         .inspect_err(|&errno| Report::NotStarted { step: Step::Fork, errno }.send(caller))
 }
 
-/// A `pivot_root` moves the root of every process in its mount namespace, so no command may be in the
-/// init's. What one mounts still reaches the init, and through that the other commands.
-fn copy_mounts() -> Result {
-    const ALL_SHARED: usize = 0x10_4000;
-    sys::mount(c"", c"/", ALL_SHARED)?;
-    sys::unshare(sys::CLONE_NEWNS)
+impl Sandbox {
+    /// A `pivot_root` in the common mounts would leave every later command without its workspace. Each
+    /// then gets a copy of the init's, in which none may be, since the view is watched through those.
+    fn enter(self) -> Result {
+        let Some(common) = self.mounts else { return sys::setns(self.init, self.namespaces) };
+        // The sandbox's `/proc` does not show this process, and the init cannot be joined from inside.
+        let own = sys::open(sys::AT_FDCWD, c"/proc/self/ns", sys::O_RDONLY)?;
+        sys::setns(self.init, self.namespaces)?;
+        let (inits, root) = (sys::open(own, c"mnt", sys::O_RDONLY)?, sys::identity(c"/")?);
+        sys::setns(common, sys::CLONE_NEWNS)?;
+        if sys::identity(c"/") != Ok(root) {
+            sys::setns(inits, sys::CLONE_NEWNS)?;
+            sys::unshare(sys::CLONE_NEWNS)?;
+        }
+        [own, inits, common].into_iter().for_each(sys::close);
+        Ok(())
+    }
 }
 
-fn try_join(caller: Fd, is_timed: bool, sandbox: Option<(Fd, usize)>) -> Result {
+fn try_join(caller: Fd, is_timed: bool, sandbox: Option<Sandbox>) -> Result {
     sys::prctl(sys::PR_SET_NAME, c"forklog".as_ptr() as usize)?;
     sys::close_on_exec(caller)?;
     // A caller that ignored this could not wait for children.
     sys::default_signal(sys::SIGCHLD);
     prefer_as_memory_victim();
-    if let Some((init, namespaces)) = sandbox {
-        sys::setns(init, namespaces)?;
+    if let Some(sandbox @ Sandbox { init, .. }) = sandbox {
+        sandbox.enter()?;
         sys::close(init);
-        copy_mounts()?;
         // No command may trace the supervisor. The command's `exec` undoes this.
         sys::prctl(sys::PR_SET_DUMPABLE, 0)?;
         give_up_network_powers()?;

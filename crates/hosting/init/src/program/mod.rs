@@ -6,6 +6,7 @@ mod container;
 mod datagrams;
 pub mod egress;
 pub mod first_process;
+pub mod helper;
 mod job;
 mod joiner;
 pub mod process_tree;
@@ -23,7 +24,8 @@ use core::ffi::CStr;
 /// ```text
 /// [container DIRECTORY]                    a container's first process
 /// sandbox LEASE [root]                     a sandbox's
-/// join CALLER TIMED [INIT NAMESPACES]      the parent of a command of `enter`
+/// join CALLER TIMED
+///     [INIT NAMESPACES [MOUNTS]]           the parent of a command of `enter`
 /// standby INTERFACE LIFELINE CALLS
 ///     EXCEPTIONS HELPER ...                the parent of a sandbox's network helper
 /// ```
@@ -41,7 +43,11 @@ pub unsafe fn main(words: &[usize]) -> ! {
     let number = |at| word(at).and_then(|it| process_tree::number(it.to_bytes()));
     let played = || match word(1).map(CStr::to_bytes) {
         Some(b"join") => {
-            let sandbox = number(4).zip(number(5).map(|it| it as usize));
+            let sandbox = number(4).zip(number(5)).map(|(init, namespaces)| joiner::Sandbox {
+                init,
+                namespaces: namespaces as usize,
+                mounts: number(6),
+            });
             Some(joiner::join(number(2)?, number(3)? != 0, sandbox))
         }
         Some(b"standby") => {

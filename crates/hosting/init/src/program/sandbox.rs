@@ -13,6 +13,8 @@ use super::sys::{self, ChildSignals, Pages, Polled, Result};
 pub const NAME: &CStr = c"forklog-init";
 /// The kernel delivers this much from one `sendmsg` in one piece.
 pub const GREETING_BYTES_MAX: usize = 32 << 10;
+/// The descriptor by which it keeps the mount namespace that root's commands have in common.
+pub const COMMON_MOUNTS: sys::Fd = 0;
 
 /// Returns when the host or the helper has died, or `lease` has left the registry.
 pub fn serve(lease: &CStr, as_root: bool) -> Result {
@@ -26,6 +28,13 @@ pub fn serve(lease: &CStr, as_root: bool) -> Result {
     // the `exec`, since root of the namespace in which a program was started may always trace it.
     if as_root {
         sys::join_owner_of(sys::open(sys::AT_FDCWD, c"/proc/self/ns/ipc", sys::O_RDONLY)?)?;
+    }
+    // An ordinary user's init has lost the power for this at its `exec`, as the commands will.
+    if sys::is_root() {
+        let common = sys::open(sys::AT_FDCWD, c"/proc/self/ns/mnt", sys::O_RDONLY)?;
+        sys::dup_to(common, COMMON_MOUNTS)?;
+        sys::close(common);
+        sys::unshare(sys::CLONE_NEWNS)?;
     }
     give_up_network_powers()?;
     // No command may trace it, or use its descriptors through `/proc`.

@@ -1,7 +1,7 @@
 //! Stands in for a sandbox's network helper until the first packet, which most sandboxes never send.
 //!
 //! It holds the interface meanwhile, so programs see a link that is up. The first packet is a query
-//! for the gateway's address. That is lost, and the kernel repeats it until the helper answers.
+//! for the gateway's address, which waits there until the helper answers.
 //!
 //! It then stays as the helper's parent and [`Guard`]. What a program has sent before its exit may still be in the
 //! sandbox's kernel buffers or in the helper, so that must outlast the sandbox.
@@ -34,7 +34,6 @@ pub unsafe fn stand_by(
     if polled[1].is_ready() {
         return Ok(());
     }
-    sys::close(interface);
     // The helper's own lifeline closes as this process exits.
     let [helpers_lifeline, _held] = sys::pipe()?;
     let id = sys::fork(&AtomicI32::new(0))?;
@@ -42,6 +41,7 @@ pub unsafe fn stand_by(
         // With a copy of its own, its calls would wait for ever for a guard that has died.
         sys::close(calls);
         sys::dup_to(helpers_lifeline, lifeline)?;
+        super::helper::prepare(interface)?;
         sys::block_signals(false);
         // SAFETY: the caller vouches for the words.
         return Err(unsafe { sys::execve(helper, words, &[0]) });

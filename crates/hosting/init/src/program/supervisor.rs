@@ -55,7 +55,10 @@ pub fn supervise(
     let run = || {
         let command = Command::receive(caller)?;
         will.mark.store(command.mark(), SeqCst);
-        mark_as(command.mark());
+        // One that only kills by the mark would otherwise be killed by another such.
+        if !command.is_empty() {
+            mark_as(command.mark());
+        }
         if will.has_only_mark.load(SeqCst) {
             // gVisor refuses the flag.
             let _ = keep_mark(if attachment == Attachment::Attached { FLAG_SPEC_ALLOW } else { 0 });

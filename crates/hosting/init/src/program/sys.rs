@@ -9,6 +9,7 @@ pub type Pid = i32;
 pub type Errno = i32;
 pub type Result<T = ()> = core::result::Result<T, Errno>;
 
+pub const EPERM: Errno = 1;
 pub const ENOENT: Errno = 2;
 pub const ESRCH: Errno = 3;
 const EINTR: Errno = 4;
@@ -94,6 +95,7 @@ numbers! {
     SYS_ptrace = 101, 117;
     SYS_setuid = 105, 146;
     SYS_setgid = 106, 144;
+    SYS_geteuid = 107, 175;
     SYS_setpgid = 109, 154;
     SYS_getppid = 110, 173;
     SYS_setsid = 112, 157;
@@ -112,6 +114,7 @@ numbers! {
     SYS_waitid = 247, 95;
     SYS_openat = 257, 56;
     SYS_mkdirat = 258, 34;
+    SYS_newfstatat = 262, 79;
     SYS_faccessat = 269, 48;
     SYS_ppoll = 271, 73;
     SYS_unshare = 272, 97;
@@ -256,6 +259,10 @@ pub fn make_directory(path: &CStr) -> Result {
     syscall!(SYS_mkdirat, AT_FDCWD, path.as_ptr(), 0o755).map(drop)
 }
 
+pub fn is_root() -> bool {
+    syscall!(SYS_geteuid) == Ok(0)
+}
+
 pub fn set_ids(uid: u32, gid: u32, groups: &[u32]) -> Result {
     syscall!(SYS_setgroups, groups.len(), groups.as_ptr())?;
     syscall!(SYS_setgid, gid)?;
@@ -376,6 +383,13 @@ pub fn open(dir: Fd, path: &CStr, flags: usize) -> Result<Fd> {
 
 pub fn exists(dir: Fd, path: &CStr) -> bool {
     syscall!(SYS_faccessat, dir, path.as_ptr()).is_ok()
+}
+
+/// Its device and its inode, with which a `stat` begins on both architectures.
+pub fn identity(path: &CStr) -> Result<[u64; 2]> {
+    let mut status = [0u64; 18];
+    syscall!(SYS_newfstatat, AT_FDCWD, path.as_ptr(), &raw mut status)?;
+    Ok([status[0], status[1]])
 }
 
 pub fn close(fd: Fd) {
