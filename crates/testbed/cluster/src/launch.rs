@@ -105,11 +105,8 @@ impl LocalCluster {
         let mut command = self.command(node)?;
         command.stdin(Stdio::null()).stderr(log.map_err(files::failed("write to", &home))?);
         command.stdout(File::create(home.join(OUTCOME)).map_err(files::failed("write to", &home))?);
-        let identity = process::spawn(&mut command).map_err(files::failed("run", &self.program))?;
-        files::write_json(&home.join(IDENTITY), &identity).inspect_err(|_| {
-            // Nothing could find it again.
-            let _ = Process::find(&identity).map(|process| process.signal(Signal::KILL));
-        })
+        let record = |identity| files::write_json(&home.join(IDENTITY), &identity);
+        process::spawn(&mut command, record)?.map_err(files::failed("run", &self.program))
     }
 
     /// Runs `forklog init` as a process, since only that gets the keys and settings of the nodes.

@@ -1,8 +1,10 @@
 //! Background processes that outlive whoever started them, and are found again by a record.
 
 use std::fs;
-use std::io;
-use std::os::fd::OwnedFd;
+use std::io::{self, Read, Write};
+use std::net::Shutdown;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
@@ -40,20 +42,50 @@ fn stat_field(pid: i32, index: usize) -> Option<String> {
     stat.rsplit_once(')')?.1.split_whitespace().nth(index).map(str::to_owned)
 }
 
-/// Starts `command` in a session of its own, out of reach of the terminal's signals.
-pub fn spawn(command: &mut Command) -> io::Result<Identity> {
-    let detach = || {
+/// Starts `command` in a session of its own, out of reach of the terminal's signals. Nothing could find
+/// a process without its record, so its program runs only once `record` has succeeded. The outer error
+/// is that of `record`.
+pub fn spawn(
+    command: &mut Command,
+    record: impl FnOnce(Identity) -> Result<()> + Send,
+) -> Result<io::Result<()>> {
+    let (gate, childs_end) = match UnixStream::pair() {
+        Ok(ends) => ends,
+        Err(cause) => return Ok(Err(cause)),
+    };
+    let (gates_fd, mut gate) = (gate.as_raw_fd(), &gate);
+    let detach = move || {
         // A shell's pipes and locks must not stay open for as long as the cluster runs.
         // SAFETY: it only marks descriptors to be closed by exec.
         unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
-        Ok(rustix::process::setsid().map(drop)?)
+        // The read below then fails if the parent dies.
+        // SAFETY: nothing in the child uses its copy.
+        unsafe { libc::close(gates_fd) };
+        rustix::process::setsid()?;
+        (&childs_end).write_all(&std::process::id().to_ne_bytes())?;
+        (&childs_end).read_exact(&mut [0])
     };
     // SAFETY: `detach` makes only system calls, which are safe between fork and exec.
     unsafe { command.pre_exec(detach) };
-    // Until `child` is dropped nothing reaps it, so its pid is still its own.
-    let child = command.spawn()?;
-    let identity = child.id().and_then(|pid| Identity::of(pid as i32));
-    identity.ok_or_else(|| io::Error::other("it is not listed in /proc"))
+    let close = move || drop(gate.shutdown(Shutdown::Both));
+    let admit = move || {
+        let mut pid = [0; 4];
+        // A child that is gone has its error from `spawn`.
+        let pid = gate.read_exact(&mut pid).ok().map(|()| i32::from_ne_bytes(pid));
+        let recorded = pid.and_then(Identity::of).map(record).transpose();
+        if let Ok(Some(())) = recorded {
+            let _ = gate.write_all(&[0]);
+        }
+        close();
+        recorded
+    };
+    // `spawn` returns only once the program runs, so another thread has to record it.
+    std::thread::scope(|threads| {
+        let admitting = threads.spawn(admit);
+        let started = command.spawn().map(drop);
+        close();
+        admitting.join().expect("recording does not panic").map(|_| started)
+    })
 }
 
 /// A handle that can never reach another process.
@@ -121,7 +153,13 @@ mod tests {
 
     #[tokio::test]
     async fn a_reused_pid_is_not_taken_for_the_recorded_process() {
-        let identity = spawn(Command::new("sleep").arg("600")).unwrap();
+        let mut recorded = None;
+        let record = |identity| {
+            recorded = Some(identity);
+            Ok(())
+        };
+        spawn(Command::new("sleep").arg("600"), record).unwrap().unwrap();
+        let identity = recorded.unwrap();
         let process = Process::find(&identity).unwrap();
         let earlier =
             Identity { started: identity.started - 1, ..Identity::of(identity.pid).unwrap() };
