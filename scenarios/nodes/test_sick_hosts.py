@@ -1,6 +1,7 @@
 """A host that cannot save gets no new sessions while another can take them."""
 
 import os
+import time
 from pathlib import Path
 
 from buckets import Bucket, Node
@@ -78,3 +79,19 @@ def test_an_idle_host_whose_writes_are_refused_gets_no_session(scene: Scene) -> 
     proxy.rule = lambda _: None
     assert host.stop() == 0
     promise(all(child["host"] != "sick" for child in children))
+
+
+def test_a_host_without_the_store_keeps_its_leases_under_a_new_server(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster, proxy = bucket.up("c"), scene.proxy(bucket.store.url)
+    host = Node.host(cluster, "sick", f"--store={proxy.url}/forklog/c")
+    eventually(host.is_ready)
+    mount = cluster.resume(host="sick")
+    proxy.rule = lambda _: Reply(503) if TRIGGER else None
+    cluster.call("cluster", "restart", "server-0")
+    # A new server gives every lease one term.
+    time.sleep(8)
+    is_live = within(30, lambda: cluster.call("show", mount.session)["holder"]["live"])
+    proxy.rule = lambda _: None
+    assert host.stop() == 0
+    promise(is_live)

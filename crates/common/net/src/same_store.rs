@@ -353,10 +353,11 @@ async fn keeping_briefly<T>(turn: &mut Option<impl Sized>, call: impl Future<Out
 /// Hosts learn of each other only from servers that have passed, and check each block that they
 /// share against its hash. A proof for every pair of them would cost the square of their number.
 ///
-/// A probe changes nothing on its host. It is how a host that cannot reach the store, and so can prove
-/// nothing, keeps its leases under a server that it has not met.
+/// A probe changes nothing on its host, and a sign of life concerns only the leases that its run already
+/// has. They are how a host that cannot reach the store, and so can prove nothing, keeps its leases under
+/// a server that it has not met.
 pub(crate) fn needs_proof(name: &str) -> bool {
-    ![ProveStore::NAME, ConfirmStranger::NAME, Probe::NAME].contains(&name)
+    ![ProveStore::NAME, ConfirmStranger::NAME, Probe::NAME, SignOfLife::NAME].contains(&name)
         && !name.starts_with("cache/")
 }
 

@@ -11,13 +11,15 @@ use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM, SIGN_OF_LIFE_AFTER};
 use forklog_core::retry::{FOREVER, hedge, retry, retry_while};
 use forklog_core::{Condition, Store};
 use forklog_protocol::node::SignOfLife;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::host::Shared;
 
 /// A host that dies while it is unheard keeps its leases for longer by this much at most.
 const PAUSE_MAX: Duration = Duration::from_secs(12);
+const WRITE_OVERDUE_AFTER: Duration = Duration::from_secs(1);
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Signs {
@@ -89,6 +91,20 @@ impl Signs {
     }
 }
 
+/// A new server takes no heartbeat from a host that cannot prove its store, but it does take signs.
+async fn send_to_servers<T>(host: &Shared) -> T {
+    let (signs, servers) = (&host.signs, host.resources.servers());
+    sleep(WRITE_OVERDUE_AFTER).await;
+    loop {
+        while signs.state.lock().answered.is_some_and(|at| at.elapsed() < SIGN_OF_LIFE_AFTER) {
+            sleep(LOOK_INTERVAL).await;
+        }
+        let (sign, addresses) = (signs.next(), servers.addresses());
+        let calls = join_all(addresses.iter().map(|server| servers.net().call(server, &sign)));
+        let _ = join(timeout(HEARTBEAT_INTERVAL, calls), sleep(HEARTBEAT_INTERVAL)).await;
+    }
+}
+
 pub async fn run(host: Arc<Shared>) {
     let (signs, mut stored) = (&host.signs, None);
     let write = async {
@@ -98,7 +114,12 @@ pub async fn run(host: Arc<Shared>) {
                 let key = sign.key();
                 let put = || signs.store.put(&key, Bytes::new(), Condition::Always);
                 // Keys that have expired pass again once they are replaced.
-                let _ = retry_while(|| hedge(FOREVER, HEARTBEAT_INTERVAL, put), |_| true).await;
+                let put = retry_while(|| hedge(FOREVER, HEARTBEAT_INTERVAL, put), |_| true);
+                tokio::select! {
+                    biased;
+                    _ = put => {}
+                    never = send_to_servers(&host) => never,
+                }
                 signs.remove(stored.replace(key));
             } else if signs.state.lock().last.is_none() {
                 signs.remove(stored.take());

@@ -327,6 +327,29 @@ fn a_new_server_shows_the_lease_of_a_host_that_it_has_never_heard_as_live() {
     }
 }
 
+/// Only a probe can show that this host is alive, and the peer has had no cause to send one.
+#[test]
+fn a_new_server_takes_no_peers_word_over_the_answer_of_a_host() {
+    for seed in 0..4 {
+        World::run(seed / 2, async |world| {
+            let rig = Rig::start(&world, 1).await;
+            let host = Address("host-0".into());
+            world
+                .net_weather
+                .lock()
+                .blocked_calls
+                .extend(rig.servers().map(|it| (host.clone(), it)));
+            world.store_weather.lock().cut_off.insert(host);
+            sleep(20 * SECOND).await;
+            rig.fleet.restart(&format!("server-{}", seed % 2));
+            sleep(3 * SECOND).await;
+            let _rivals = rig.rivals();
+            sleep(10 * SECOND).await;
+            rig.assert_kept(&format!("seed {seed}")).await;
+        });
+    }
+}
+
 #[test]
 fn a_restarted_host_is_known_to_be_lost_before_its_first_heartbeat() {
     World::run(0, async |world| {

@@ -5,10 +5,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_core::retry::hedge;
 use forklog_core::{Condition, Error, ErrorKind, Result, Store, overdue_after};
+use serde::{Deserialize, Serialize};
+
+use crate::call;
 
 /// It is an empty object, whose key says everything. No key is used twice, so a write or a delete
 /// that the store applies late cannot undo a newer sign.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+///
+/// A host that cannot store it sends it to the servers instead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignOfLife {
     pub run: u64,
     /// From the same count as the sequence numbers of the run's heartbeats.
@@ -16,6 +21,7 @@ pub struct SignOfLife {
     /// The host begins its next sign within this time, unless every server has heard it by then.
     pub next_within_seconds: u8,
 }
+call!(SignOfLife => (), "host/sign-of-life", Binary, Host);
 
 impl SignOfLife {
     pub const PREFIX: &str = "cluster/alive/";

@@ -20,9 +20,8 @@ use forklog_protocol::node::{Heartbeat, HostRun, SignOfLife};
 use futures::future::join4;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-pub use witnesses::register;
 
-use crate::Node;
+use crate::{Node, Routes};
 
 /// How long a host has to store a sign that is due.
 const TIME_TO_WRITE: Duration = LEASE_TERM.saturating_sub(SIGN_OF_LIFE_AFTER);
@@ -31,6 +30,15 @@ const TRIAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 const STORE_TIMEOUT: Duration = Duration::from_secs(5);
 const FORGET_AFTER: Duration = Duration::from_secs(600);
+
+pub fn register(routes: &mut Routes) {
+    routes.on_any(witnesses::testify).on_any(receive_sign);
+}
+
+async fn receive_sign(node: Arc<Node>, sign: SignOfLife) -> Result<()> {
+    node.vigil.0.lock().note(sign);
+    Ok(())
+}
 
 pub struct Vigil(Mutex<State>);
 
@@ -130,7 +138,12 @@ impl Vigil {
         is_newer
     }
 
-    /// Whether only the store shows that the host is alive.
+    /// Whether this server has had neither a heartbeat nor a sign of the host.
+    pub fn is_unknown(&self, run: u64) -> bool {
+        self.0.lock().hosts.get(&run).is_none_or(|host| host.sequence.is_none())
+    }
+
+    /// Whether only a sign shows that the host is alive.
     pub fn has_sign_of(&self, run: u64) -> bool {
         self.0.lock().hosts.get(&run).is_some_and(Watched::has_sign)
     }

@@ -13,21 +13,17 @@ use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::{Node, Routes};
+use crate::Node;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
-struct IsDead {
+pub struct IsDead {
     host: HostRun,
 }
 call!(IsDead => bool, "server/is-host-dead", Binary, Admin);
 
-pub fn register(routes: &mut Routes) {
-    routes.on_any(testify);
-}
-
-async fn testify(node: Arc<Node>, IsDead { host }: IsDead) -> Result<bool> {
+pub async fn testify(node: Arc<Node>, IsDead { host }: IsDead) -> Result<bool> {
     if node.vigil.is_silent(host.run, None) && node.may_yet_wake(&host, None) {
         // Its port may show that it is not just stalled.
         node.check_host(&host.address, TIMEOUT).await;
@@ -42,9 +38,7 @@ async fn testify(node: Arc<Node>, IsDead { host }: IsDead) -> Result<bool> {
 impl Node {
     /// False at once for a host that this server has ever heard of.
     pub(crate) async fn is_dead_to_a_peer(&self, host: &HostRun) -> bool {
-        let run = host.run;
-        let is_unknown =
-            || self.vigil.0.lock().hosts.get(&run).is_none_or(|host| host.sequence.is_none());
+        let is_unknown = || self.vigil.is_unknown(host.run);
         if !is_unknown() {
             return false;
         }

@@ -48,12 +48,10 @@ impl ShardLeader {
 
     async fn is_deserted(&self, lease: LeaseId, host: &HostRun, alive: Option<Instant>) -> bool {
         let (node, is_unclaimed) = (&self.node, || !self.holders.is_live(lease));
-        if !node.vigil.is_silent(host.run, alive) {
-            if alive.is_none() && node.is_dead_to_a_peer(host).await {
-                return true;
-            } else if !is_unclaimed() {
-                return false;
-            }
+        let is_silent = node.vigil.is_silent(host.run, alive);
+        let is_dead_to_a_peer = !is_silent && alive.is_none() && node.is_dead_to_a_peer(host).await;
+        if !is_silent && !is_dead_to_a_peer && !is_unclaimed() {
+            return false;
         }
         let is_heard =
             || node.hosts.last_heard(host).is_some_and(|at| at.elapsed() < SIGN_OF_LIFE_AFTER);
@@ -66,6 +64,7 @@ impl ShardLeader {
             // The answer may be stuck in this server's own queues, or in those of a busy host.
             Finding::Silent if node.mounts.is_heavy() || node.is_answering(&host.address) => false,
             _ if is_heard() => is_unclaimed(),
+            _ if is_dead_to_a_peer && node.vigil.is_unknown(host.run) => true,
             _ => node.is_dead(host, alive).await,
         }
     }
