@@ -1,12 +1,13 @@
 """`cluster drain`, while something happens to the host that it waits for."""
 
 import os
+import signal
 import threading
 from pathlib import Path
 
 import pytest
 
-from harness import PATIENCE, TRIGGER, Request, Result, Scene, eventually, promise
+from harness import PATIENCE, TRIGGER, Request, Result, Scene, eventually, known_issue, promise
 
 
 def test_a_waiting_drain_does_not_undo_an_undo(scene: Scene) -> None:
@@ -86,4 +87,24 @@ def test_a_waiting_drain_names_the_lease_of_a_host_that_stays_dead(scene: Scene)
     drain = cluster.start(*cluster.through(link.url), *words)
     eventually(lambda: sent.count(b"host-0") > 1 and sent.endswith(b"host-0"))
     cluster.call("cluster", "kill", "host-0")
+    promise(f"no last save: {mount.lease}" in Result.of(drain).err)
+
+
+@known_issue(
+    harm="other",
+    text="`drain --wait` does not name a lost lease if its session is deleted at once.",
+)
+def test_a_waiting_drain_names_a_lost_lease_of_a_deleted_session(scene: Scene) -> None:
+    cluster = scene.up()
+    mount, link, sent = cluster.resume(), scene.link(cluster.url), bytearray()
+    link.watch = sent.extend
+    drain = cluster.start(*cluster.through(link.url), "cluster", "drain", "host-0", "--wait")
+    eventually(lambda: sent.count(b"host-0") > 1 and sent.endswith(b"host-0"))
+    drain.send_signal(signal.SIGSTOP)
+    cluster.call("cluster", "kill", "host-0")
+    cluster.call("cluster", "restart", "host-0")
+    assert cluster.run("--json", "sync", mount.lease).kind == "fenced"
+    if TRIGGER:
+        cluster.call("delete", mount.session)
+    drain.send_signal(signal.SIGCONT)
     promise(f"no last save: {mount.lease}" in Result.of(drain).err)

@@ -177,7 +177,7 @@ def test_an_answer_waits_for_its_reader_after_its_service_has_gone(cluster: Clus
 def test_an_upload_waits_for_its_service_after_its_caller_has_gone(cluster: Cluster) -> None:
     late = "echo >> accepted; until [ -e go ]; do sleep 1; done; wc -c >> sizes"
     mount = listening(
-        cluster, f"nc -ll -p 80 -e sh -c '{late}'", setup="cd work; touch sizes accepted"
+        cluster, f"nc -ll -p 80 -e sh -c '{late}'", setup="touch work/sizes work/accepted"
     )
     # Some fit in the host's socket, some end in each hop, and some hold their caller up.
     sizes, results = range(200_000, 6_000_000, 200_000), mount.path / "work/sizes"
