@@ -10,6 +10,8 @@
 
 **What was weighed.** In any other directory the old rule stands, since old files among a new store's did harm before. A store that lies right at a top can now get its old files back.
 
+**What is left.** An ignored file that the source moved to another work tree's, which stay behind, is still removed, and listed in `lost`. Its own work tree's ignored files come wholly from the source, and keeping it would mix them. The last test there is its expected failure.
+
 **Tests.** `scenarios/merges/test_undone_moves.py`.
 
 **Cost.** None was measured.

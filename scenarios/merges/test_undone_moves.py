@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import Cluster, promise
+from harness import TRIGGER, Cluster, known_issue, promise
 from merges.test_suggested_globs import sides
 from merges.units import files_of
 
@@ -29,3 +29,16 @@ def test_a_move_is_undone_although_the_other_side_rewrote_the_file(cluster: Clus
     move, rewrite = "mv notes $out", "sed -i s/absent/x/ notes"
     promise("notes" in merged(cluster, "srv/", move, rewrite))
     promise("notes" in merged(cluster, "srv/", rewrite, move, "--take-source=/tmp/out"))
+
+
+@known_issue(
+    harm="other",
+    text="Under `--preset code`, an ignored file that the source moved among another work tree's"
+    " ignored files, which stay behind, does not keep its old name. `lost` has it.",
+)
+def test_an_ignored_file_keeps_its_name_if_it_moved_to_another_work_tree(cluster: Cluster) -> None:
+    first = "for it in a b; do git init -q $it; echo '*.o' > $it/.gitignore; done; touch a/x.o"
+    theirs = f"{'mv' if TRIGGER else 'cp'} a/x.o b"
+    source, target = sides(cluster, first, theirs, "touch b/own.o")
+    cluster.call("merge", source, "--into", target, "--preset=code")
+    promise("a/x.o" in files_of(cluster, target))

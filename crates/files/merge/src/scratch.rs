@@ -78,6 +78,14 @@ async fn contested(table: &Table<'_, impl Ancestry>, git: &Git) -> Result<BTreeS
     let by_line = by_line.map(|(path, _)| path).filter(|path| is_in_a_directory(table, path));
     let mut paths = Vec::from_iter(conflicts.chain(orphans).chain(&databases).chain(by_line));
     paths.extend(left_earlier(table).await?);
+    // If the source's file in place of a scratch directory stays behind, so does the removal of all in it.
+    for (top, row) in rows.iter().filter(|(_, row)| row.is_conflict() && !row.is_asked_for()) {
+        if row.source.as_ref().is_some_and(|it| !it.is_dir())
+            && table.policy.scratch().outermost_match(top, true) == Some(top)
+        {
+            paths.extend(rows_below(table, top));
+        }
+    }
     among(paths, table, git).await
 }
 
@@ -208,11 +216,15 @@ fn is_in_a_directory(table: &Table<'_, impl Ancestry>, path: &[u8]) -> bool {
 fn rows_of<'a>(table: &'a Table<'_, impl Ancestry>, unit: &[u8]) -> Vec<&'a Path> {
     let mut paths = Vec::from_iter(table.rows.get_key_value(unit).map(|(path, _)| path));
     if !is_top(table, unit) {
-        let prefix = join(unit, b"");
-        let later = table.rows.range(prefix.clone()..).map(|(path, _)| path);
-        paths.extend(later.take_while(|path| path.starts_with(&prefix)));
+        paths.extend(rows_below(table, unit));
     }
     paths
+}
+
+fn rows_below<'a>(table: &'a Table<'_, impl Ancestry>, dir: &[u8]) -> Vec<&'a Path> {
+    let prefix = join(dir, b"");
+    let later = table.rows.range(prefix.clone()..).map(|(path, _)| path);
+    later.take_while(|path| path.starts_with(&prefix)).collect()
 }
 
 /// Those of the `paths` that are scratch, and that git has no say in.
