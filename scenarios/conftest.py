@@ -6,7 +6,7 @@ import pytest
 
 pytest.register_assert_rewrite("harness")
 
-from harness import Cluster, Scene  # noqa: E402
+from harness import Cluster, Scene, sh  # noqa: E402
 
 
 def pytest_configure(config: pytest.Config) -> None:
@@ -36,3 +36,24 @@ def scene(monkeypatch: pytest.MonkeyPatch) -> Iterator[Scene]:
 def cluster(scene: Scene) -> Cluster:
     """One server and one host with runc. `scene.up` starts any other kind."""
     return scene.up("--runtime=runc")
+
+
+@pytest.fixture
+def in_memory(scene: Scene, monkeypatch: pytest.MonkeyPatch) -> None:
+    """The stand-in syncs each object to a disk that other tests stall, which is a real outage."""
+    sh(f"mount -t tmpfs -o size=8g,mode=755 scene {scene.directory}", scene.directory)
+    monkeypatch.chdir(scene.directory)
+
+
+@pytest.fixture
+def ahead_of_others(scene: Scene) -> Iterator[None]:
+    """The test and all that it starts get a core sooner, since a time limit counts that wait."""
+    group, is_v1 = scene.cgroup("cpu")
+    # In version 2 it would have to leave its limits on memory too, and containers would not follow.
+    if is_v1:
+        (group / "cpu.shares").write_text(str(20 * 1024))
+        (group / "cgroup.procs").write_text("0")
+    yield
+    # The scene's end kills whatever is in the group.
+    if is_v1:
+        (group.parent / "cgroup.procs").write_text("0")

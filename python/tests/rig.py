@@ -79,13 +79,16 @@ def running(*flags: str) -> Iterator[Cluster]:
     home = Path(tempfile.mkdtemp(prefix="forklog-test-"))
     cluster = Cluster(home / "cluster")
     # It cleans up when its input closes, which happens even if the tests are killed.
-    script = 'cat; "$0" cluster down --purge --timeout 5 && rmdir "$1"'
+    script = 'cat; "$0" cluster down --purge --timeout 5 && { umount -lq "$1"; rmdir "$1"; }'
     command = ["sh", "-c", script, BINARY, home]
     janitor = subprocess.Popen(
         command, stdin=subprocess.PIPE, env=cluster.environment, start_new_session=True
     )
     with janitor, cluster.http:
         as_any_user = ["--allow-unheard-syncfs"] if os.geteuid() else []
+        if not as_any_user:
+            # The stand-in syncs each object to a disk that other tests stall, which is an outage.
+            sh(f"mount -t tmpfs -o size=8g,mode=700 cluster {home}", home.parent)
         cluster.cli("cluster", "up", *as_any_user, *flags)
         yield cluster
     assert janitor.returncode == 0, f"{home} was left behind"

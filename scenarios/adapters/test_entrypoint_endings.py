@@ -28,6 +28,7 @@ def test_no_command_is_scored_that_the_entrypoints_end_has_killed(cluster: Clust
     promise("its first command" in str(answer), answer)
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_gvisors_idle_command_may_be_killed(scene: Scene) -> None:
     cluster = scene.up("--runtime=runsc")
     cluster.image("", "--name=task", Cmd=["sh", "-c", "exec /bin/sleep infinity"])
@@ -36,6 +37,7 @@ def test_gvisors_idle_command_may_be_killed(scene: Scene) -> None:
 
 
 @pytest.mark.parametrize("idle", ["infinity", pytest.param("999", marks=NEVER_REAPS)])
+@pytest.mark.usefixtures("ahead_of_others")
 def test_orphans_do_not_use_up_the_processes(scene: Scene, idle: str) -> None:
     cluster = scene.up("--runtime=runc", "--host-arg=--container-processes=64")
     cluster.image("", "--name=task", Entrypoint=["sh", "-c", 'exec "$@"', "sh"])
@@ -56,6 +58,7 @@ def test_orphans_do_not_use_up_the_processes(scene: Scene, idle: str) -> None:
     ],
     ids=["it ends", "it is signalled"],
 )
+@pytest.mark.usefixtures("ahead_of_others")
 def test_a_command_succeeds_beside_a_forks_entrypoint(cluster: Cluster, script: str) -> None:
     cluster.image("", "--name=task", Cmd=["sh", "-c", UNTIL_TOLD])
     Path("compose.yaml").write_text("services: {default: {image: task, network_mode: none}}")

@@ -23,6 +23,7 @@ grep 'served ping' server.log && grep -x new edited && grep -x new made/here"""
 
 
 @pytest.mark.parametrize("flags", [[], ["--agent-exclude-logs=*.tmp"]])
+@pytest.mark.usefixtures("ahead_of_others")
 def test_a_service_goes_on_writing_to_its_log(cluster: Cluster, flags: list[str]) -> None:
     cluster.image(with_programs("bash", "tar", "find"), "--name=agent")
     sh(f"mkdir task; cd task; {verifier(CHECK)}", Path())

@@ -112,6 +112,7 @@ def test_a_task_whose_entrypoint_fails_is_not_scored(cluster: Cluster, start: st
     promise(not trial["reward_valid"], reward_of(trial))
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_an_agents_timeout_spares_its_daemon(cluster: Cluster) -> None:
     add_task(cluster, "sleep 3; kill -0 $(cat /tmp/pid)")
     daemon = "(setsid sh -c 'echo $$ > /tmp/pid; exec sleep 999' > /dev/null 2>&1 &)"
@@ -173,6 +174,7 @@ def test_a_service_that_docker_would_have_spared_costs_no_reward(cluster: Cluste
 
 
 @pytest.mark.parametrize("is_disturbed", [False, True])
+@pytest.mark.usefixtures("ahead_of_others")
 def test_a_last_steps_verifier_counts_after_a_timeout(cluster: Cluster, is_disturbed: bool) -> None:
     """The agent's container has been deleted by then, and only the verifier's has an entrypoint."""
     cluster.image(TOOLS, "--name=task")
@@ -217,6 +219,7 @@ def test_a_last_verifier_that_an_outage_keeps_from_starting_counts(cluster: Clus
     promise_reward(harbor_trial(cluster, TASK + steps, "", agent(body)), 0.5)
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_a_commands_timeout_spares_its_daemon(cluster: Cluster) -> None:
     add_task(cluster, "test -e /tmp/timed-out && kill -0 $(cat /tmp/pid)")
     body = """
@@ -243,6 +246,7 @@ def test_an_outage_is_not_a_commands_timeout(cluster: Cluster) -> None:
     promise_reward(harbor_trial(cluster, TASK, "", agent(body), WAITING), 1)
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_an_outage_that_fails_no_call_is_not_the_agents_timeout(cluster: Cluster) -> None:
     """Only a background job feels it."""
     add_task(cluster, "true")
@@ -257,6 +261,7 @@ def test_an_outage_that_fails_no_call_is_not_the_agents_timeout(cluster: Cluster
     assert not trial["reward_valid"]
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_an_outage_of_the_host_alone_is_not_the_agents_timeout(scene: Scene) -> None:
     """The store refuses only packs, so the servers answer, and only a background job feels it."""
     cluster, proxy = scene.up_behind_proxy("--runtime=runc")
@@ -342,6 +347,7 @@ def test_a_slow_store_is_not_the_agents_timeout(cluster: Cluster) -> None:
     promise(harbor_trial(cluster, TASK, "", agent(body))["reward_valid"] != TRIGGER)
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_lone_errors_of_the_store_take_no_score_away(scene: Scene) -> None:
     cluster, proxy = scene.up_behind_proxy("--runtime=runc")
     add_task(cluster, "true")
@@ -390,6 +396,7 @@ def test_an_outage_starts_no_task_before_its_entrypoint_is_done(cluster: Cluster
 
 
 @pytest.mark.parametrize("latency", [0, 400])
+@pytest.mark.usefixtures("ahead_of_others")
 def test_a_busy_event_loop_is_no_outage_and_hides_none(cluster: Cluster, latency: int) -> None:
     add_task(cluster, "true")
     body = f"""
@@ -407,6 +414,7 @@ def test_a_busy_event_loop_is_no_outage_and_hides_none(cluster: Cluster, latency
     assert held_up >= 1 if latency else held_up < 14
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_an_agent_that_blocks_the_event_loop_is_not_held_up(cluster: Cluster) -> None:
     """The block begins while a probe waits, and outlasts the limit on that call."""
     add_task(cluster, "true")

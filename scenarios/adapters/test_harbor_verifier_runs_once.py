@@ -22,6 +22,7 @@ def write_steps(name: str, settings: str, solutions: tuple[str, str], script: st
     Path("task", name, "task.toml").write_text(TASK + steps + settings)
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_no_second_run_passes_a_wrong_solution(cluster: Cluster) -> None:
     cluster.image(TOOLS, "--name=task")
     tasks = {
@@ -51,6 +52,7 @@ def test_an_agent_gains_nothing_by_breaking_a_later_step(cluster: Cluster) -> No
     promise(rewards == {"sound": 0.5, "verifier": 0, "setup": 0, "user": 0, "health": 0}, rewards)
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_a_refused_verifier_is_recorded_over_the_agents_timeout(cluster: Cluster) -> None:
     cluster.image(TOOLS, "--name=task")
     cluster.image(TOOLS + verifier("false"), "--name=verifier")
@@ -69,6 +71,7 @@ def test_a_refused_verifier_is_recorded_over_the_agents_timeout(cluster: Cluster
 
 
 @pytest.mark.parametrize("has_steps", [False, True])
+@pytest.mark.usefixtures("ahead_of_others")
 def test_a_hosts_death_after_the_agents_timeout_is_retried(scene: Scene, has_steps: bool) -> None:
     cluster = scene.up("--runtime=runc", hosts=2)
     cluster.image(TOOLS, "--name=task")
@@ -98,6 +101,7 @@ def test_an_agent_that_ends_its_entrypoint_gets_the_lowest_reward(cluster: Clust
     promise(to_train_on(cluster) == {"ended": 0})
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_a_trial_ends_although_every_new_process_is_stopped(cluster: Cluster) -> None:
     cluster.image(f"{TOOLS}touch in-a-container", "--name=task")
     hurry = "import forklog._chores as it; it.TIME_LIMIT, it.LATER_TIME_LIMIT = 5, 0.3"

@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 from harness import Cluster, Scene, promise, sh
 from harness.labs import INSPECT, harbor_job, in_lab, reward_of, verifier, with_programs
 from rig import REPOSITORY
@@ -62,6 +64,7 @@ def test_an_agent_that_breaks_its_verifier_keeps_its_zero(scene: Scene) -> None:
         promise(not list(client.sessions()))
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_a_shell_that_never_ends_holds_no_trial_up(cluster: Cluster) -> None:
     cluster.image(TOOLS, "--name=task")
     hurry = "import forklog._chores as it; it.TIME_LIMIT = it.LATER_TIME_LIMIT = 0.3"

@@ -1,5 +1,7 @@
 """An Inspect sample has the score that it earned, unless it was itself disturbed."""
 
+import pytest
+
 from harness import Cluster, Scene, promise
 from harness.labs import INSPECT, in_lab, with_programs
 
@@ -46,6 +48,7 @@ def test_a_withdrawn_score_takes_no_other_samples_with_it(cluster: Cluster) -> N
     promise(answer == [[0.25, "0", "nan", "1", "0", "0"]] * 2, answer)
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_more_commands_than_a_lease_takes_void_no_score(cluster: Cluster) -> None:
     cluster.image("", "--name=task")
     program = """
@@ -74,6 +77,7 @@ def test_the_errors_of_files_need_no_gnu_tools(cluster: Cluster) -> None:
     promise(answer == ["FileNotFoundError"] * 2 + ["IsADirectoryError"] * 2, answer)
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_a_lost_fork_voids_the_score_although_nobody_calls_it(scene: Scene) -> None:
     cluster = scene.up("--runtime=runc")
     cluster.image("", "--name=task")
@@ -105,6 +109,7 @@ def test_no_score_overtakes_the_news_of_an_outage(cluster: Cluster) -> None:
     promise(in_lab(cluster, INSPECT, SCORING, program))
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_inspects_own_tools_work_in_a_fork_and_after_a_restore(cluster: Cluster) -> None:
     libraries = "cp -L /lib/*-linux-gnu/lib{dl,pthread,util,rt,m,z,gcc_s}.so.? lib"
     release = "; printf 'ID=debian\\nVERSION_ID=12\\n' > etc/os-release"
@@ -127,6 +132,7 @@ def test_inspects_own_tools_work_in_a_fork_and_after_a_restore(cluster: Cluster)
     promise(answer == ["42\n", "42\n", "shell restarted successfully", None], answer)
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_a_command_with_a_timeout_leads_no_session(cluster: Cluster) -> None:
     script = "mkdir -p usr/bin; mv bin/timeout usr/bin; echo 'exit 7' > work/bare; chmod +x work/*"
     cluster.image(with_programs("timeout", "setsid") + script, "--name=task")

@@ -3,6 +3,8 @@
 import platform
 from pathlib import Path
 
+import pytest
+
 from harness import TRIGGER, Cluster, promise, within
 from harness.labs import INSPECT, in_lab
 
@@ -70,6 +72,7 @@ def test_a_listed_variable_is_passed_on(cluster: Cluster) -> None:
     promise(value == "hard\n", value)
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_a_timeout_keeps_the_output_so_far(cluster: Cluster) -> None:
     cluster.image("", "--name=task")
     program = f"""

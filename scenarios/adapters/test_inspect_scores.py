@@ -91,6 +91,7 @@ def test_a_shells_exit_126_is_its_outcome(cluster: Cluster) -> None:
     promise(outcome == 126, outcome)
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_a_terminal_keeps_the_images_command(cluster: Cluster) -> None:
     cluster.image("", "--name=task", Cmd=["sh", "-c", "echo up > /tmp/service; sleep 999"])
     script = "for each in $(seq 50); do cat /tmp/service && break; sleep 0.1; done"
@@ -137,6 +138,7 @@ def test_a_score_given_after_a_hosts_death_is_in_no_metric(cluster: Cluster) -> 
 
 
 @pytest.mark.parametrize("cleans_up", [True, False])
+@pytest.mark.usefixtures("ahead_of_others")
 def test_an_outage_is_not_a_time_limit_that_comes_between_commands(
     cluster: Cluster, cleans_up: bool
 ) -> None:
@@ -232,6 +234,7 @@ def test_a_disturbed_sample_has_no_score_without_the_clean_up(cluster: Cluster) 
     assert in_lab(cluster, INSPECT, SCORING, program) == ["1", "nan"]
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_a_commands_timeout_spares_a_daemon_of_another_group(cluster: Cluster) -> None:
     cluster.image("", "--name=task")
     program = f"""
@@ -250,6 +253,7 @@ def test_a_commands_timeout_spares_a_daemon_of_another_group(cluster: Cluster) -
 
 
 @pytest.mark.parametrize("rest", ["exit", "sleep 999"], ids=["exits", "stays"])
+@pytest.mark.usefixtures("ahead_of_others")
 def test_a_commands_timeout_lets_it_remove_its_lock(cluster: Cluster, rest: str) -> None:
     cluster.image("", "--name=task")
     script = f"trap 'sleep 1; rm /tmp/lock; {rest}' TERM; touch /tmp/lock; sleep 999 & wait"
@@ -265,6 +269,7 @@ def test_a_commands_timeout_lets_it_remove_its_lock(cluster: Cluster, rest: str)
     promise(in_lab(cluster, INSPECT, SCORING, program) == 1)
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_a_commands_timeout_kills_its_own_group(cluster: Cluster) -> None:
     cluster.image("", "--name=task")
     program = """

@@ -10,6 +10,7 @@ GNU = with_programs("timeout") + PLACED
 
 
 @pytest.mark.parametrize("script", [GNU, PLACED], ids=["GNU", "busybox"])
+@pytest.mark.usefixtures("ahead_of_others")
 def test_a_cancelled_command_ends_and_its_service_lives_on(cluster: Cluster, script: str) -> None:
     cluster.image(script, "--name=task")
     program = """

@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 from adapters.test_harbor_scores import TASK, add_task, agent
 from harness import Cluster, promise, sh
 from harness.labs import harbor_trial, reward_of
@@ -31,6 +33,7 @@ def test_a_live_directory_comes_whole_with_no_save(cluster: Cluster) -> None:
     promise(sh(DESCRIBE, Path("out")) == sh(DESCRIBE, Path("copy")))
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_the_save_for_a_large_directory_is_not_the_agents_time(cluster: Cluster) -> None:
     add_task(cluster, "test -e /tmp/done")
     body = """
@@ -66,6 +69,7 @@ def test_a_link_that_appears_during_a_download_is_not_followed(cluster: Cluster)
     promise(not list(Path("copy").iterdir()))
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_a_copy_counts_as_latency_unless_a_command_runs_beside_it(cluster: Cluster) -> None:
     add_task(cluster, "true", "echo 42 > work/file")
     body = """

@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 from harness import Cluster, promise
 from harness.labs import PYTHON, in_lab, with_programs
 
@@ -43,6 +45,7 @@ def add_image(cluster: Cluster) -> None:
     )
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_a_shell_keeps_its_state_and_a_lost_lease_is_raised(cluster: Cluster) -> None:
     add_image(cluster)
     cluster.image("", "--name=bare")

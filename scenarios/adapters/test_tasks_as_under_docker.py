@@ -62,6 +62,7 @@ def test_empty_settings_count_as_none(cluster: Cluster) -> None:
     promise((found := outcomes(cluster)) == {"entrypoint": 1, "compose": 1}, found)
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_an_entrypoint_finds_the_directories_for_logs(cluster: Cluster) -> None:
     start = ["sh", "-c", 'echo > /logs/agent/log && touch /tmp/logged; exec "$@"', "sh"]
     cluster.image(TOOLS, "--name=task", Entrypoint=start, User="ann")
@@ -109,6 +110,7 @@ def test_an_idle_command_is_the_one_that_the_task_names(cluster: Cluster) -> Non
     promise(under_inspect(cluster, "command: tail -f /dev/null", script) is True)
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 def test_a_health_check_gets_as_long_as_under_docker(cluster: Cluster) -> None:
     """Three probes hang, for 12 s in all. Docker would give up after 16 s, and not after 8."""
     cluster.image("", "--name=task")

@@ -70,7 +70,7 @@ def empty_cgroup(top: Path) -> bool:
 def remove(directory: Path) -> bool:
     places = [line.split()[4] for line in Path("/proc/self/mountinfo").read_text().splitlines()]
     for place in reversed(places):
-        if place.startswith(f"{directory}/"):
+        if f"{place}/".startswith(f"{directory}/"):
             subprocess.run(["umount", "--lazy", "--no-canonicalize", place], capture_output=True)
     if subprocess.run(
         ["rm", "-rf", "--one-file-system", directory], capture_output=True

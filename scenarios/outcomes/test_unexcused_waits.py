@@ -62,6 +62,7 @@ def test_a_slow_log_store_times_no_busy_command_out(scene: Scene, save: str) -> 
     text="A command that only sleeps can outlast its time limit and be scored, while another"
     " process of its lease waits for slow saves.",
 )
+@pytest.mark.usefixtures("in_memory", "ahead_of_others")
 def test_a_daemons_saves_extend_no_time_limit(scene: Scene) -> None:
     cluster = scene.up("--runtime=runc")
     session = cluster.create(cluster.image())
@@ -76,6 +77,7 @@ def test_a_daemons_saves_extend_no_time_limit(scene: Scene) -> None:
 
 
 @pytest.mark.heavy
+@pytest.mark.usefixtures("in_memory", "ahead_of_others")
 def test_a_command_that_sleeps_until_a_daemon_has_saved_is_not_timed_out(scene: Scene) -> None:
     """Until its limit, a host sees the same of it as of the sleeper above."""
     cluster = scene.up("--runtime=runc")
@@ -96,6 +98,7 @@ def test_a_command_that_sleeps_until_a_daemon_has_saved_is_not_timed_out(scene: 
     text="While a command keeps a thread busy, its waits in `fsync` count against every limit,"
     " unless the store is failing, or is 250 ms slower than usual and has little to take.",
 )
+@pytest.mark.usefixtures("in_memory", "ahead_of_others")
 def test_a_slightly_slow_store_times_no_busy_command_out(scene: Scene) -> None:
     cluster = scene.up("--runtime=runc")
     mount = cluster.container()
