@@ -6,7 +6,7 @@
 
 **Cause.** Each piece waits for the store, and no host sees that as a wait in its mount.
 
-**Fix.** A copy counts as latency, which a limit leaves out up to its [grace](harbor-limits-count-ordinary-latency.md). It does not while a command of the trial runs, or a loop that fetches logs would buy a computation time.
+**Fix.** A copy counts as latency, which a limit leaves out up to its [grace](harbor-limits-count-ordinary-latency.md). It does not while a command of the trial runs, or a loop that fetches logs would buy a computation time. The first version counted only each full 100 ms, and so nothing of a small file.
 
 **Test.** `test_a_copy_counts_as_latency_unless_a_command_runs_beside_it` in `scenarios/adapters/test_live_downloads.py`.
 

@@ -6,8 +6,10 @@
 
 **Cause.** The adapter looked for that end only after a command that it might have killed. One that started later ran beside forklog's init, and its result came before the news.
 
-**Fix.** While the entrypoint is process 1, the adapter looks after every command.
+**Fix.** Once the adapter has heard of the exit, no command returns before that is recorded. Inspect's clean-up also looks once more, and withdraws the score. Under Harbor, and with `--no-sandbox-cleanup`, there is no such look, but Harbor makes several more calls after its verifier.
+
+**What failed first.** A look after every command doubled their time, which the agent's limit counted: 100 took 13.6 s and not 7.0. And a `/bin/sh` that printed anything passed for the entrypoint's end, so now only a number does. The independent test of that fix found both.
 
 **Test.** `test_no_command_is_scored_that_ran_after_the_entrypoints_end` in `scenarios/adapters/test_entrypoint_endings.py`.
 
-**Cost.** A task with an entrypoint runs one more command after each of its own, and so reaches a lease's limit on commands twice as soon.
+**Cost.** A sample with an entrypoint runs one more command at its end.

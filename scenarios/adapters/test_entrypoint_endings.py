@@ -7,7 +7,7 @@ import pytest
 from adapters.test_inspect_as_under_docker import SCORING
 from adapters.test_tasks_as_under_docker import under_inspect
 from harness import TRIGGER, Cluster, Scene, known_issue, promise
-from harness.labs import INSPECT, in_lab
+from harness.labs import INSPECT, in_lab, with_programs
 
 UNTIL_TOLD = "echo $$ > /tmp/pid; until [ -e /tmp/end ]; do usleep 50000; done; exit 1"
 NEVER_REAPS = known_issue(
@@ -75,15 +75,20 @@ def test_a_command_succeeds_beside_a_forks_entrypoint(cluster: Cluster, script: 
     promise(in_lab(cluster, INSPECT, program) == 0)
 
 
-def test_no_command_is_scored_that_ran_after_the_entrypoints_end(cluster: Cluster) -> None:
+@pytest.mark.parametrize("late", ["start_services", "DisposableSession.hear_of_losses"])
+def test_no_command_is_scored_that_ran_after_the_entrypoints_end(
+    cluster: Cluster, late: str
+) -> None:
     cluster.image("", "--name=task", Cmd=["sh", "-c", UNTIL_TOLD])
     Path("compose.yaml").write_text("services: {default: {image: task, network_mode: none}}")
-    program = """
-        import asyncio
+    program = f"""
+        import asyncio, forklog._disposable as adapter
+        call = adapter.{late}
+        async def slower_than_a_command(*arguments):
+            return await asyncio.sleep(3, await call(*arguments))
+        adapter.{late} = slower_than_a_command
         async def work(state):
             box = sandbox().as_type(forklog.inspect_ai.ForklogSandbox)
-            # The news of the end is then slower than a command.
-            box._session.hear_of_losses = lambda: asyncio.sleep(3)
             await box.workspace.exec("sh", "-c", "touch /tmp/end; sleep 999")
             await box.exec(["true"])
         answer = str(evaluate("compose.yaml", work).error)"""
@@ -105,3 +110,9 @@ def test_an_entrypoints_end_after_an_outage_is_not_the_agents_doing(cluster: Clu
             await asyncio.sleep(999)
         answer = evaluate("compose.yaml", work).samples[0].error.message"""
     promise("outages kept" in (answer := in_lab(cluster, INSPECT, SCORING, program)), answer)
+
+
+def test_a_shell_that_talks_does_not_pass_for_the_entrypoints_end(cluster: Cluster) -> None:
+    cluster.image(with_programs("echo"), "--name=task", Cmd=["sleep", "999"])
+    script = "ln -sf echo /bin/sh; exit 137"
+    promise((answer := under_inspect(cluster, "tty: false", script)) is False, answer)

@@ -7,9 +7,12 @@ from harness.labs import INSPECT, in_lab, with_programs
 
 PLACED = "mkdir -p usr/bin; cp -L bin/timeout usr/bin; touch work/script"
 GNU = with_programs("timeout") + PLACED
+# Like that of uutils, it takes GNU's flags and dies of SIGALRM.
+OTHER = """mkdir -p usr/bin; cd usr/bin
+printf '#!/bin/sh\\nshift 3; "$@"; exit' > timeout; chmod +x timeout; cd ../.."""
 
 
-@pytest.mark.parametrize("script", [GNU, PLACED], ids=["GNU", "busybox"])
+@pytest.mark.parametrize("script", [GNU, PLACED, OTHER], ids=["GNU", "busybox", "other"])
 @pytest.mark.usefixtures("ahead_of_others")
 def test_a_cancelled_command_ends_and_its_service_lives_on(cluster: Cluster, script: str) -> None:
     cluster.image(script, "--name=task")

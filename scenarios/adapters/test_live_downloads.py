@@ -1,10 +1,12 @@
 """A directory is downloaded from its live mount, or else with a save that is not charged."""
 
+import asyncio
 from pathlib import Path
 
 import pytest
 
 from adapters.test_harbor_scores import TASK, add_task, agent
+from forklog._clock import Clock
 from harness import Cluster, promise, sh
 from harness.labs import harbor_trial, reward_of
 
@@ -99,3 +101,9 @@ def test_a_copy_counts_as_latency_unless_a_command_runs_beside_it(cluster: Clust
     trial = harbor_trial(cluster, TASK, "", agent(body))
     assert not trial["exception_info"], trial
     promise((seen := Path("counted").read_text()) == "get:True walk:True put:True get:False", seen)
+
+
+def test_a_brief_copy_counts_as_latency_too() -> None:
+    clock = Clock()
+    asyncio.run(clock.as_latency(asyncio.sleep(0.01)))
+    promise(clock.latency > 0.009)

@@ -99,6 +99,8 @@ class Clock:
             return await work
         finally:
             timer.cancel()
+            count()
+            timer.cancel()
 
     @contextlib.asynccontextmanager
     async def limit(self, seconds: float | None) -> AsyncIterator[None]:

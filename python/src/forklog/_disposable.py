@@ -57,6 +57,8 @@ ENTRYPOINT_WAIT, COMMAND_WAIT = 10.0, 1.0
 FAULTS = (SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP)
 # `docker run`, unlike Compose, waits for no health check.
 NO_HEALTHCHECK = {"test": ["NONE"]}
+# A command is killed with process 1, or cannot start just then.
+CODES_OF_A_DYING_CONTAINER = (128 + SIGKILL, 126)
 HEALTH_POLL_INTERVAL = 0.5
 MESSAGE_BYTES_MAX = 4096
 HOSTS_BYTES_MAX = 1 << 20
@@ -144,7 +146,7 @@ class DisposableSession:
         self.has_ended, self._is_over = False, asyncio.Event()
         self._is_running = False
         self._is_fork = False
-        self._is_main_process_1 = False
+        self._is_main_process_1 = self._has_main_exited = False
         self._is_main_idle = False
         self._main_pid: int | None = None
         self._next_look = 0.0
@@ -321,9 +323,9 @@ class DisposableSession:
         async with self._turns:
             with self.disturbance.clock.running_command():
                 done = await self._exec_within(patience, words, options, ending_signal)
-            if self._is_main_process_1:
+            if self._has_main_exited or done.returncode in CODES_OF_A_DYING_CONTAINER:
                 with self.watching():
-                    await self._hear_of_mains_end()
+                    await self.hear_of_mains_end()
             return done
 
     async def _exec_within(
@@ -492,12 +494,15 @@ class DisposableSession:
         with contextlib.suppress(Invalid, TimedOut):
             options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT, no_services=True)
             done = await self.workspace.exec("/bin/sh", "-c", "echo $PPID", **options)
-            return done.stdout.strip()
+            if (said := done.stdout.strip()).isdigit():
+                return said
         return b""
 
-    async def _hear_of_mains_end(self) -> None:
+    async def hear_of_mains_end(self) -> None:
         """A command that the end of process 1 killed, or that ran after it, is reported first."""
-        if self._main is not None and await self._parent_of_command() not in (b"0", b""):
+        if self._main is None or not self._is_main_process_1 or self.disturbance.failure:
+            return
+        if self._has_main_exited or await self._parent_of_command() not in (b"0", b""):
             await asyncio.wait([self._main], timeout=DEATH_WAIT)
             if not self._main.done():
                 await self.probe.ask_host()
@@ -520,6 +525,7 @@ class DisposableSession:
                 if f"{READY}\n" in done.output.replace("\r", ""):
                     ready.set()
                 if done.exit is not None:
+                    self._has_main_exited = True
                     break
                 revision = found.revision
             # Docker's process 1 would have ignored the agent's signal. An idle one is not missed.

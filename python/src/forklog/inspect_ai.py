@@ -53,7 +53,7 @@ from ._disposable import Container, DisposableSession
 from ._disturbance import Disturbance
 from ._exec import ExecOptions
 from ._output import CompletedCommand
-from .errors import Invalid, TimedOut
+from .errors import ForklogError, Invalid, TimedOut
 from .search import Branch, Checkpoint
 from .workspace import AsyncWorkspace
 
@@ -67,7 +67,7 @@ CANNOT_RUN = 126
 # All that a command prints if its own program may not be run. A shell has other words for a script.
 NOT_ALLOWED = re.compile(rb"error: cannot run .*: Permission denied \(os error 13\)\n")
 # Docker's provider needs this program, and this one can do without. SIGALRM makes its time run out,
-# and it then kills only its child. That of busybox takes no such flags, and is no parent anyway.
+# and GNU's then kills only its child. Any other might leave that running, and is not used.
 ENDLESS_TIMEOUT = "/usr/bin/timeout", "--foreground", "--signal=KILL", "999999999"
 NO_TIMEOUT = re.compile(rb"error: cannot run /usr/bin/timeout: .*\n")
 NO_PROGRAM = re.compile(rb"error: cannot run .*: Exec format error \(os error 8\)\n")
@@ -213,6 +213,9 @@ class ForklogSandbox(SandboxEnvironment):
             session = branch.session
             try:
                 if not interrupted and sample_active() is not None:
+                    # A failure that comes only now has spoiled no score.
+                    with contextlib.suppress(ForklogError):
+                        await session.hear_of_mains_end()
                     _withdraw_scores_if_disturbed(session.disturbance)
                     session.disturbance.check()
             finally:
@@ -324,7 +327,7 @@ class ForklogSandbox(SandboxEnvironment):
         """As a child of `timeout`, it leads no session. Only the host's limit ever runs out."""
         if self._has_timeout is None:
             version = await do_chore(self._session, *ENDLESS_TIMEOUT[:-1], "--version")
-            self._has_timeout = version is not None
+            self._has_timeout = b"(GNU coreutils)" in (version or b"")
         if self._has_timeout:
             done = await self._exec(*ENDLESS_TIMEOUT, *words, ending_signal=SIGALRM, **options)
             # The command may run `timeout` too, which then names another program.
