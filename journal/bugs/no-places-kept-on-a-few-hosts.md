@@ -6,6 +6,10 @@
 
 **Cause.** Kept places and the rule for deadlocks apply to the cluster and to a team's limit, and to no smaller set of hosts.
 
-**Fix.** None yet, and none was built. Leaders would have to report their starts by host. A server also cannot tell whether a start with `--host` will bind its forks to that host, and if it does not, places kept there stand idle. For a set that limits define it can tell, since forks inherit limits.
+**Fix.** A lease that is granted to a waiting call for some hosts is *bound*, and its row in the index names its host. Leaders report their bound starts by host. The policy then treats a call's hosts like a small cluster, with kept places, headroom, [lasting leases](start-beside-a-lasting-lease.md) and the rule for deadlocks. Sets of hosts may overlap: the youngest bound trial was let in beside all the older ones, so it can always finish.
 
-**Tests.** `test_trials_that_need_one_host_leave_room_there_for_their_forks` in `scenarios/queueing/test_room_for_forks.py` is an expected failure.
+**What was rejected.** Counting every start on the host would put all 3,000 hosts in every report of a storm, and trials that can go anywhere finish without that host. Subtracting the forks from a host's load needs no report until a queue forms, but that load is up to 2 s old. Counting by set loses the count whenever a host joins the set.
+
+**Cost.** A server cannot tell whether a start with `--host` will fork on that host, so a quarter of a small host can stand idle, or its headroom. Reports and plans grow with the bound starts. That was not timed. Leases of calls that did not wait can still take the kept places, as they can in the cluster.
+
+**Tests.** `test_trials_that_need_one_host_leave_room_there_for_their_forks` in `scenarios/queueing/test_room_for_forks.py`. In `sim/sharing`: `trials_that_all_fork_on_one_host_all_finish_although_every_server_restarts`, `a_deadlock_on_one_host_is_broken_while_the_others_are_busy` and `trials_that_need_one_host_end_through_every_fault`.

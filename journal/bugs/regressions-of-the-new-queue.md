@@ -13,8 +13,6 @@
 | A spawn that could never fit waited for ever. | A new server queued it unjudged, and only arrivals are judged. | It is `unavailable` until the server has heard all hosts. |
 | With 1 of 16 places used, a waiting spawn of 12 stopped all teams. | It waits for other starts to end, and closes the cluster so that they do. | It holds back only its own team while that team's leases are in its way. |
 
-**Not fixed.** If the lasting lease is another team's, that spawn still closes the cluster. Opening it starves the spawn, and letting the spawn in takes the kept places. Neither was built.
-
-Ninth, a new leader counts the indexed leases of a host that has restarted, since its audit looks only at silence. No fix was tried. Both have expected failures.
+That left [another team's lasting lease](start-beside-a-lasting-lease.md). The ninth was [a restarted host's leases](restarted-hosts-leases-keep-places.md).
 
 **Cost.** If a server dies during a spawn and the repeat then fails, the children that were mounted stay so, and their terms run.

@@ -4,6 +4,7 @@ import os
 import random
 import signal
 import threading
+import time
 import uuid
 from typing import Any, Self
 
@@ -11,8 +12,12 @@ import httpx
 
 from harness import PATIENCE, Cluster, eventually, within
 
-TURN_SECONDS = 8
-"""A call that fits is let in well within this, even on a busy machine."""
+TURN_SECONDS = 25
+"""A call that fits is let in long before this. One that had to wait for a stall would take 30 s."""
+WATCH_SECONDS = 8
+"""How long a test watches for what must not happen."""
+LATENESS_MAX = 5
+"""A caller that is this late is rightly passed over."""
 
 
 class Team:
@@ -29,7 +34,7 @@ class Team:
         return self.cluster.request("POST", f"{self.url}/v1/{name}", self.token, json=body).json()
 
     def create(self, shard: int | None = None) -> str:
-        sessions = (self.client.create(self.base) for _ in range(100))
+        sessions = (self.client.create(self.base) for _ in range(1000))
         return next(it for it in sessions if shard is None or it.startswith(f"s-{shard}-"))
 
     def resume(self, session: str | None = None, host: str = "any", **more: object) -> "Call":
@@ -49,6 +54,8 @@ class Call:
         self._team, self._name, self._body = team, name, {"key": uuid.uuid4().hex, **body}
         self._series, self._number = random.getrandbits(48), 0
         self.answer: dict[str, Any] = {"error": {"kind": "unavailable"}}
+        self._asked: float | None = None
+        self._was_late = False
 
     def __repr__(self) -> str:
         return f"{self._name}: {self.answer}"
@@ -69,16 +76,28 @@ class Call:
     def leases(self) -> list[str]:
         return [it["lease"] for it in self.mounts]
 
+    @property
+    def age(self) -> float:
+        """The seconds since the last copy was sent that has had its answer."""
+        return 0 if self._asked is None else time.monotonic() - self._asked
+
+    @property
+    def was_late(self) -> bool:
+        """Whether the machine has stalled so long that the server may have passed it over."""
+        return self.age > LATENESS_MAX or self._was_late
+
     def ask(self) -> Self:
         """Sends one more numbered copy, unless the call has had its final answer."""
         if self.kind != "unavailable":
             return self
         attempt = {"series": self._series, "number": self._number, "oldest_awaited": self._number}
         self._number += 1
+        asked = time.monotonic()
         try:
             self.answer = self._team.post(self._name, **self._body, attempt=attempt)
         except httpx.TransportError as error:
             self.answer = {"error": {"kind": "unavailable", "message": repr(error)}}
+        self._was_late, self._asked = self.was_late, asked
         if queued := self.queued:
             self._body["wait"] = self._body["wait"] | {"since_ms": queued["since_ms"]}
         return self
@@ -89,6 +108,17 @@ class Call:
 
     def granted(self) -> Self:
         assert self.ask_for(PATIENCE).kind == "ok", self
+        return self
+
+    def listed(self) -> Self:
+        """Also waits for a heartbeat. Until then a server can miss a mount that was slow."""
+
+        def leases() -> set[str]:
+            hosts = self._team.cluster.post("hosts", json={}).json()["hosts"]
+            return {lease for host in hosts for lease in host["leases"]}
+
+        self.granted()
+        eventually(lambda: leases() >= set(self.leases))
         return self
 
     def in_queue(self) -> Self:

@@ -5,7 +5,7 @@ import time
 
 from harness import TRIGGER, Request, Scene, eventually, promise, within
 
-from .callers import TURN_SECONDS, Team, host_row
+from .callers import TURN_SECONDS, WATCH_SECONDS, Team, host_row
 
 
 def test_a_takeover_keeps_its_place_in_a_full_cluster(scene: Scene) -> None:
@@ -33,4 +33,4 @@ def test_a_stalled_store_overfills_no_host(scene: Scene) -> None:
         time.sleep(1.2)
     is_back.set()
     eventually(lambda: any(it.leases for it in calls))
-    promise(not within(TURN_SECONDS, lambda: sum(len(it.leases) for it in calls) > 1), calls)
+    promise(not within(WATCH_SECONDS, lambda: sum(len(it.leases) for it in calls) > 1), calls)

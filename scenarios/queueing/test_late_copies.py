@@ -23,7 +23,7 @@ def recorded_client(cluster: Cluster) -> tuple[forklog.Client, dict[str, list[Re
 def test_the_refusal_of_a_waiting_resume_stops_its_late_copy(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=2", hosts=2)
     red = Team(cluster)
-    leases, session = red.spawn(2, hosts=["host-0"]).granted().leases, red.create()
+    leases, session = red.spawn(2, hosts=["host-0"]).listed().leases, red.create()
 
     def send(series: int, wait: dict[str, int]) -> dict[str, Any]:
         """Gives the error. Like the clients, it starts a new series each time that it polls."""

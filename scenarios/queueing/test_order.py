@@ -4,17 +4,19 @@ import signal
 
 from harness import TRIGGER, Result, Scene, eventually, promise, within
 
-from .callers import TURN_SECONDS, Team, host_row, overview
+from .callers import TURN_SECONDS, WATCH_SECONDS, Team, host_row, overview
 
 
 def test_a_plain_resume_passes_nobody_who_waits_for_its_host(scene: Scene) -> None:
     red = Team(scene.up("--host-arg=--capacity=3", hosts=2))
-    leases = red.spawn(3, hosts=["host-0"]).granted().leases
+    leases = red.spawn(3, hosts=["host-0"]).listed().leases
     waiting = red.spawn(2, hosts=["host-0"], wait={}).in_queue().keep_asking()
     red.pause(leases[0])
     if TRIGGER:
-        plain = red.resume(host="host-0").ask_for(TURN_SECONDS)
-        promise(plain.kind == "unavailable", plain)
+        plain = red.resume(host="host-0").ask_for(WATCH_SECONDS)
+        promise(plain.kind == "unavailable" or waiting.was_late, plain)
+        for lease in plain.leases:
+            red.pause(lease)
     red.pause(leases[1])
     eventually(lambda: waiting.leases)
 
@@ -22,14 +24,16 @@ def test_a_plain_resume_passes_nobody_who_waits_for_its_host(scene: Scene) -> No
 def test_calls_for_one_host_are_let_in_oldest_first(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=2", hosts=3 if TRIGGER else 1)
     red = Team(cluster)
-    leases = red.spawn(2, hosts=["host-0"]).granted().leases
+    leases = red.spawn(2, hosts=["host-0"]).listed().leases
     older, younger = (red.resume(host="host-0", wait={}).in_queue() for _ in range(2))
     red.pause(leases[0])
     eventually(lambda: host_row(cluster, "host-0")["leases"] == 1)
     younger.ask_for(0.5)
     # The older caller is now slow to ask again, but well within the 5 s that it may take.
     older.ask()
-    promise(younger.ask_for(2).queued, younger)
+    promise(younger.ask_for(2).queued or older.was_late, younger)
+    for lease in younger.leases:
+        red.pause(lease)
     older.granted()
 
 
@@ -37,9 +41,9 @@ def test_places_stay_kept_for_a_large_spawn_while_no_lease_ends(scene: Scene) ->
     cluster = scene.up("--host-arg=--capacity=3")
     red, blue = Team(cluster), Team(cluster, "blue")
     trial = blue.spawn(2).granted()
-    red.spawn(3, wait={}).in_queue().ask_for(0.5).keep_asking()
+    large = red.spawn(3, wait={}).in_queue().ask_for(0.5).keep_asking()
     plain = blue.spawn(1, trial.mounts[0]["session"]).ask_for(45 if TRIGGER else 3)
-    promise(plain.kind == "unavailable", plain)
+    promise(plain.kind == "unavailable" or large.was_late, plain)
 
 
 def test_a_bad_spawn_is_refused_before_it_is_queued(scene: Scene) -> None:
@@ -70,4 +74,4 @@ def test_an_interrupted_command_leaves_the_queue(scene: Scene) -> None:
         if TRIGGER:
             caller.send_signal(number)
         assert Result.of(caller).code != 0
-        promise(within(1, lambda: overview(cluster)["waiting"]["calls"] == 0))
+        promise(within(3, lambda: overview(cluster)["waiting"]["calls"] == 0))

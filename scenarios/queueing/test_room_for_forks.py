@@ -3,9 +3,9 @@
 A cluster of four places keeps one for running trials, and a smaller one keeps none.
 """
 
-from harness import TRIGGER, Scene, known_issue, promise, within
+from harness import TRIGGER, Scene, promise, within
 
-from .callers import TURN_SECONDS, Team
+from .callers import TURN_SECONDS, WATCH_SECONDS, Team
 
 
 def test_one_teams_headroom_holds_back_no_other_team(scene: Scene) -> None:
@@ -68,14 +68,9 @@ def test_a_running_trial_can_build_its_verifiers_image(scene: Scene) -> None:
         client.build(context, name="built", on_event=lambda it: promise("no room" not in it.text))
 
 
-@known_issue(
-    harm="crash or hang",
-    text="No places are kept on the hosts that alone can take some trials, by their `--host` or"
-    " limits. Trials that fill those hosts wait for ever for forks that need the same hosts.",
-)
 def test_trials_that_need_one_host_leave_room_there_for_their_forks(scene: Scene) -> None:
     red = Team(scene.up("--host-arg=--capacity=4", hosts=2 if TRIGGER else 1))
     first, *_ = (red.resume(host="host-0", wait={}).granted() for _ in range(3))
-    red.resume(host="host-0", wait={}).ask_for(TURN_SECONDS)
+    red.resume(host="host-0", wait={}).ask_for(WATCH_SECONDS)
     fork = red.spawn(1, first.mounts[0]["session"], hosts=["host-0"], wait={})
     promise(fork.ask_for(TURN_SECONDS).kind == "ok", fork)

@@ -2,7 +2,6 @@
 
 import threading
 import time
-import uuid
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
@@ -14,6 +13,8 @@ WIDTH = 16
 CAPACITY = 15
 """Three such hosts keep 11 places, so two of the six searches run at a time."""
 LIMITS = {"red": 20, "green": 40, "blue": None}
+SHARDS = {"red": 1, "green": 2, "blue": None}
+"""Across shards a limit holds only while no server stalls, so `sim/sharing` tests that."""
 
 
 class Trainer:
@@ -27,8 +28,8 @@ class Trainer:
 
     def search(self) -> None:
         """Holds all of its leases until both verifiers have run."""
-        team, create = self.team, {"base": self.team.base, "key": uuid.uuid4().hex}
-        task = eventually(lambda: team.client.create(**create))
+        team = self.team
+        task = team.create(SHARDS[team.name])
         forks = self.answer(team.spawn(WIDTH, task, wait={}))
         # A fault may end every lease before the repeat of a call whose answer it lost.
         promise(forks.kind in ("ok", "fenced"), forks)

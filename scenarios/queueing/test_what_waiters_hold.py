@@ -3,7 +3,7 @@
 import os
 import threading
 
-from harness import TRIGGER, Scene, eventually, known_issue, promise, within
+from harness import PATIENCE, TRIGGER, Scene, eventually, promise, within
 
 from .callers import TURN_SECONDS, Team, kill_unnoticed, overview
 
@@ -47,7 +47,7 @@ def test_children_that_were_given_back_keep_their_owner(scene: Scene) -> None:
 def test_parents_on_a_dead_host_make_no_deadlock(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=2", hosts=2)
     red = Team(cluster)
-    parents = red.spawn(2, hosts=["host-0"]).granted().mounts
+    parents = red.spawn(2, hosts=["host-0"]).listed().mounts
     forks = [red.client.fork(it["session"], 1).children[0] for it in parents]
     calls = [red.resume(it, "host-0", wait={}).in_queue().keep_asking() for it in forks]
     cluster.call("cluster", "kill", "host-0")
@@ -85,11 +85,6 @@ def test_a_start_that_waits_for_its_own_team_holds_back_no_other(scene: Scene) -
     start_beside_a_large_one(scene, is_own_lease=True)
 
 
-@known_issue(
-    harm="crash or hang",
-    text="A waiting spawn that would leave too few kept places beside another team's long-lived"
-    " lease stops all new trials until that lease ends, although the cluster has room.",
-)
 def test_a_start_that_waits_for_a_lasting_lease_shuts_no_cluster(scene: Scene) -> None:
     start_beside_a_large_one(scene, is_own_lease=not TRIGGER)
 
@@ -101,12 +96,6 @@ def test_a_new_server_refuses_a_spawn_that_can_never_fit(scene: Scene) -> None:
     promise(spawn.ask_for(4 + TURN_SECONDS).kind == "invalid", spawn)
 
 
-@known_issue(
-    harm="other",
-    text="After a server and a host have both restarted, the lost leases take places of the cluster"
-    " for 15 s, and of their team's limit until they are ended or ten minutes have passed.",
-    is_race=True,
-)
 def test_the_leases_of_a_restarted_host_take_no_places(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=2")
     red = Team(cluster)
@@ -116,5 +105,6 @@ def test_the_leases_of_a_restarted_host_take_no_places(scene: Scene) -> None:
     for action in ("kill", "restart"):
         for node in ("server-0", "host-0"):
             cluster.call("cluster", action, node)
-    red.client.quota("red")
-    promise(within(6, lambda: overview(cluster)["used"] == 0))
+    # A silent host's lease would count for ten minutes. `sim/sharing` has the exact times.
+    promise(within(20 + PATIENCE, lambda: red.client.quota("red").used == 0))
+    promise(overview(cluster)["used"] == 0)

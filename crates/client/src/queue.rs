@@ -44,13 +44,15 @@ impl Client {
         ask: impl Fn(Option<Wait>) -> F,
         mut goes_on: impl FnMut(&Error) -> bool,
     ) -> Result<T> {
+        let mut place = None;
         loop {
-            let (queued, answer) = match ask(Some(wait)).await {
-                Err(error) => {
-                    (error.queued.as_deref().copied().ok_or_else(|| error.clone())?, error)
-                }
+            let answer = match ask(Some(wait)).await {
+                Err(error) => error,
                 placed => return placed,
             };
+            // An outage does not cost the call its place.
+            place = answer.queued.as_deref().copied().or(place.filter(|_| answer.is_retryable()));
+            let Some(queued) = place else { return Err(answer) };
             wait.since_ms = Some(queued.since_ms);
             let (answered, pause) = (Instant::now(), Duration::from_millis(queued.retry_ms));
             while let Some(left) = pause.checked_sub(answered.elapsed()).filter(|it| !it.is_zero())

@@ -6,7 +6,7 @@ import dataclasses
 import logging
 import os
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from contextvars import ContextVar
 from typing import Any
 
@@ -59,6 +59,7 @@ async def in_turn(
     wait = wait if isinstance(wait, Wait) else Wait()
     terms = {"headroom": wait.headroom, "for_running_trial": wait.for_running_trial}
     began, is_shown = time.monotonic(), False
+    queued: Mapping[str, int] | None = None
 
     async def leave() -> None:
         with contextlib.suppress(ForklogError, TimeoutError):
@@ -70,10 +71,11 @@ async def in_turn(
         try:
             return await ask({**body, "wait": terms})
         except ForklogError as error:
-            if error._queued is None:
-                error._has_queued = "since_ms" in terms
+            # An outage does not cost the call its place.
+            answer, queued = error, error._queued or queued
+            if queued is None or not isinstance(error, Unavailable):
+                error._has_queued = queued is not None
                 raise
-            answer, queued = error, error._queued
         terms["since_ms"], waited = queued["since_ms"], time.monotonic() - began
         if waited >= QUIET_FOR and not is_shown:
             _log.warning("%s is waiting, behind %d calls: %s", session, queued["ahead"], answer)

@@ -37,7 +37,7 @@ pub struct Family {
 const VERSION_WITH_LIMITS: u8 = 2;
 
 /// A field at the end of a row, which rows of earlier releases lack.
-struct Trailing<T>(Option<T>);
+pub(crate) struct Trailing<T>(pub Option<T>);
 
 impl<T: Serialize> Serialize for Trailing<T> {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {

@@ -4,8 +4,9 @@
 
 use forklog_core::{LeaseId, Result};
 use forklog_log::Txn;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::families::Trailing;
 use crate::layout::{Key, PLACES};
 use crate::{Reader, Row, Writer};
 
@@ -25,10 +26,30 @@ pub enum Role {
 pub struct Placed {
     pub lease: LeaseId,
     pub role: Role,
+    #[serde(deserialize_with = "trailing")]
+    pub binding: Option<Binding>,
+    /// The number of the session that the lease's own was forked from.
+    #[serde(deserialize_with = "trailing")]
+    pub parent: Option<u64>,
 }
 
-pub fn record(txn: &mut Txn, lease: LeaseId, role: Role) {
-    txn.set(lease.session, &Placed { lease, role });
+/// Where a lease is that was granted to a waiting call which only some hosts could take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Binding {
+    /// The hash of the host's name.
+    pub host: u64,
+    /// Its trial has asked for more headroom than those hosts keep.
+    pub is_wide: bool,
+}
+
+fn trailing<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    from: D,
+) -> Result<Option<T>, D::Error> {
+    Ok(Trailing::<Option<T>>::deserialize(from)?.0.flatten())
+}
+
+pub fn record(txn: &mut Txn, placed: &Placed) {
+    txn.set(placed.lease.session, placed);
 }
 
 /// Takes out a lease that has not ended. One that ends takes itself out.

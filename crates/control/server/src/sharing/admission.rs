@@ -13,7 +13,7 @@ use forklog_protocol::api::{Done, LeaveQueue};
 use tokio::time::{Instant, timeout};
 
 use super::line::{Waiter, poll_interval};
-use super::policy::{Obstacle, Purpose, Stage, Ticket, Verdict};
+use super::policy::{Bond, Obstacle, Purpose, Stage, Ticket, Verdict};
 use super::quotas;
 use super::tickets::{Applicant, ticket_id};
 use super::view::View;
@@ -28,6 +28,7 @@ pub struct Pass {
     /// How many leases it may acquire.
     pub count: u64,
     pub role: Role,
+    pub bond: Option<Bond>,
     pub is_move: bool,
     /// The hosts whose places are for calls that come first.
     pub barred: HostSet,
@@ -83,6 +84,7 @@ impl ShardLeader {
         let mut pass = Pass {
             count: ticket.count,
             role: ticket.role,
+            bond: ticket.bond,
             is_move: ticket.purpose == Purpose::Move,
             barred: HostSet::default(),
             awaits_hosts: can_wait && hosts.as_ref().is_some_and(|it| it.refusal.is_some()),
@@ -109,6 +111,7 @@ impl ShardLeader {
         let plan = view.plan(node);
         let ahead = plan.lengths.get(&ticket.namespace).map_or(0, |it| it.calls);
         let still_barred = plan.room.pools.barred.clone();
+        let is_doomed = plan.room.deadlocks.doomed.contains(&ticket.id);
         // A key is not used up while its call waits, so it may come again with another request.
         let known = view.line.remove(ticket.id).filter(|it| it.ticket.count == ticket.count);
         // A fork whose parent has been paused since its verdict would now start a trial.
@@ -119,7 +122,7 @@ impl ShardLeader {
                 let barred = HostSet::new(&*barred & &*still_barred);
                 return Ok((barred, tried.unwrap_or(now)));
             }
-            Some(Waiter { verdict: Verdict::Deadlock, .. }) if is_judged => {
+            Some(_) if is_doomed && is_judged => {
                 return Err(deadlock(&ticket));
             }
             Some(known) if can_wait => {
@@ -131,11 +134,7 @@ impl ShardLeader {
                 }
             }
             _ => {
-                let hosts = ticket.pool.and_then(|pool| view.line.pools.get(&pool).cloned());
-                let room = &mut view.plan(node).room;
-                if let Some((pool, hosts)) = ticket.pool.zip(hosts) {
-                    room.pools.learn(pool, &hosts, || node.hosts.rooms());
-                }
+                let room = view.room_for(node, &ticket);
                 let admitted = match can_wait || has_queue {
                     true => room.admit(&ticket, margin),
                     false => room.admit_by_quota(&ticket, margin),
@@ -228,7 +227,9 @@ fn no_room(view: &View, ticket: &Ticket, obstacle: Obstacle) -> Error {
         (Obstacle::Quota, Some(limit)) => {
             (format!("the namespace's limit of {limit} leases leaves"), ErrorCode::OverQuota)
         }
-        (Obstacle::Hosts, _) => ("the hosts that could take it have".into(), ErrorCode::NoRoom),
+        (Obstacle::Hosts | Obstacle::HostsHeadroom, _) => {
+            ("the hosts that could take it have".into(), ErrorCode::NoRoom)
+        }
         _ => ("the cluster has".into(), ErrorCode::NoRoom),
     };
     Error::unavailable(format!("{place} no room for {what}")).with_code(code)

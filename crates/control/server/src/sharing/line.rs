@@ -6,16 +6,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use forklog_core::{Namespace, ShardId};
+use forklog_core::{Namespace, SessionId, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::places::{self, Count, Counts};
-use super::policy::{PoolId, Rank, Stage, Ticket, TicketId, Verdict};
+use super::policy::{
+    BoundStart, Crowd, Extent, FIRST_START, HEAD_MAX, PoolId, Rank, Stage, Ticket, TicketId,
+    Verdict,
+};
 use crate::soft_state::HostSet;
 
-/// Only so many of a team's calls are judged at a time, and sent to the other servers.
-const HEAD_MAX: usize = 256;
+/// For so many of the pools that a team waits for, some calls are judged however far back they are.
+const POOLS_MAX: usize = 4096;
 const TEAM_CALLS_MAX: usize = 200_000;
 /// Past this a server takes calls only for the head of a team's line, so no team can shut out another.
 const CALLS_MAX: usize = 500_000;
@@ -26,15 +29,18 @@ const POLL_PER_CALL_AHEAD: Duration = Duration::from_millis(5);
 /// A caller that is this late has left. If it has not, its `since_ms` gets it its place back.
 const LATENESS_MAX: Duration = Duration::from_secs(5);
 
+type PromisedIn = BTreeMap<(PoolId, Option<BoundStart>), u64>;
+
 #[derive(Default)]
 pub struct Line {
     waiters: BTreeMap<TicketId, Waiter>,
     /// Those of the waiters that have not been let in.
     teams: BTreeMap<Namespace, TeamLine>,
+    forks: BTreeMap<Extent, Forks>,
     /// The places of those that have, and of the calls that are now getting their leases.
     promised: BTreeMap<ShardId, Counts>,
     /// How many of those places are in each pool.
-    promised_in: BTreeMap<PoolId, u64>,
+    promised_in: PromisedIn,
     /// The hosts of each pool. A call names its own again whenever it asks.
     pub pools: BTreeMap<PoolId, HostSet>,
 }
@@ -42,7 +48,15 @@ pub struct Line {
 #[derive(Default)]
 struct TeamLine {
     order: BTreeMap<Rank, TicketId>,
+    by_pool: BTreeMap<Option<PoolId>, BTreeMap<Rank, TicketId>>,
     leases: u64,
+}
+
+/// How many waiting forks have each parent, and each size.
+#[derive(Default)]
+struct Forks {
+    parents: BTreeMap<Option<SessionId>, u64>,
+    sizes: BTreeMap<u64, u64>,
 }
 
 #[derive(Clone)]
@@ -72,10 +86,14 @@ pub struct Length {
 /// As much of a line as the other servers need.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
+    /// Only these calls are judged.
     pub heads: Vec<Ticket>,
+    /// The youngest of the other forks.
+    pub tails: Vec<Ticket>,
+    pub crowds: BTreeMap<Extent, Crowd>,
     pub lengths: BTreeMap<Namespace, Length>,
     pub promised: BTreeMap<ShardId, Counts>,
-    pub promised_in: BTreeMap<PoolId, u64>,
+    pub promised_in: PromisedIn,
     pub pools: BTreeMap<PoolId, HostSet>,
 }
 
@@ -121,8 +139,8 @@ impl Line {
         let count = Count::of(ticket.count, ticket.role);
         places::change(self.promised.entry(ticket.shard).or_default(), ticket.namespace, count, by);
         if let Some(pool) = ticket.pool {
-            let left = by(self.promised_in.remove(&pool).unwrap_or(0), ticket.count);
-            self.promised_in.extend((left > 0).then_some((pool, left)));
+            let key = (pool, ticket.bound_start());
+            places::change_number(&mut self.promised_in, key, ticket.count, by);
         }
     }
 
@@ -134,7 +152,9 @@ impl Line {
         } else {
             let team = self.teams.entry(ticket.namespace).or_default();
             team.order.insert(ticket.rank(), ticket.id);
+            team.by_pool.entry(ticket.pool).or_default().insert(ticket.rank(), ticket.id);
             team.leases += ticket.count;
+            self.count_fork(&ticket, u64::saturating_add);
         }
         self.waiters.insert(ticket.id, waiter);
     }
@@ -145,26 +165,61 @@ impl Line {
             self.promise(&ticket, u64::saturating_sub);
         } else if let Some(team) = self.teams.get_mut(&ticket.namespace) {
             team.order.remove(&ticket.rank());
+            let pool = team.by_pool.entry(ticket.pool).or_default();
+            pool.remove(&ticket.rank());
+            if pool.is_empty() {
+                team.by_pool.remove(&ticket.pool);
+            }
             team.leases -= ticket.count;
             if team.order.is_empty() {
                 self.teams.remove(&ticket.namespace);
             }
+            self.count_fork(&ticket, u64::saturating_sub);
         }
         Some(waiter)
+    }
+
+    fn count_fork(&mut self, ticket: &Ticket, by: fn(u64, u64) -> u64) {
+        for extent in ticket.extents() {
+            let Forks { parents, sizes } = self.forks.entry(extent).or_default();
+            places::change_number(parents, ticket.parent(), 1, by);
+            places::change_number(sizes, ticket.count, 1, by);
+            if sizes.is_empty() {
+                self.forks.remove(&extent);
+            }
+        }
     }
 
     pub fn summary(&self) -> Summary {
         let (promised, promised_in) = (self.promised.clone(), self.promised_in.clone());
         let mut summary = Summary { promised, promised_in, ..Summary::default() };
-        for (namespace, TeamLine { order, leases }) in &self.teams {
-            let head = order.values().take(HEAD_MAX).map(|id| self.waiters[id].as_announced());
+        for (namespace, TeamLine { order, by_pool, leases }) in &self.teams {
+            // The calls for a full host must not hide those for the others.
+            let mut judged = BTreeSet::from_iter(order.values().take(HEAD_MAX));
+            let share = HEAD_MAX.div_ceil(by_pool.len());
+            for line in by_pool.values().take(POOLS_MAX) {
+                judged.extend(line.values().take(share));
+                let youngest =
+                    line.range(..FIRST_START).rev().map(|(_, id)| self.waiters[id].ticket);
+                let forks = youngest.filter(|it| it.parent().is_some()).take(share);
+                summary.tails.extend(forks.filter(|it| !judged.contains(&it.id)));
+            }
+            let head = judged.iter().map(|id| self.waiters[id].as_announced());
             let since_ms = head.clone().map(|ticket| ticket.since_ms).min().unwrap_or(u64::MAX);
             let length = Length { calls: order.len() as u64, leases: *leases, since_ms };
             summary.lengths.insert(*namespace, length);
             summary.heads.extend(head);
         }
+        summary.crowds.extend(self.forks.iter().filter_map(
+            |(extent, Forks { parents, sizes })| {
+                Some((
+                    *extent,
+                    Crowd { parents: parents.len() as u64, smallest: *sizes.keys().next()? },
+                ))
+            },
+        ));
         let named = summary.heads.iter().filter_map(|ticket| ticket.pool);
-        for pool in BTreeSet::from_iter(named.chain(self.promised_in.keys().copied())) {
+        for pool in BTreeSet::from_iter(named.chain(self.promised_in.keys().map(|it| it.0))) {
             summary.pools.extend(self.pools.get(&pool).map(|hosts| (pool, hosts.clone())));
         }
         summary

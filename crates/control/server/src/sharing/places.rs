@@ -6,17 +6,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{Epoch, LeaseId, Namespace, SessionId};
-use forklog_ledger::places::Role;
+use forklog_ledger::places::{Binding, Placed, Role};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 
+use super::policy::{Ages, Bond, BoundStart, BoundStarts, STALLED_AFTER};
+
 /// A caller that has been told of a lost lease moves it well within this.
-const KEPT_FOR: Duration = Duration::from_secs(10);
+pub(super) const KEPT_FOR: Duration = Duration::from_secs(10);
 /// A silent host may come back with its leases. But nobody may ever end them if it does not.
 const SILENCE_MAX: Duration = Duration::from_secs(600);
 /// A transaction that began to end a lease, and has not done so in this time, has probably failed.
@@ -34,6 +37,13 @@ pub struct Count {
 }
 
 pub type Counts = BTreeMap<Namespace, Count>;
+
+/// What other servers are told of a shard's places.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    pub counts: Counts,
+    pub bound: Arc<BoundStarts>,
+}
 
 #[derive(Default)]
 pub struct Places {
@@ -53,6 +63,9 @@ pub struct Delivery<'a> {
 struct Place {
     epoch: Epoch,
     role: Role,
+    binding: Option<Binding>,
+    /// The second at which its trial began, or 0 if that was before this leader.
+    began: u64,
     /// A move took it, so it is kept if the new lease is never mounted.
     is_moved: bool,
     standing: Standing,
@@ -62,6 +75,8 @@ struct Place {
 enum Standing {
     Running,
     Silent(Instant),
+    /// Its lease was found at this time to have gone with an earlier run of its host.
+    Lost(Instant),
     /// Its lease ended at this time.
     Kept(Instant),
     /// Its session last asked to move at this time. That call now holds what it can use of the cluster.
@@ -78,7 +93,10 @@ struct State {
     ending: BTreeMap<LeaseId, Instant>,
     /// Those of `ending` that a forced delete took from their hosts.
     deleted: BTreeSet<LeaseId>,
-    totals: Counts,
+    totals: Tally,
+    /// How many of the starts began in each second.
+    began: BTreeMap<u64, u64>,
+    last_trial_ended: Option<Instant>,
 }
 
 impl Count {
@@ -109,6 +127,12 @@ pub fn change(counts: &mut Counts, namespace: Namespace, count: Count, by: fn(u6
     }
 }
 
+/// As [`change`], for a plain number.
+pub fn change_number<K: Ord>(all: &mut BTreeMap<K, u64>, key: K, n: u64, by: fn(u64, u64) -> u64) {
+    let left = by(all.remove(&key).unwrap_or(0), n);
+    all.extend((left > 0).then_some((key, left)));
+}
+
 pub fn sum<'a>(parts: impl Iterator<Item = &'a Counts>) -> Counts {
     let mut all = Counts::new();
     for (namespace, count) in parts.flatten() {
@@ -119,8 +143,18 @@ pub fn sum<'a>(parts: impl Iterator<Item = &'a Counts>) -> Counts {
 
 impl Places {
     /// `None` while they would be too low.
-    pub fn counts(&self) -> Option<Counts> {
+    pub(super) fn tally(&self) -> Option<Tally> {
         self.complete.get().map(|()| self.state.lock().totals.clone())
+    }
+
+    pub(super) fn add_ages_to(&self, ages: &mut Ages) {
+        let state = self.state.lock();
+        let is_turning_over = state.last_trial_ended.is_some_and(|at| at.elapsed() < STALLED_AFTER);
+        ages.add(&state.began, is_turning_over);
+    }
+
+    pub fn bond_of(&self, session: SessionId) -> Option<Bond> {
+        self.state.lock().places.get(&session)?.binding.map(|it| Bond { is_wide: it.is_wide })
     }
 
     /// `None` if the session has no place.
@@ -133,14 +167,18 @@ impl Places {
     }
 
     /// The lease is being granted, or the ledger says what it was granted for.
-    pub fn grant(&self, LeaseId { session, epoch }: LeaseId, role: Role, is_moved: bool) {
+    pub fn grant(&self, placed: Placed, is_moved: bool, began: u64) {
+        let Placed { lease: LeaseId { session, epoch }, role, binding, .. } = placed;
         let mut state = self.state.lock();
-        if state.places.get(&session).is_none_or(|place| place.epoch <= epoch) {
+        let known = state.places.get(&session).copied();
+        if known.is_none_or(|place| place.epoch <= epoch) {
+            let began = known.filter(|_| is_moved).map_or(began, |it| it.began);
             // A fork whose family has no other lease stands for its trial, as after a `roll_back`.
             let is_alone = state.places.range(family_of(session)).all(|(it, _)| *it == session);
             let is_heir = role == Role::Continuation && session.number > 1 && is_alone;
             let role = if is_heir { Role::Start } else { role };
-            state.insert(session, Place { epoch, role, is_moved, standing: Standing::Running });
+            let standing = Standing::Running;
+            state.insert(session, Place { epoch, role, binding, began, is_moved, standing });
         }
     }
 
@@ -148,9 +186,10 @@ impl Places {
     pub fn take(&self, LeaseId { session, epoch }: LeaseId) {
         let mut state = self.state.lock();
         let known = state.places.get(&session).copied();
-        if known.is_none_or(|place| place.epoch < epoch) {
+        if known.is_none_or(|it| it.epoch < epoch || it.epoch == epoch && it.is_lost()) {
+            let (binding, began) = known.map_or((None, 0), |it| (it.binding, it.began));
             let (role, standing) = (known.map_or(Role::Start, |it| it.role), Standing::Running);
-            state.insert(session, Place { epoch, role, is_moved: false, standing });
+            state.insert(session, Place { epoch, role, binding, began, is_moved: false, standing });
         }
     }
 
@@ -164,14 +203,16 @@ impl Places {
     /// The session is asking to move, so a place that is kept for it stays so.
     pub(super) fn keep_longer(&self, session: SessionId) {
         let mut state = self.state.lock();
-        if state.places.get(&session).is_some_and(|place| place.has_ended()) {
-            state.set(session, Standing::Claimed(Instant::now()));
+        match state.places.get(&session) {
+            Some(it) if it.has_ended() => state.set(session, Standing::Claimed(Instant::now())),
+            Some(it) if it.is_lost() => state.set(session, Standing::Lost(Instant::now())),
+            _ => {}
         }
     }
 
-    pub(super) fn is_silent(&self, session: SessionId) -> bool {
-        let state = self.state.lock();
-        state.places.get(&session).is_some_and(|it| matches!(it.standing, Standing::Silent(_)))
+    /// Whether the session takes up the capacity of a live host.
+    pub(super) fn is_placed(&self, session: SessionId) -> bool {
+        self.state.lock().places.get(&session).is_some_and(|it| it.count().placed > 0)
     }
 
     pub fn deliver(&self, sessions: Vec<SessionId>) -> Delivery<'_> {
@@ -232,7 +273,8 @@ impl Places {
         state.deleted.remove(&lease)
     }
 
-    /// Frees the places that have been kept or silent for long enough, and gives the silent ones.
+    /// Frees the places that have been kept or silent for long enough, and gives their leases if those
+    /// have not ended.
     pub(super) fn expire(&self) -> Vec<LeaseId> {
         let (state, mut forgotten) = (&mut *self.state.lock(), Vec::new());
         for (session, Place { epoch, standing, .. }) in state.places.clone() {
@@ -244,30 +286,45 @@ impl Places {
                     state.remove(session);
                     forgotten.push(LeaseId { session, epoch });
                 }
+                Standing::Lost(since) if since.elapsed() > KEPT_FOR => {
+                    state.free(session);
+                    forgotten.push(LeaseId { session, epoch });
+                }
                 _ => {}
             }
         }
         forgotten
     }
 
-    /// The leases that have not ended, each with whether it is taken to be silent.
+    /// The leases that are neither ended nor lost, each with whether it is taken to be silent.
     pub(super) fn leases(&self) -> Vec<(LeaseId, bool)> {
         let describe =
             |(&session, &Place { epoch, standing, .. }): (&SessionId, &Place)| match standing {
                 Standing::Running => Some((LeaseId { session, epoch }, false)),
                 Standing::Silent(_) => Some((LeaseId { session, epoch }, true)),
-                Standing::Kept(_) | Standing::Claimed(_) => None,
+                Standing::Kept(_) | Standing::Claimed(_) | Standing::Lost(_) => None,
             };
         self.state.lock().places.iter().filter_map(describe).collect()
     }
 
     pub(super) fn set_silent(&self, lease: LeaseId, is_silent: bool) {
         let mut state = self.state.lock();
-        if state.is_running(lease) {
+        if state.is_running(lease) && !state.places[&lease.session].is_lost() {
             let standing =
                 if is_silent { Standing::Silent(Instant::now()) } else { Standing::Running };
             state.set(lease.session, standing);
         }
+    }
+
+    pub(super) fn note_lost(&self, lease: LeaseId) {
+        let mut state = self.state.lock();
+        if state.is_running(lease) {
+            state.set(lease.session, Standing::Lost(Instant::now()));
+        }
+    }
+
+    pub(super) fn is_running(&self, lease: LeaseId) -> bool {
+        self.state.lock().is_running(lease)
     }
 
     pub(super) fn note_complete(&self) {
@@ -297,9 +354,15 @@ impl Place {
         matches!(self.standing, Standing::Kept(_) | Standing::Claimed(_))
     }
 
+    fn is_lost(self) -> bool {
+        matches!(self.standing, Standing::Lost(_))
+    }
+
     fn count(self) -> Count {
         match self.standing {
-            Standing::Silent(_) | Standing::Claimed(_) => Count { silent: 1, ..Count::default() },
+            Standing::Silent(_) | Standing::Lost(_) | Standing::Claimed(_) => {
+                Count { silent: 1, ..Count::default() }
+            }
             Standing::Running | Standing::Kept(_) => Count::of(1, self.role),
         }
     }
@@ -317,30 +380,39 @@ impl State {
 
     fn insert(&mut self, session: SessionId, place: Place) {
         self.remove(session);
-        change(&mut self.totals, session.family.namespace(), place.count(), u64::saturating_add);
+        self.count(session, place, u64::saturating_add);
         self.places.insert(session, place);
         self.continuations.extend((place.role == Role::Continuation).then_some(session));
     }
 
     /// A trial may go on in a fork, which then counts as its start.
     fn free(&mut self, session: SessionId) {
-        let role =
-            self.places.get(&session).map(|it| it.role).filter(|it| *it != Role::Continuation);
-        self.remove(session);
-        if let Some((role, &heir)) = role.zip(self.continuations.range(family_of(session)).next()) {
-            self.insert(heir, Place { role, ..self.places[&heir] });
-        }
+        let Some(start) = self.remove(session).filter(|it| it.role != Role::Continuation) else {
+            return;
+        };
+        let Some(&heir) = self.continuations.range(family_of(session)).next() else {
+            self.last_trial_ended = Some(Instant::now());
+            return;
+        };
+        let (place, is_wide) = (self.places[&heir], start.binding.is_some_and(|it| it.is_wide));
+        let binding = place.binding.map(|it| Binding { is_wide, ..it });
+        self.insert(heir, Place { role: start.role, began: start.began, binding, ..place });
     }
 
-    fn remove(&mut self, session: SessionId) {
+    fn remove(&mut self, session: SessionId) -> Option<Place> {
         self.continuations.remove(&session);
-        if let Some(place) = self.places.remove(&session) {
-            change(
-                &mut self.totals,
-                session.family.namespace(),
-                place.count(),
-                u64::saturating_sub,
-            );
+        let place = self.places.remove(&session)?;
+        self.count(session, place, u64::saturating_sub);
+        Some(place)
+    }
+
+    fn count(&mut self, session: SessionId, place: Place, by: fn(u64, u64) -> u64) {
+        let (namespace, count, began) = (session.family.namespace(), place.count(), place.began);
+        change(&mut self.totals.counts, namespace, count, by);
+        change_number(&mut self.began, began, count.starts, by);
+        if let Some(Binding { host, is_wide }) = place.binding.filter(|_| count.starts > 0) {
+            let start = BoundStart { namespace, bond: Bond { is_wide }, began };
+            change_number(Arc::make_mut(&mut self.totals.bound), (host, start), 1, by);
         }
     }
 }

@@ -14,7 +14,8 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::line::Summary;
-use super::places::{self, Counts};
+use super::places::{self, Counts, Tally};
+use super::policy::Ages;
 use crate::Node;
 
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -26,7 +27,8 @@ const TICKS_PER_SWEEP: u64 = 10;
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     server: String,
-    shards: Vec<(ShardId, Counts)>,
+    shards: Vec<(ShardId, Tally)>,
+    ages: Ages,
     line: Summary,
 }
 call!(Report => (), "server/places", Binary, Admin);
@@ -34,7 +36,7 @@ call!(Report => (), "server/places", Binary, Admin);
 /// Asks for the counts that a server's next report would have.
 #[derive(Serialize, Deserialize)]
 pub struct CountPlaces;
-call!(CountPlaces => Vec<(ShardId, Counts)>, "server/count-places", Binary, Admin);
+call!(CountPlaces => Vec<(ShardId, Tally)>, "server/count-places", Binary, Admin);
 
 /// The last report that was sent to one server.
 struct Sent {
@@ -49,15 +51,16 @@ impl Node {
     }
 }
 
-pub async fn receive(node: Arc<Node>, Report { server, mut shards, line }: Report) -> Result<()> {
+pub async fn receive(node: Arc<Node>, report: Report) -> Result<()> {
+    let Report { server, mut shards, ages, line } = report;
     let (roster, mut view) = (node.cluster.roster(), node.sharing.view.lock());
     shards.retain(|(shard, _)| roster.leader_name(*shard) == Some(&server));
     view.hear_counts(&server, &shards, &line);
-    view.hear_line(server, line);
+    view.hear_line(server, line, ages);
     Ok(())
 }
 
-pub async fn count(node: Arc<Node>, _: CountPlaces) -> Result<Vec<(ShardId, Counts)>> {
+pub async fn count(node: Arc<Node>, _: CountPlaces) -> Result<Vec<(ShardId, Tally)>> {
     Ok(node.sharing.view.lock().refresh(&node))
 }
 
@@ -73,7 +76,7 @@ pub async fn fresh_counts(node: &Node) -> Result<Counts> {
         Some(shard) => {
             Err(Error::unavailable(format!("shard {shard} has yet to count its leases")))
         }
-        None => Ok(places::sum(shards.values())),
+        None => Ok(places::sum(shards.values().map(|it| &it.counts))),
     }
 }
 
@@ -112,5 +115,5 @@ fn advance(node: &Node, tick: u64) -> Report {
     let line = view.line.summary();
     view.hear_counts(node.name(), &shards, &line);
     view.line.pools.clone_from(&line.pools);
-    Report { server: node.name().to_owned(), shards, line }
+    Report { server: node.name().to_owned(), shards, ages: view.own_ages(node), line }
 }

@@ -1,6 +1,6 @@
 //! Finds out what a call that wants leases is for, and refuses one that could never have them.
 
-use forklog_core::{Error, ErrorCode, Result, SessionId};
+use forklog_core::{Epoch, Error, ErrorCode, Result, SessionId};
 use forklog_ledger::Reader;
 use forklog_ledger::keys::{Digest, IdempotencyKey};
 use forklog_ledger::places::Role;
@@ -9,11 +9,12 @@ use forklog_protocol::Wire;
 use forklog_protocol::api::{Limits, Wait};
 
 use super::admission::now_ms;
-use super::policy::{Purpose, Stage, Ticket, TicketId, kept};
+use super::places::KEPT_FOR;
+use super::policy::{Bond, Purpose, Stage, Ticket, TicketId, kept};
 use super::upkeep::may_move;
 use crate::ShardLeader;
 use crate::handlers::sessions::defaults::as_stored;
-use crate::soft_state::{Survey, Wanted};
+use crate::soft_state::{Survey, Wanted, host_hash};
 
 /// A call that wants leases.
 pub struct Applicant<'a> {
@@ -43,7 +44,7 @@ impl ShardLeader {
         row: Option<&Session>,
         hosts: Option<&Survey>,
     ) -> Result<Ticket> {
-        let purpose = self.purpose_of(call, row).await?;
+        let (mut purpose, parents_host) = self.purpose_of(call, row).await?;
         let role = match (purpose, hosts) {
             (Purpose::Move, _) => self.holders.places.role_of(call.session).unwrap_or_default(),
             (Purpose::Continue { .. }, _) => Role::Continuation,
@@ -55,7 +56,14 @@ impl ShardLeader {
         // The caller says since when it has waited, which cannot be before its session was made.
         let created_ms = row.and_then(|it| u64::try_from(it.created).ok()).unwrap_or(0) * 1000;
         let since_ms = call.wait.and_then(|it| it.since_ms).map(|it| it.max(created_ms));
-        Ok(Ticket {
+        if let (Purpose::Start { .. }, None, Some(row), Some(since_ms)) =
+            (purpose, call.fork, row, since_ms)
+            && self.joined_as_move(row, since_ms).await?
+        {
+            // The place that excused it from its team's limit has gone with an earlier leader.
+            purpose = Purpose::Continue { parent: None };
+        }
+        let ticket = Ticket {
             id: ticket_id(call.session, call.call_key.key),
             shard: self.shard.id(),
             since_ms: since_ms.unwrap_or_else(|| now_ms(&self.node)),
@@ -65,25 +73,39 @@ impl ShardLeader {
             role,
             can_wait: call.wait.is_some(),
             pool: hosts.filter(|it| !it.is_whole_cluster).map(|it| it.id),
+            bond: None,
+            is_beside_parent: hosts.zip(parents_host).is_some_and(|it| it.0.hosts.contains(&it.1)),
             stage: Stage::InLine,
-        })
+        };
+        // Hosts that are named may be the whole cluster only until another has come back.
+        let is_bound = ticket.pool.is_some() || matches!(call.wanted, Wanted::Named(_));
+        let places = hosts.filter(|_| is_bound && ticket.can_wait).map(|it| it.capacity);
+        let bond = places.map(|it| Bond { is_wide: ticket.headroom_within(it) > kept(it) });
+        Ok(Ticket { bond, ..ticket })
     }
 
-    async fn purpose_of(&self, call: &Applicant<'_>, row: Option<&Session>) -> Result<Purpose> {
+    /// Also gives the host of a mounted parent.
+    async fn purpose_of(
+        &self,
+        call: &Applicant<'_>,
+        row: Option<&Session>,
+    ) -> Result<(Purpose, Option<u64>)> {
         let parent = match row {
-            Some(row) if call.fork.is_some() => row.holder.is_some().then_some(row.id),
-            Some(row) if self.claim_place(row).await? => return Ok(Purpose::Move),
+            Some(row) if call.fork.is_some() => with_host(row),
+            Some(row) if self.claim_place(row).await? => return Ok((Purpose::Move, None)),
             Some(row) => self.mounted_parent(row).await?,
             None => None,
         };
         let Wait { headroom, for_running_trial, .. } = call.wait.unwrap_or_default();
-        Ok(match for_running_trial || headroom == 0 && parent.is_some() {
+        let (parent, host) = parent.unzip();
+        let purpose = match for_running_trial || headroom == 0 && parent.is_some() {
             // A parent on a dead host is in nobody's way.
-            true => Purpose::Continue {
-                parent: parent.filter(|it| !self.holders.places.is_silent(*it)),
-            },
+            true => {
+                Purpose::Continue { parent: parent.filter(|it| self.holders.places.is_placed(*it)) }
+            }
             false => Purpose::Start { headroom: headroom.into() },
-        })
+        };
+        Ok((purpose, host))
     }
 
     /// Says whether the session still has a place to move with.
@@ -98,13 +120,18 @@ impl ShardLeader {
             && (session.holder.is_some() || may_move(self, lease).await?))
     }
 
-    async fn mounted_parent(&self, child: &Session) -> Result<Option<SessionId>> {
+    async fn joined_as_move(&self, session: &Session, since_ms: u64) -> Result<bool> {
+        let is_prompt = since_ms / 1000 <= session.touched.max(0) as u64 + KEPT_FOR.as_secs();
+        Ok(is_prompt && session.epoch > Epoch(0) && may_move(self, session.lease()).await?)
+    }
+
+    async fn mounted_parent(&self, child: &Session) -> Result<Option<(SessionId, u64)>> {
         // Most parents have no place, which spares a cold resume the read.
         let has_place = |parent: &SessionId| self.holders.places.role_of(*parent).is_some();
         let Some(parent) = child.parent.map(|it| it.session).filter(has_place) else {
             return Ok(None);
         };
-        Ok(self.shard.row::<Session>(parent).await?.and_then(|it| it.holder).map(|_| parent))
+        Ok(self.shard.row::<Session>(parent).await?.as_ref().and_then(with_host))
     }
 
     pub(super) async fn survey(&self, call: &Applicant<'_>) -> Result<Survey> {
@@ -115,6 +142,10 @@ impl ShardLeader {
         }
         Ok(self.node.hosts.survey(call.wanted, &recorded.into()))
     }
+}
+
+fn with_host(session: &Session) -> Option<(SessionId, u64)> {
+    Some((session.id, host_hash(&session.holder.as_ref()?.host.name)))
 }
 
 impl Applicant<'_> {

@@ -3,15 +3,18 @@
 //! A transaction that grants or ends a lease may fail. So a place is freed, and an ending is told of,
 //! only once the ledger shows it. A lease that no heartbeat lists any more is looked up too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::limits::LEASE_TERM;
+use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
 use forklog_core::retry::{FOREVER, retry};
-use forklog_core::{EndCause, ErrorKind, LeaseId, Result};
-use forklog_ledger::{endings, leases, places as index};
-use futures::future::{join, join_all};
+use forklog_core::{EndCause, ErrorKind, LeaseId, Result, SessionId};
+use forklog_ledger::places::Role;
+use forklog_ledger::sessions::Session;
+use forklog_ledger::{Reader, endings, leases, places as index};
+use futures::future::{join_all, join3};
+use parking_lot::Mutex;
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
@@ -23,7 +26,7 @@ const READS_AT_ONCE: usize = 128;
 
 pub async fn keep_places(leader: Arc<ShardLeader>) {
     count_inherited(&leader).await;
-    join(follow_endings(&leader), audit(&leader)).await;
+    join3(follow_endings(&leader), audit(&leader), find_lost(&leader)).await;
 }
 
 async fn count_inherited(leader: &ShardLeader) {
@@ -33,9 +36,15 @@ async fn count_inherited(leader: &ShardLeader) {
         read.inspect_err(|error| tracing::warn!(%error, "could not read the index of leases"))
             .unwrap_or_default()
     };
-    let mut indexed = BTreeSet::new();
-    for placed in read().await {
-        places.grant(placed.lease, placed.role, false);
+    let (mut indexed, all) = (BTreeSet::new(), read().await);
+    let mounted = BTreeSet::from_iter(all.iter().map(|it| it.lease.session));
+    for mut placed in all {
+        // The index does not say which forks have come to stand for their trials, so all that may do count.
+        let parent = placed.parent.map(|number| SessionId { number, ..placed.lease.session });
+        if placed.role == Role::Continuation && parent.is_some_and(|it| !mounted.contains(&it)) {
+            placed.role = Role::Start;
+        }
+        places.grant(placed, false, 0);
         indexed.insert(placed.lease);
     }
     let mut others = leader.node.hosts.listed_leases(|it| it == shard);
@@ -52,6 +61,32 @@ async fn count_inherited(leader: &ShardLeader) {
     }
     indexed.into_iter().for_each(|lease| places.note_ending(lease));
     places.note_complete();
+}
+
+/// Follows each inherited lease until its host claims it, or turns out to have restarted.
+async fn find_lost(leader: &ShardLeader) {
+    let (holders, places) = (&leader.holders, &leader.holders.places);
+    let unheard = BTreeMap::from_iter(places.leases().into_iter().map(|(lease, _)| (lease, None)));
+    let unheard = &Mutex::new(unheard);
+    while !unheard.lock().is_empty() {
+        sleep(HEARTBEAT_INTERVAL).await;
+        unheard.lock().retain(|it, _| places.is_running(*it) && holders.last_sign(*it).is_none());
+        let leases = Vec::from_iter(unheard.lock().keys().copied());
+        for_each(leases, |lease| async move {
+            if unheard.lock()[&lease].is_none() {
+                let row = leader.shard.row::<Session>(lease.session).await.ok().flatten();
+                let holder = row.filter(|it| it.lease() == lease).and_then(|it| it.holder);
+                unheard.lock().insert(lease, holder.map(|it| it.host));
+            }
+            let Some(host) = unheard.lock()[&lease].clone() else { return };
+            // A host that is only taken for dead may come back with the lease.
+            if leader.node.hosts.has_other_run(&host) && leader.has_lapsed(lease, &host).await {
+                places.note_lost(lease);
+                unheard.lock().remove(&lease);
+            }
+        })
+        .await;
+    }
 }
 
 /// Whether a lease has ended in a way that lets its session move.

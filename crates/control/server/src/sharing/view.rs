@@ -8,9 +8,13 @@ use forklog_ledger::places::Role;
 use forklog_ledger::quotas::{Quota, Quotas};
 use tokio::time::Instant;
 
+use super::admission::now_ms;
 use super::line::{Length, Line, Summary};
-use super::places::{self, Count, Counts};
-use super::policy::{Margin, Obstacle, Room, Scope, Stage, Team, Ticket, Verdict};
+use super::places::{self, Count, Counts, Tally};
+use super::policy::{
+    Ages, Extent, Margin, Obstacle, PoolId, Pools, Room, STALLED_AFTER, Scope, Stage, Team, Ticket,
+    Verdict,
+};
 use crate::Node;
 
 /// Calls that arrive within this time are judged by one plan, so a storm costs few.
@@ -21,7 +25,6 @@ const NEWS_TAKES: Duration = Duration::from_millis(300);
 const RECENT: Duration = Duration::from_millis(500);
 /// The calls of a dead server keep their places for this long, while their callers find another.
 const PEER_LASTS: Duration = Duration::from_secs(6);
-const STALLED_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct View {
@@ -29,14 +32,22 @@ pub struct View {
     pub quotas: Option<Quotas>,
     pub line: Line,
     /// Until a new leader has counted its leases, its predecessor's counts stand.
-    pub shards: BTreeMap<ShardId, Counts>,
-    peers: BTreeMap<String, (Instant, Summary)>,
+    pub shards: BTreeMap<ShardId, Tally>,
+    peers: BTreeMap<String, Peer>,
     last_reports: BTreeMap<ShardId, LastReport>,
     plan: Option<Plan>,
     recent: Recent,
     /// For each team that waits, and under `None` for the cluster: its leases, and since when it has
     /// had that many.
     unchanged: BTreeMap<Option<Namespace>, (u64, Instant)>,
+    /// Since when every plan has found a deadlock there.
+    stuck: BTreeMap<Extent, Instant>,
+}
+
+struct Peer {
+    heard: Instant,
+    line: Summary,
+    ages: Ages,
 }
 
 /// What a shard's counts may lack if their leader is replaced.
@@ -56,8 +67,9 @@ pub struct Plan {
 /// The leases that this server has lately let in with no wait.
 #[derive(Default)]
 struct Recent {
-    calls: VecDeque<(Instant, Namespace, Count)>,
-    by_team: Counts,
+    calls: VecDeque<(Instant, Ticket)>,
+    by_team: BTreeMap<Namespace, u64>,
+    by_pool: BTreeMap<Option<PoolId>, u64>,
     total: u64,
 }
 
@@ -71,15 +83,24 @@ impl View {
     }
 
     pub fn has_queue(&self) -> bool {
-        self.line.calls() > 0 || self.peers.values().any(|(_, line)| !line.heads.is_empty())
+        self.line.calls() > 0 || self.peers.values().any(|it| !it.line.heads.is_empty())
     }
 
-    pub fn hear_line(&mut self, server: String, line: Summary) {
-        self.peers.insert(server, (Instant::now(), line));
+    pub fn hear_line(&mut self, server: String, line: Summary, ages: Ages) {
+        self.peers.insert(server, Peer { heard: Instant::now(), line, ages });
+    }
+
+    /// The ages of the starts in this server's shards. Only a queue has a use for them.
+    pub fn own_ages(&self, node: &Node) -> Ages {
+        let mut ages = Ages::default();
+        if self.has_queue() {
+            node.leaders().iter().for_each(|it| it.holders.places.add_ages_to(&mut ages));
+        }
+        ages
     }
 
     /// Takes the counts of all the shards that a server leads.
-    pub fn hear_counts(&mut self, server: &str, shards: &[(ShardId, Counts)], line: &Summary) {
+    pub fn hear_counts(&mut self, server: &str, shards: &[(ShardId, Tally)], line: &Summary) {
         self.last_reports.values_mut().for_each(|it| it.is_withdrawn |= it.server == server);
         let mut imminent = line.imminent();
         for (shard, counts) in shards {
@@ -91,11 +112,10 @@ impl View {
     }
 
     /// Reads the counts of the shards that this server leads or has found closed, and gives them.
-    pub fn refresh(&mut self, node: &Node) -> Vec<(ShardId, Counts)> {
-        self.peers.retain(|_, (heard, _)| heard.elapsed() < PEER_LASTS);
+    pub fn refresh(&mut self, node: &Node) -> Vec<(ShardId, Tally)> {
+        self.peers.retain(|_, peer| peer.heard.elapsed() < PEER_LASTS);
         let leaders = node.leaders();
-        let led =
-            leaders.iter().filter_map(|it| Some((it.shard.id(), it.holders.places.counts()?)));
+        let led = leaders.iter().filter_map(|it| Some((it.shard.id(), it.holders.places.tally()?)));
         let closed = node.cluster.damaged().into_keys();
         let closed = closed.map(|shard| (shard, as_hosts_list(node, |it| it == shard)));
         let own = Vec::from_iter(closed.chain(led));
@@ -103,13 +123,17 @@ impl View {
         if !self.has_queue() {
             self.unchanged.clear();
         }
+        // Plans are made without a break only while calls wait here.
+        if self.line.calls() == 0 {
+            self.stuck.clear();
+        }
         own
     }
 
     pub fn counts(&self, node: &Node) -> Counts {
         let is_uncounted = |shard| !self.shards.contains_key(&shard);
         let rest = (!self.are_all_counted(node)).then(|| as_hosts_list(node, is_uncounted));
-        places::sum(self.shards.values().chain(&rest))
+        places::sum(self.shards.values().chain(&rest).map(|it| &it.counts))
     }
 
     fn are_all_counted(&self, node: &Node) -> bool {
@@ -118,29 +142,36 @@ impl View {
 
     /// A call that can wait also allows for a call like itself at each other server.
     pub fn margin(&mut self, node: &Node, ticket: &Ticket, can_wait: bool) -> Margin {
-        let Recent { calls, by_team, total } = &mut self.recent;
-        while let Some(&(_, namespace, count)) = calls.front().filter(|it| it.0.elapsed() > RECENT)
-        {
-            calls.pop_front();
-            places::change(by_team, namespace, count, u64::saturating_sub);
-            *total -= count.placed;
+        let recent = &mut self.recent;
+        while let Some(&(_, old)) = recent.calls.front().filter(|it| it.0.elapsed() > RECENT) {
+            recent.calls.pop_front();
+            recent.count(&old, u64::saturating_sub);
         }
         let others = node.cluster.roster().members.len().saturating_sub(1) as u64;
-        let team = by_team.get(&ticket.namespace).map_or(0, |count| count.placed);
+        let team = recent.by_team.get(&ticket.namespace).unwrap_or(&0);
         match can_wait {
             true => Margin {
                 team: others * (team + ticket.count),
-                cluster: others * (*total + ticket.count),
+                pool: others * (recent.by_pool.get(&ticket.pool).unwrap_or(&0) + ticket.count),
+                cluster: others * (recent.total + ticket.count),
             },
-            false => Margin { team: others * team, cluster: 0 },
+            false => Margin { team: others * team, ..Margin::default() },
         }
     }
 
     pub fn note_admitted(&mut self, ticket: &Ticket) {
-        let count = Count { placed: ticket.count, ..Count::default() };
-        self.recent.calls.push_back((Instant::now(), ticket.namespace, count));
-        places::change(&mut self.recent.by_team, ticket.namespace, count, u64::saturating_add);
-        self.recent.total += ticket.count;
+        self.recent.calls.push_back((Instant::now(), *ticket));
+        self.recent.count(ticket, u64::saturating_add);
+    }
+
+    /// What the waiting calls leave for one that has just come.
+    pub fn room_for(&mut self, node: &Node, ticket: &Ticket) -> &mut Room {
+        let hosts = ticket.pool.and_then(|pool| self.line.pools.get(&pool).cloned());
+        let room = &mut self.plan(node).room;
+        if let Some((pool, hosts)) = ticket.pool.zip(hosts) {
+            room.pools.learn(pool, &hosts, || node.hosts.rooms());
+        }
+        room
     }
 
     /// Judges the waiting calls, unless that has just been done, and gives what they leave.
@@ -153,16 +184,17 @@ impl View {
     fn make_plan(&mut self, node: &Node) -> Plan {
         self.refresh(node);
         let own = self.line.summary();
-        let lines = self.peers.values().map(|(_, line)| line).chain([&own]);
+        let lines = self.peers.values().map(|it| &it.line).chain([&own]);
         let is_orphaned = |it: &&LastReport| {
             it.is_withdrawn || it.server != node.name() && !self.peers.contains_key(&it.server)
         };
         let orphaned = self.last_reports.values().filter(is_orphaned).map(|it| &it.imminent);
         let promised = lines.flat_map(|line| line.promised.values());
-        let counts = places::sum(promised.chain(orphaned).chain([&self.counts(node)]));
+        let held = self.counts(node);
+        let counts = places::sum(promised.chain(orphaned).chain([&held]));
         let (mut tickets, mut lengths) = (BTreeMap::new(), BTreeMap::<_, Length>::new());
         // A call whose shard has moved may be in two lines, and this server's is then the newer.
-        for line in self.peers.values().map(|(_, line)| line).chain([&own]) {
+        for line in self.peers.values().map(|it| &it.line).chain([&own]) {
             tickets.extend(line.heads.iter().map(|ticket| (ticket.id, *ticket)));
             for (namespace, more) in &line.lengths {
                 let sum =
@@ -172,19 +204,30 @@ impl View {
             }
         }
         self.unchanged.retain(|team, _| team.is_none_or(|it| lengths.contains_key(&it)));
-        let mut room = self.room(node, counts);
-        for line in self.peers.values().map(|(_, line)| line).chain([&own]) {
+        let (mut room, mut ages) = (self.room(node, counts, &held), self.own_ages(node));
+        self.peers.values().for_each(|it| ages.add(&it.ages.began, it.ages.is_turning_over));
+        room.lasting = ages.at(now_ms(node));
+        room.pools = Pools::with_starts(self.shards.values().map(|it| it.bound.clone()).collect());
+        for line in self.peers.values().map(|it| &it.line).chain([&own]) {
+            room.deadlocks.add(&line.crowds, &line.tails);
             for (pool, hosts) in &line.pools {
                 room.pools.learn(*pool, hosts, || node.hosts.rooms());
             }
-            line.promised_in.iter().for_each(|(pool, count)| room.pools.take(*pool, *count));
+            for ((pool, start), count) in &line.promised_in {
+                room.pools.take(*pool, *start, *count);
+            }
         }
+        let overdue = self.stuck.iter().filter(|(_, since)| since.elapsed() > STALLED_AFTER);
+        room.deadlocks.overdue = overdue.map(|(extent, _)| *extent).collect();
         let verdicts = room.serve(tickets.into_values().collect());
+        let since = |it: &Extent| (*it, self.stuck.get(it).copied().unwrap_or_else(Instant::now));
+        self.stuck = room.deadlocks.stuck.iter().map(since).collect();
         self.apply(verdicts, node.cluster.roster().members.len() > 1);
         Plan { made: Instant::now(), room, lengths }
     }
 
-    fn room(&mut self, node: &Node, mut counts: Counts) -> Room {
+    /// `held` lacks the promises in `counts`. One that comes to nothing must not hide a stall.
+    fn room(&mut self, node: &Node, mut counts: Counts, held: &Counts) -> Room {
         for namespace in self.quotas.iter().flat_map(|quotas| quotas.by_namespace.keys()) {
             counts.entry(*namespace).or_default();
         }
@@ -196,7 +239,8 @@ impl View {
             let Quota { leases, weight } = self.quota_of(namespace);
             // After every server has restarted, a team could otherwise take its whole limit again.
             let limit = leases.map(|limit| if are_all_counted { limit.into() } else { 0 });
-            let is_stalled = self.is_stalled(Some(namespace), count.leases());
+            let is_stalled =
+                self.is_stalled(Some(namespace), held.get(&namespace).map_or(0, |it| it.leases()));
             let scope = Scope::new(limit, count.leases(), count.starts + count.silent, is_stalled);
             teams.insert(namespace, Team { scope, weight });
         }
@@ -204,7 +248,7 @@ impl View {
         if !node.hosts.has_heard_all() && !self.are_all_counted(node) {
             all.starts = node.hosts.capacity();
         }
-        let is_stalled = self.is_stalled(None, all.placed);
+        let is_stalled = self.is_stalled(None, held.values().map(|it| it.placed).sum());
         Room::new(
             Scope::new(Some(node.hosts.capacity()), all.placed, all.starts, is_stalled),
             teams,
@@ -250,7 +294,9 @@ impl View {
                 match verdict {
                     Verdict::Gather if !is_too_new => waiter.ticket.stage = Stage::HasTurn,
                     // No room gathers during these waits, so a turn must not outlast them.
-                    Verdict::Wait(Obstacle::Quota | Obstacle::Headroom) => {
+                    Verdict::Wait(
+                        Obstacle::Quota | Obstacle::Headroom | Obstacle::HostsHeadroom,
+                    ) => {
                         waiter.ticket.stage = Stage::InLine;
                     }
                     _ => {}
@@ -265,11 +311,19 @@ impl View {
     }
 }
 
+impl Recent {
+    fn count(&mut self, ticket: &Ticket, by: fn(u64, u64) -> u64) {
+        places::change_number(&mut self.by_team, ticket.namespace, ticket.count, by);
+        places::change_number(&mut self.by_pool, ticket.pool, ticket.count, by);
+        self.total = by(self.total, ticket.count);
+    }
+}
+
 /// Counts the leases of shards whose ledgers cannot be asked.
-fn as_hosts_list(node: &Node, is_wanted: impl Fn(ShardId) -> bool) -> Counts {
+fn as_hosts_list(node: &Node, is_wanted: impl Fn(ShardId) -> bool) -> Tally {
     let (mut counts, one) = (Counts::new(), Count::of(1, Role::Start));
     for lease in node.hosts.listed_leases(is_wanted) {
         places::change(&mut counts, lease.session.family.namespace(), one, u64::saturating_add);
     }
-    counts
+    Tally { counts, ..Tally::default() }
 }

@@ -13,6 +13,7 @@ mod workers;
 pub use holders::{Courier, Holders};
 pub use hosts::{
     ANY_HOST, Demand, GRANT_IN_TRANSIT, Granted, HostRoom, HostSet, Hosts, Need, Survey, Wanted,
+    host_hash,
 };
 pub use in_flight::{InFlightCalls, InFlightKey};
 pub use merge_reads::MergeReads;

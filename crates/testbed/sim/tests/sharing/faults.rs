@@ -142,6 +142,19 @@ impl Trainer {
         self.finish(mounts).await;
     }
 
+    /// A trial whose verifier needs the same host.
+    async fn bound_trial(&self) {
+        let mut mounts = Vec::new();
+        for for_running_trial in [false, true] {
+            let wait = Some(Wait { for_running_trial, ..Wait::default() });
+            let session = self.create().await;
+            let call = Resume { wait, ..Client::resume_call(session, Some("host-0")) };
+            mounts.extend(self.resume(call).await);
+            self.work().await;
+        }
+        self.finish(mounts).await;
+    }
+
     /// Only calls that wait are made under a limit, so it may never be passed.
     async fn watch_limit(&self) {
         let (fleet, limit) = (&self.team.fleet, self.limit.unwrap_or(u32::MAX) as usize);
@@ -199,6 +212,11 @@ async fn strike(rig: &Rig, fault: Fault) {
 }
 
 fn hold_through(faults: &[Fault]) {
+    hold_with_bound_trials(faults, 0);
+}
+
+/// Each team also runs `bound` trials at a time that need one host.
+fn hold_with_bound_trials(faults: &[Fault], bound: usize) {
     let seeds = std::env::var("QUEUE_SEEDS").unwrap_or("0..3".into());
     let (first, end) = seeds.split_once("..").expect("the seeds are a range");
     with_seeds(first.parse().unwrap()..end.parse().unwrap(), PLACES as usize, async |rig| {
@@ -219,6 +237,13 @@ fn hold_through(faults: &[Fault]) {
             }
         };
         let workers = join_all(trainers.iter().flat_map(|it| [it; WORKERS]).map(work));
+        let work_bound = async |trainer: &Trainer| {
+            while Instant::now() < last_fault {
+                trainer.bound_trial().await;
+            }
+        };
+        let bound = trainers.iter().flat_map(|it| vec![it; bound]);
+        let workers = join(workers, join_all(bound.map(work_bound)));
         beside(join_all(trainers.iter().map(Trainer::watch_limit)), join(rage, workers)).await;
 
         sleep(25 * SECOND).await;
@@ -245,6 +270,13 @@ fn the_queue_holds_through_failovers_and_cold_starts() {
 fn the_queue_holds_through_every_fault() {
     use Fault::*;
     hold_through(&[KilledHost, FrozenHost, KilledServer, ColdStart, StoreOutage, LateCopies]);
+}
+
+#[test]
+fn trials_that_need_one_host_end_through_every_fault() {
+    use Fault::*;
+    let faults = [KilledHost, FrozenHost, KilledServer, ColdStart, StoreOutage, LateCopies];
+    hold_with_bound_trials(&faults, 2);
 }
 
 #[test]

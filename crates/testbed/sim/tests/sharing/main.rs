@@ -1,6 +1,7 @@
 //! Teams that share a full cluster. Times here are simulated, and so exact.
 
 mod faults;
+mod stalls;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};

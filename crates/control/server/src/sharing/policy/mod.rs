@@ -9,21 +9,29 @@
 //! If the leases that start trials filled a scope, and all then forked, each would wait for the others
 //! for ever. So starts leave some places, and those are never closed to running trials. A call holds
 //! back only what it can use: one that waits for some hosts closes only those `pools`, and one that
-//! waits for its own headroom stops only its own team's starts.
+//! waits for its own headroom stops only its own team's starts. So does one that `lasting` leases
+//! keep out. The starts that are bound to a pool leave places there too.
 
+mod deadlocks;
+mod lasting;
 mod pools;
 #[cfg(test)]
 mod tests;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
+use std::time::Duration;
 
+pub use deadlocks::{Crowd, Deadlocks, Extent, HEAD_MAX};
 use forklog_core::{Namespace, SessionId, ShardId};
 use forklog_ledger::places::Role;
-pub use pools::{PoolId, Pools};
+pub use lasting::{Ages, Lasting};
+pub use pools::{Bond, BoundStart, BoundStarts, PoolId, Pools};
 use serde::{Deserialize, Serialize};
 
 use crate::soft_state::HostSet;
+
+pub const STALLED_AFTER: Duration = Duration::from_secs(30);
 
 /// A call that wants leases.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +47,9 @@ pub struct Ticket {
     pub can_wait: bool,
     /// It is `None` if any host will do.
     pub pool: Option<PoolId>,
+    pub bond: Option<Bond>,
+    /// Its parent is mounted on one of the hosts that could take it.
+    pub is_beside_parent: bool,
     pub stage: Stage,
 }
 
@@ -82,6 +93,8 @@ pub enum Obstacle {
     /// The cluster has room for the call, but not for the headroom that its team's trials need.
     Headroom,
     Hosts,
+    /// As `Headroom`, for the hosts that could take it.
+    HostsHeadroom,
 }
 
 /// Places that calls compete for.
@@ -117,6 +130,7 @@ pub struct Team {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Margin {
     pub team: u64,
+    pub pool: u64,
     pub cluster: u64,
 }
 
@@ -126,9 +140,11 @@ pub struct Room {
     cluster: Scope,
     teams: BTreeMap<Namespace, Team>,
     pub pools: Pools,
+    pub lasting: Lasting,
+    pub deadlocks: Deadlocks,
     has_wide_start: bool,
-    /// The teams whose next start waits for its headroom.
-    held_back: BTreeSet<Namespace>,
+    /// The teams whose next start waits for its headroom, in a pool or in the whole cluster.
+    held_back: BTreeSet<(Namespace, Option<PoolId>)>,
 }
 
 /// How many of `size` places are kept for running trials. It is enough for a usual fork of 16,
@@ -139,6 +155,8 @@ pub fn kept(size: u64) -> u64 {
 
 /// Where a ticket stands in its team's line.
 pub type Rank = (Reverse<Stage>, Reverse<bool>, u64, TicketId);
+/// The calls of running trials all come before this.
+pub const FIRST_START: Rank = (Reverse(Stage::InLine), Reverse(false), 0, 0);
 
 impl Verdict {
     pub fn admits(&self) -> bool {
@@ -163,11 +181,22 @@ impl Ticket {
         if let Purpose::Start { headroom } = self.purpose { headroom } else { 0 }
     }
 
+    /// Forks that could never fit in a pool of this size are not meant for it.
+    pub fn headroom_within(&self, places: u64) -> u64 {
+        if self.count + self.headroom() <= places { self.headroom() } else { 0 }
+    }
+
+    /// What it adds to the starts of its pool, until its leases are counted.
+    pub fn bound_start(&self) -> Option<BoundStart> {
+        let bond = self.bond.filter(|_| self.role != Role::Continuation)?;
+        Some(BoundStart { namespace: self.namespace, bond, began: u64::MAX })
+    }
+
     fn with_parent(&self) -> u64 {
         self.count + u64::from(self.parent().is_some())
     }
 
-    fn parent(&self) -> Option<SessionId> {
+    pub fn parent(&self) -> Option<SessionId> {
         if let Purpose::Continue { parent } = self.purpose { parent } else { None }
     }
 }
@@ -232,29 +261,16 @@ impl Scope {
             false => Gate::Closed,
         });
         let is_any_free = self.used + idle < self.size;
-        is_any_free && (!awaits_trials || self.starts + kept(self.size) < self.size)
+        is_any_free && self.has_use_for_free_places(ticket, headroom)
     }
 
-    /// The youngest of `forks` that must fail, if none fits beside the parents of them all.
-    fn deadlocked<'a>(&self, forks: impl Iterator<Item = &'a Ticket>) -> Vec<TicketId> {
-        if !self.is_stalled {
-            return Vec::new();
-        }
-        let mut forks = Vec::from_iter(forks.filter(|it| it.count < self.size));
-        forks.sort_by_key(|it| it.rank());
-        let smallest = forks.iter().map(|it| it.count).min().unwrap_or(0);
-        let parents = BTreeSet::from_iter(forks.iter().map(|it| it.parent()));
-        if parents.len() as u64 + smallest <= self.size {
-            return Vec::new();
-        }
-        let (mut spared, spared_max) = (BTreeSet::new(), (self.size - forks[0].count) as usize);
-        let mut must_fail = |fork: &Ticket| {
-            if spared.len() < spared_max {
-                spared.insert(fork.parent());
-            }
-            !spared.contains(&fork.parent())
-        };
-        forks.into_iter().filter(|it| must_fail(it)).map(|it| it.id).collect()
+    /// It has none if it is a start, and only the kept places are free.
+    fn has_use_for_free_places(&self, ticket: &Ticket, headroom: u64) -> bool {
+        self.leaves(headroom, ticket, 0) || self.takes_small_starts()
+    }
+
+    fn takes_small_starts(&self) -> bool {
+        self.starts + kept(self.size) < self.size
     }
 }
 
@@ -266,22 +282,23 @@ impl Default for Team {
 
 impl Room {
     pub fn new(cluster: Scope, teams: BTreeMap<Namespace, Team>, has_wide_start: bool) -> Self {
-        let (pools, held_back) = Default::default();
-        Self { cluster, teams, pools, has_wide_start, held_back }
+        let (pools, lasting, deadlocks, held_back) = Default::default();
+        Self { cluster, teams, pools, lasting, deadlocks, has_wide_start, held_back }
     }
 
     /// Judges every waiting call, and gives them in the order in which it did.
     pub fn serve(&mut self, mut tickets: Vec<Ticket>) -> Vec<(Ticket, Verdict)> {
-        let doomed = self.note_forks(&tickets);
+        self.find_deadlocks(&tickets);
         let mut lines = BTreeMap::<Namespace, Vec<Ticket>>::new();
         // A stage puts a call ahead of other teams, and never ahead of an older one like itself.
         tickets.sort_unstable_by_key(|it| Reverse((it.since_ms, it.id)));
         let mut stages = HashMap::new();
         for ticket in &mut tickets {
             let kind = (ticket.namespace, std::mem::discriminant(&ticket.purpose));
-            let latest = stages.entry(kind).or_insert(ticket.stage);
-            ticket.stage = ticket.stage.max(*latest);
-            *latest = ticket.stage;
+            // A turn for a few hosts can last, and must not put the team first on all the others.
+            let younger = [None, ticket.pool].map(|pool| stages.get(&(kind, pool)).copied());
+            ticket.stage = younger.into_iter().flatten().fold(ticket.stage, Stage::max);
+            stages.insert((kind, ticket.pool), ticket.stage);
         }
         tickets.sort_unstable_by_key(|it| Reverse(it.rank()));
         for ticket in tickets {
@@ -292,7 +309,7 @@ impl Room {
         while let Some(Reverse((_, namespace))) = heads.pop() {
             let line = lines.entry(namespace).or_default();
             let ticket = line.pop().expect("only a line with a ticket has a claim");
-            let verdict = match doomed.contains(&ticket.id) {
+            let verdict = match self.deadlocks.doomed.contains(&ticket.id) {
                 true => Verdict::Deadlock,
                 false => self.judge(&ticket),
             };
@@ -308,13 +325,13 @@ impl Room {
         // The cluster's counts say nothing of whether the trials on a few hosts are stuck.
         let may_pass =
             self.cluster.lets_pass(ticket) || ticket.is_waiting_trial() && ticket.pool.is_some();
-        let barred = match self.check_room(ticket, margin.cluster, false) {
+        let barred = match self.check_room(ticket, margin, false) {
             Ok(()) => self.pools.barred.clone(),
             Err(obstacle) if !may_pass => return Err(obstacle),
-            Err(_) => self.check_room(ticket, margin.cluster, true).map(|()| HostSet::default())?,
+            Err(_) => self.check_room(ticket, margin, true).map(|()| HostSet::default())?,
         };
         if let Some(pool) = ticket.pool {
-            self.pools.take(pool, ticket.count);
+            self.pools.take(pool, ticket.bound_start(), ticket.count);
         }
         self.take(ticket);
         Ok(barred)
@@ -336,18 +353,24 @@ impl Room {
     }
 
     /// A call that `passes` may also have the places of hosts that others wait for.
-    fn check_room(&mut self, ticket: &Ticket, margin: u64, passes: bool) -> Result<(), Obstacle> {
+    fn check_room(
+        &mut self,
+        ticket: &Ticket,
+        margin: Margin,
+        passes: bool,
+    ) -> Result<(), Obstacle> {
+        if self.is_held_back(ticket, None) {
+            return Err(Obstacle::Headroom);
+        } else if let Some(pool) = ticket.pool {
+            self.check_pool(ticket, pool, margin.pool, passes)?;
+        }
+        let margin = margin.cluster;
         let (cluster, idle) = (self.cluster, if passes { 0 } else { self.pools.idle });
-        let sum = ticket.pool.map(|pool| self.pools.sum(pool));
         // Other teams do not leave it its headroom, so it could wait for ever. Their trials need only
         // the kept places to finish, and room then gathers for its forks.
         let is_lone = self.team(ticket).starts + margin == 0 && !self.has_wide_start;
-        if !ticket.is_for_running_trial() && self.held_back.contains(&ticket.namespace) {
+        if self.lasting.keep_out(ticket, &cluster, |second| self.lasting.begun_by(second)) {
             Err(Obstacle::Headroom)
-        } else if sum
-            .is_some_and(|it| ticket.count > if passes { it.free } else { it.free_unbarred })
-        {
-            Err(Obstacle::Hosts)
         } else if !cluster.is_open_to(ticket) || !cluster.has_places_for(ticket, margin + idle) {
             Err(Obstacle::Cluster)
         } else if !cluster.leaves(0, ticket, margin) {
@@ -359,6 +382,39 @@ impl Room {
         } else {
             Ok(())
         }
+    }
+
+    /// Applies the cluster's rules to the hosts that the call is bound to.
+    fn check_pool(
+        &mut self,
+        ticket: &Ticket,
+        pool: PoolId,
+        margin: u64,
+        passes: bool,
+    ) -> Result<(), Obstacle> {
+        let sum = self.pools.sum(pool);
+        let (scope, pools) = (sum.scope(), &self.pools);
+        let begun_by = |second| pools.count_starts(pool, |it| it.began <= second);
+        let is_rival = |it: &BoundStart| it.namespace == ticket.namespace || it.bond.is_wide;
+        if self.is_held_back(ticket, Some(pool))
+            || sum.has_unbarred && self.lasting.keep_out(ticket, &scope, begun_by)
+        {
+            Err(Obstacle::HostsHeadroom)
+        } else if ticket.count > if passes { sum.free } else { sum.free_unbarred }
+            || !scope.leaves(0, ticket, margin)
+        {
+            Err(Obstacle::Hosts)
+        } else if !scope.leaves(ticket.headroom_within(scope.size), ticket, margin)
+            && pools.count_starts(pool, is_rival) + margin > 0
+        {
+            Err(Obstacle::HostsHeadroom)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn is_held_back(&self, ticket: &Ticket, pool: Option<PoolId>) -> bool {
+        !ticket.is_for_running_trial() && self.held_back.contains(&(ticket.namespace, pool))
     }
 
     fn take(&mut self, ticket: &Ticket) {
@@ -390,34 +446,20 @@ impl Room {
         };
         let gathers = match obstacle {
             Obstacle::Cluster => self.cluster.hold_for(ticket, 0, self.pools.idle),
-            Obstacle::Hosts => {
-                ticket.pool.is_some_and(|it| self.pools.hold(it, ticket.with_parent()))
-            }
+            Obstacle::Hosts => ticket.pool.is_some_and(|pool| {
+                let has_use = self.pools.sum(pool).scope().has_use_for_free_places(ticket, 0);
+                self.pools.hold(pool, ticket.with_parent()) && has_use
+            }),
             Obstacle::Quota => {
                 self.team(ticket).hold_for(ticket, ticket.headroom(), 0);
                 false
             }
-            Obstacle::Headroom => {
-                self.held_back.insert(ticket.namespace);
+            Obstacle::Headroom | Obstacle::HostsHeadroom => {
+                let pool = ticket.pool.filter(|_| obstacle == Obstacle::HostsHeadroom);
+                self.held_back.insert((ticket.namespace, pool));
                 false
             }
         };
         if gathers { Verdict::Gather } else { Verdict::Wait(obstacle) }
-    }
-
-    /// Counts the parents of the waiting forks in each scope, and gives the forks that must fail.
-    fn note_forks(&mut self, tickets: &[Ticket]) -> BTreeSet<TicketId> {
-        let (mut parents, mut forks) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
-        for fork in tickets.iter().filter(|it| it.parent().is_some()) {
-            forks.entry(fork.namespace).or_default().push(fork);
-            let is_new = u64::from(parents.insert(fork.parent()));
-            self.cluster.parents += is_new;
-            self.team(fork).parents += is_new;
-        }
-        let mut doomed = self.cluster.deadlocked(forks.values().flatten().copied());
-        for (namespace, forks) in forks {
-            doomed.extend(self.teams[&namespace].scope.deadlocked(forks.into_iter()));
-        }
-        doomed.into_iter().collect()
     }
 }

@@ -16,6 +16,8 @@ fn start(namespace: Namespace, count: u64) -> Ticket {
         role: Role::Start,
         can_wait: true,
         pool: None,
+        bond: None,
+        is_beside_parent: false,
         stage: Stage::InLine,
     }
 }
@@ -57,8 +59,24 @@ impl Room {
         self
     }
 
+    /// Host 0 has eight places, and `count` starts of team B that are bound to it. Host 1 is empty.
+    fn with_bound(mut self, count: u64, is_wide: bool) -> Self {
+        let start = BoundStart { namespace: B, bond: Bond { is_wide }, began: 0 };
+        self.pools = Pools::with_starts(vec![BoundStarts::from([((0, start), count)]).into()]);
+        let rooms = || (0..).zip([8 - count, 8].map(|free| HostRoom { places: 8, free })).collect();
+        (0..2).for_each(|host| self.pools.learn(host, &HostSet::new([host].into()), rooms));
+        self
+    }
+
+    /// It is now the second `now`, and one start began in the second `began`.
+    fn at(mut self, now: u64, began: u64, is_turning_over: bool) -> Self {
+        self.lasting = Ages { began: [(began, 1)].into(), is_turning_over }.at(now * 1000);
+        self
+    }
+
     fn stalled(mut self) -> Self {
         self.cluster.is_stalled = true;
+        self.deadlocks.overdue = [Extent::Cluster, Extent::Team(A), Extent::Pool(0)].into();
         self.teams.values_mut().for_each(|team| team.scope.is_stalled = true);
         self
     }
@@ -71,7 +89,7 @@ impl Room {
         verdicts.sort_by_key(|(ticket, _)| ticket.id);
         let letter = |(_, verdict)| match verdict {
             Verdict::Admit(_) => '+',
-            Verdict::Wait(Obstacle::Headroom) => 'r',
+            Verdict::Wait(Obstacle::Headroom | Obstacle::HostsHeadroom) => 'r',
             Verdict::Gather => 'g',
             Verdict::Wait(Obstacle::Quota) => 'q',
             Verdict::Wait(Obstacle::Cluster) => '.',
@@ -141,4 +159,35 @@ fn a_newcomer_passes_nobody_and_leaves_a_margin() {
     let mut limited = room(99, 2, 2).with(A, 1, Some(6), 2);
     assert_eq!(limited.admit(&now, Margin { team: 4, ..none }), Err(Obstacle::Quota));
     assert_eq!(limited.admit(&now, Margin { team: 3, ..none }), Ok(HostSet::default()));
+}
+
+#[test]
+#[rustfmt::skip]
+fn lasting_leases_and_bound_trials() {
+    let (a, b, large) = (start(A, 1), start(B, 1), start(A, 12));
+    let bound = |ticket| Ticket { bond: Some(Bond { is_wide: false }), ..on_host(0, ticket) };
+    let needy = |headroom| bound(Ticket { purpose: Purpose::Start { headroom }, ..a });
+    let forks = Vec::from_iter((1..=6).map(|it| Ticket { is_beside_parent: true, ..bound(fork(B, it, 4)) }));
+    let host = |count| room(32, count, count).with_bound(count, false);
+    for (rule, mut room, tickets, expected) in [
+        ("a start that a lasting lease keeps out stops only its team", room(16, 1, 1).at(1, 0, false), vec![large, a, b], "rr+"),
+        ("even when others have taken the room", room(16, 9, 9).at(31, 0, true), vec![large, b], "r+"),
+        ("but room gathers at first if trials are ending", room(16, 1, 1).at(29, 0, true), vec![large, b], "g."),
+        ("a lease that began late in its wait may end", room(16, 1, 1).at(100, 60, false), vec![large, b], "g."),
+        ("until it has lasted half of that", room(16, 1, 1).at(120, 60, false), vec![large, b], "r+"),
+        ("a small start still lets no plain call pass", room(16, 12, 12).at(99, 0, false), vec![a, plain(b)], ".."),
+        ("bound starts leave places on their host", host(5), vec![bound(a), bound(a), bound(plain(a)), on_host(1, a), a], "+hh++"),
+        ("their forks may use those", host(6), vec![bound(a), bound(fork(B, 1, 2))], "h+"),
+        ("a lone one may fill the host", host(0), vec![bound(start(A, 8))], "+"),
+        ("its headroom stops only its team, and only there", host(0), vec![needy(6), needy(6), needy(6), bound(a), a], "++rr+"),
+        ("other teams' trials there do not starve it", host(3), vec![needy(6), needy(6), bound(b)], "+r+"),
+        ("unless they want more kept too", room(32, 3, 3).with_bound(3, true), vec![needy(6)], "r"),
+        ("a headroom that the host cannot give is meant for others", host(0), vec![needy(8); 3], "+++"),
+        ("a lasting lease shuts no host", host(1).at(1, 0, false), vec![bound(start(A, 6)), bound(b)], "r+"),
+        ("forks on a host may yet fit", host(6), forks.clone(), "ghhhhh"),
+        ("a deadlock there fails as few as it must", host(6).stalled(), forks, "ghhhXX"),
+        ("a turn for one host puts no team first on others", room(8, 4, 0).with(A, 1, None, 4).with_free(&[3, 1]), vec![a, b, Ticket { stage: Stage::HasTurn, ..bound(start(A, 4)) }], ".+g"),
+    ] {
+        assert_eq!(room.letters(&tickets), expected, "{rule}");
+    }
 }

@@ -20,6 +20,10 @@ const LISTED_MAX: usize = 100;
 /// Some hosts, by the hashes of their names.
 pub type HostSet = Arc<BTreeSet<u64>>;
 
+pub fn host_hash(name: &str) -> u64 {
+    super::cells::hash([name])
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct HostRoom {
     /// How many sessions it would take if it were idle.

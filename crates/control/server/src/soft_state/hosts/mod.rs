@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use capacity::{HostRoom, HostSet, Survey};
+pub use capacity::{HostRoom, HostSet, Survey, host_hash};
 use cells::Cell;
 use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
 use forklog_core::{Error, Result};
@@ -261,7 +261,7 @@ impl State {
         beat.bases.iter().for_each(|base| self.by_base.insert(*base, &name));
         let host = Host {
             name: name.clone(),
-            hash: cells::hash([&*name]),
+            hash: host_hash(&name),
             beat,
             heard: Instant::now(),
             grants: Vec::new(),

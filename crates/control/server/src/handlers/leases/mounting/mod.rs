@@ -16,6 +16,7 @@ use forklog_core::{ChunkRef, Error, ErrorCode, ErrorKind, LeaseId, Result, Sessi
 use forklog_ledger::history::{self, SnapshotRef};
 use forklog_ledger::keys::IdempotencyKey;
 use forklog_ledger::leases::Terms;
+use forklog_ledger::places::{Binding, Placed};
 use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, families, leases, limits, places, sessions, uploads};
 use forklog_log::Txn;
@@ -27,7 +28,7 @@ use forklog_tree::Tree;
 use crate::ShardLeader;
 use crate::handlers::hosts::heartbeats::may_exist;
 use crate::sharing::{Admission, Applicant, Pass};
-use crate::soft_state::{Courier, Demand, Need, Wanted};
+use crate::soft_state::{Courier, Demand, Need, Wanted, host_hash};
 use assignments::Assignment;
 use placement::{DisclosedTo, Moving, Place, Placement};
 
@@ -315,14 +316,19 @@ impl<'a> Request<'a> {
         let holder =
             leases::acquire(txn, session, snapshot_ref, host, self.leader.node.env.now()).await?;
         leases::begin_terms(txn, session.lease(), self.terms, self.leader.node.env.now()).await?;
-        let Pass { role, is_move, count, .. } = self.pass;
+        let Pass { role, bond, is_move, count, .. } = self.pass;
         let counted = &self.leader.holders.places;
         // A repeat that has no ticket only takes its leases to other hosts.
         let role = counted.role_of(session.id).filter(|_| count == 0).unwrap_or(role);
-        places::record(txn, session.lease(), role);
+        let bond = bond.max(counted.bond_of(session.id).filter(|_| count == 0 || is_move));
+        let host = host_hash(&holder.host.name);
+        let binding = bond.map(|it| Binding { host, is_wide: it.is_wide });
+        let parent = session.parent.map(|it| it.session.number);
+        let placed = Placed { lease: session.lease(), role, binding, parent };
+        places::record(txn, &placed);
         // This notes the end of the earlier lease, which must still have the place then.
         self.leader.holders.granted(session.lease(), self.terms.ttl_ms, &self.courier);
-        counted.grant(session.lease(), role, is_move);
+        counted.grant(placed, is_move, self.leader.node.env.now().seconds.max(0) as u64);
         Ok(Assignment::new(session.lease(), holder, files))
     }
 
