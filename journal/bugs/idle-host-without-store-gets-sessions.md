@@ -12,6 +12,8 @@
 
 **What is left.** A host can still get sessions before its next read, and an idle one does not notice that only its writes are refused. Those sessions lose nothing: their saves wait. No trial closes that gap, since the store can be lost just after it. A write in place of each read would shorten the second case, for 26 million writes a day from 3,000 idle hosts, and was not built.
 
+**Why no fix is possible.** A server places a session by what it has heard so far. Take two runs that are alike until the host has mounted it, in one of which the store then refuses that host's writes. Any rule places the session in both or in neither. A write at every mount would pass the expected failure, which refuses them a moment earlier, but only by moving that instant.
+
 **Test.** `test_an_idle_host_finds_out_that_it_has_lost_the_store` in `scenarios/nodes/test_sick_hosts.py`. The expected failure after it shows what is left.
 
 **Cost.** 3,000 hosts make 300 reads a second. In an outage of the store, idle hosts too now say that they are not ready.

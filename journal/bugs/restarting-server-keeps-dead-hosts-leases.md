@@ -12,7 +12,11 @@
 
 **What is left.** If every server restarts more often than each 7 s, none has listened for a term. `--takeover` gets the session.
 
-**Two designs for that,** neither built. Adding up each run's silence, as [terms](restarts-stretch-a-term.md) do, is unsafe alone: a run that heard the host and died before storing that has excused it from its signs. So a server would have to withhold "all have heard you" while a stored doubt names the host, and the four writes in a row would have to be stored too. Or no server says so in its first 7 s, and signs then cover any crash loop. That makes every host write at each ordinary restart, and still needs a stored time for each sign.
+**Two designs for that.** Adding up each run's silence, as [terms](restarts-stretch-a-term.md) do, is unsafe alone: a run that heard the host and died before storing that has excused it from its signs. So a server would have to withhold "all have heard you" while a stored doubt names the host, and the four writes in a row would have to be stored too. Or no server says so in its first 7 s, and signs then cover any crash loop. That makes every host write at each ordinary restart, and still needs a stored time for each sign.
+
+**An attempt.** We built the first in its plain form. A run stored a mark for each second in which it was asked about a host that it had not heard. Eight marks and a failed probe were a lapse, and a run that heard the host deleted them. In the simulation, with both servers restarted after every 2 s, a killed host was fenced in 12 to 16 s in all of 12 seeds, where none is in two minutes today. A live host whose firewall rejected for four seconds in five kept its lease.
+
+It was not kept. By reading, marks that a failed or late request leaves behind count in a later crash loop, where a cut of an instant would then end a healthy lease. And every run must list the store to find the marks that it should delete. That risks a loss to cure a wait which `--takeover` ends.
 
 **Test.** `a_dead_hosts_leases_lapse_in_every_shard_while_a_server_keeps_restarting` in `crates/testbed/sim/tests/signs_of_life.rs`. On the real program all 16 sessions were resumed after 7 s.
 

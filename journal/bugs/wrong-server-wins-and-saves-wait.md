@@ -14,6 +14,16 @@
 
 **What is left.** The promise is a delay of 3 s, and the handing over takes about 10. Two or more members never yield to one.
 
+**An attempt at 3 s.** In 20 seeds of the simulation, the only member lost one of four hosts, and a save there was timed.
+
+| | the save took | highest term of a shard |
+|---|---|---|
+| as it is | 5.5 to 8.1 s | 4 |
+| the outsider counts every host four times a second, and the member waits for no sign of life | 4.2 to 6.8 s | 4 |
+| and a doubt stands for 0.75 s, not 1.75 | 0.1 to 11.1 s | 16 |
+
+The second misses the promise in every seed, and would cost 12,000 calls a second under 3,000 hosts. In the third a live member cannot always clear a doubt in time, so the two keep replacing each other. Neither was kept.
+
 **Tests.** `of_two_parted_servers_the_one_that_reaches_every_host_ends_up_leading` in `crates/testbed/sim/tests/signs_of_life.rs`. The expected failure `test_a_server_that_loses_its_peer_and_a_host_delays_a_save_by_3_s` shows what is left.
 
 **Cost.** Such a dropped server calls every host once in 3 s.

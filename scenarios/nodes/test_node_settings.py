@@ -6,7 +6,17 @@ from pathlib import Path
 
 import pytest
 
-from harness import BINARY, TRIGGER, Cluster, Result, Scene, eventually, promise
+from harness import (
+    BINARY,
+    TRIGGER,
+    Cluster,
+    Result,
+    Scene,
+    eventually,
+    known_issue,
+    promise,
+    within,
+)
 
 
 def words_of(cluster: Cluster, node: str) -> list[str]:
@@ -36,6 +46,21 @@ def test_a_stopping_host_saves_once_a_server_is_back(scene: Scene) -> None:
     eventually(lambda: not cluster.nodes()["host-0"]["pid"])
     saved = cluster.run("cat", f"{mount.session}@saved", "file")
     promise(saved.out == "new", saved)
+
+
+@known_issue(
+    harm="other",
+    text="A host that is stopped while no server answers for its `--timeout` releases no lease. Its"
+    " sessions have lost nothing, but are `held` until they are resumed.",
+)
+def test_a_stopping_host_releases_once_a_server_is_back(scene: Scene) -> None:
+    cluster = scene.up(*["--host-arg=--timeout=1"] * TRIGGER)
+    mount = cluster.resume()
+    cluster.call("cluster", "kill", "server-0")
+    subprocess.run(["kill", "-TERM", str(cluster.pid("host-0"))], check=True)
+    within(60 if TRIGGER else 4, lambda: not cluster.nodes()["host-0"]["pid"])
+    cluster.call("cluster", "restart", "server-0")
+    promise((paused := cluster.run("pause", mount.lease)).code == 0, paused)
 
 
 @pytest.mark.parametrize("name", ["default_request_timeout", "max_request_timeout"])

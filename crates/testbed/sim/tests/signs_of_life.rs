@@ -343,8 +343,12 @@ fn a_new_server_takes_no_peers_word_over_the_answer_of_a_host() {
             sleep(20 * SECOND).await;
             rig.fleet.restart(&format!("server-{}", seed % 2));
             sleep(3 * SECOND).await;
-            let _rivals = rig.rivals();
-            sleep(10 * SECOND).await;
+            let deleted = rig.client.call(&Delete::by_id(rig.leases[0].session, false)).await;
+            assert_eq!(
+                deleted.map(drop).map_err(|it| it.kind),
+                Err(ErrorKind::Held),
+                "seed {seed}"
+            );
             rig.assert_kept(&format!("seed {seed}")).await;
         });
     }
