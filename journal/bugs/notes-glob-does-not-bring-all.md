@@ -8,7 +8,9 @@
 | The target had worked in a repository inside the directory | It brought all of the source's changes, and spared that work | The manual says so. The checker's law was too strict |
 | The target had renamed the file over a database, and written to its log | It undid the rename, which split that database, and the merge was refused | **Open** |
 
-The last is seed 131, and the only one of the 300 that failed. The suite runs the first six. The glob that settles it would name the other database too, and so discard rows that only the target has, which no note should suggest. Keeping the new name would change what `--take-source` does about renames. So it refuses.
+The first fix named any file in the way. Its independent test followed such a note, and lost a tracked file with its uncommitted edit. Now only a scratch file outside any repository is named, and below another the glob still gives a conflict.
+
+The last row is seed 131, and the only one of the 300 that failed. The suite runs the first six. The glob that settles it would name the other database too, and so discard rows that only the target has, which no note should suggest. Keeping the new name would change what `--take-source` does about renames. So it refuses.
 
 Two more stories had other globs in their first merge, and a side that removed the repository. In one the target kept its directory's mode. In the other a glob for one path removed nothing from a directory that the source had removed, as the manual says. Neither was pursued.
 

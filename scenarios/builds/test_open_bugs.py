@@ -4,7 +4,7 @@ import os
 
 from harness import TRIGGER, Cluster, Scene, known_issue, promise
 
-from .tools import build, context
+from .tools import GATE, build, context, follow, request, stored, waiting_step
 
 
 def test_a_step_outlives_its_own_sigterm(cluster: Cluster) -> None:
@@ -37,3 +37,20 @@ def test_a_source_with_a_platforms_variable_needs_no_other_file(scene: Scene) ->
     proxy.rule = lambda write: writes.append(write.body)
     build(cluster, directory).ok()
     promise(not any(log[:16] in it for it in writes))
+
+
+@known_issue(
+    harm="other",
+    text="If a caller's token is renewed during a build, a cancel leaves the step that was under"
+    " way running for up to a minute. It gives no name.",
+    is_race=True,
+)
+def test_a_cancel_reaches_a_build_that_began_with_an_earlier_token(cluster: Cluster) -> None:
+    cluster.image("", "--name=busybox")
+    call, token = request("k", f"FROM busybox\n{GATE}"), cluster.token("--scope=client")
+    first = token if TRIGGER else cluster.admin_token
+    cluster.request("POST", f"{cluster.url}/v1/build", first, json=call)
+    with cluster.client() as client:
+        waiting_step(client)
+    assert follow(cluster, call | {"cancel": True})["kind"] == "interrupted"
+    promise(not stored(cluster)["sessions"])

@@ -34,6 +34,14 @@ def test_the_glob_names_a_file_that_is_in_the_way(cluster: Cluster) -> None:
     promise(files_of(cluster, target).get("root/.cache/p/a") == b"new\n", done)
 
 
+def test_the_glob_names_no_tracked_file(cluster: Cluster) -> None:
+    first = f"cd work; echo out > .gitignore; mkdir tool; touch tool/a; {REPOSITORY}"
+    ours = "cd work; git rm -qr tool; touch tool out; git add ."
+    source, target = sides(cluster, first, "touch work/tool/out", ours)
+    follow_the_note(cluster, source, target)
+    promise("work/tool" in files_of(cluster, target))
+
+
 def test_the_glob_spares_the_targets_work_in_a_repository(cluster: Cluster) -> None:
     first = f"mkdir -p tmp/s/r; cd tmp/s/r; touch ../a c; {REPOSITORY}"
     edits = ["cd tmp/s; echo source > a", "cd tmp/s; echo target | tee a own r/c"]
@@ -47,7 +55,7 @@ def test_the_glob_spares_the_targets_work_in_a_repository(cluster: Cluster) -> N
 @known_issue(
     harm="other",
     text="The glob that a merge's note suggests gives a conflict, if the target has renamed that"
-    " file over a database and then written to its log.",
+    " file over a database and then written to its log, or has a file of its own in the way.",
 )
 def test_the_glob_brings_a_file_that_the_target_moved_over_a_database(cluster: Cluster) -> None:
     ours = "mv tmp/db work/db" if TRIGGER else "rm tmp/db work/db"

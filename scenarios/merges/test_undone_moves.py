@@ -8,20 +8,34 @@ from merges.units import files_of
 
 
 def merged(cluster: Cluster, top: str, theirs: str, ours: str, *flags: str) -> dict[str, bytes]:
-    """Both scripts run in `top`, and the sides conflict in `$out`. It gives the files in `top`."""
+    """The files in `top`, where both scripts run, unless it refuses. The sides clash in `$out`."""
     start = f"out=$PWD/tmp/out; mkdir -p $out ./{top}; cd ./{top}"
     first = "mkdir data; echo old | tee data/a notes log db db-wal"
     first += "; git init -q" * (top == "repository/")
     scripts = [first, f"{theirs}; echo a > $out/clash", f"{ours}; echo b > $out/clash"]
     source, target = sides(cluster, *(f"{start}; {it}" for it in scripts))
-    cluster.call("merge", source, "--into", target, "--preset=code", *flags)
+    done = cluster.run("--json", "merge", source, "--into", target, "--preset=code", *flags)
+    if done.code == 4:
+        return {}
+    done.ok()
     files, names = files_of(cluster, target), ["data/a", "notes", "log", "db", "db-wal"]
     return {name: files[top + name].strip() for name in names if top + name in files}
 
 
+def globs(flag: str, top: str) -> list[str]:
+    return [f"--{flag}=/{top}data", f"--{flag}=/{top}notes"]
+
+
 @pytest.mark.parametrize("top", ["", "repository/", "tmp/"])
-def test_a_new_file_at_a_top_replaces_only_itself(cluster: Cluster, top: str) -> None:
-    found = merged(cluster, top, "mv data notes log db db-wal $out; echo new | tee log db", ":")
+def test_a_new_file_at_a_top_drops_no_other_unasked(cluster: Cluster, top: str) -> None:
+    theirs = "mv data notes log db db-wal $out; echo new | tee log db"
+    found = merged(cluster, top, theirs, ":")
+    if top != "tmp/":
+        promise(not found, found)
+        promise(
+            list(merged(cluster, top, theirs, ":", *globs("take-source", top))) == ["log", "db"]
+        )
+        found = merged(cluster, top, theirs, ":", *globs("keep-target", top))
     promise(found == {"data/a": b"old", "notes": b"old", "log": b"new", "db": b"new"}, found)
 
 
@@ -29,6 +43,21 @@ def test_a_move_is_undone_although_the_other_side_rewrote_the_file(cluster: Clus
     move, rewrite = "mv notes $out", "sed -i s/absent/x/ notes"
     promise("notes" in merged(cluster, "srv/", move, rewrite))
     promise("notes" in merged(cluster, "srv/", rewrite, move, "--take-source=/tmp/out"))
+
+
+def test_a_copy_that_the_target_edited_replaces_nothing(cluster: Cluster) -> None:
+    theirs = "mv data notes $out; cp $out/notes ."
+    promise("data/a" in merged(cluster, "srv/", theirs, "sed -i s/old/new/ notes"))
+
+
+def test_an_old_name_that_the_caller_took_goes_and_the_new_one_can_follow(cluster: Cluster) -> None:
+    first, theirs = "mkdir -p d tmp/out; touch d/a", "mv d/a tmp/out; echo a > tmp/out/clash"
+    source, target = sides(cluster, first, theirs, "echo b > tmp/out/clash")
+    words = ["merge", source, "--into", target, "--preset=code"]
+    assert cluster.call(*words, "--take-source=/d")["left_behind"] == [{"path": "tmp/out"}]
+    assert "d/a" not in files_of(cluster, target)
+    cluster.call(*words, "--take-source=/tmp/out")
+    promise("tmp/out/a" in files_of(cluster, target))
 
 
 @known_issue(

@@ -50,10 +50,15 @@ impl LeftBehind {
         }
         let (paths, globs) = globs_for(table, git).await?;
         let lost = ignored::lost(table, git).await?;
-        // Nothing can come below a file of the target's, so the glob must name that file.
+        let mut first = shallowest(&paths, 1).next().map(|path| &path[..]);
+        // Nothing can come below a file of the target's. A glob for that removes it, so it must be scratch.
         let is_in_the_way = |it: &&[u8]| table.rows[*it].result().is_some_and(|it| !it.is_dir());
-        let first = shallowest(&paths, 1).next();
-        let first = first.map(|path| parents(path).find(is_in_the_way).unwrap_or(path));
+        if let Some(file) = first.and_then(|path| parents(path).find(is_in_the_way))
+            && table.policy.scratch().matches(file, true)
+            && git.repository_at(file, false).await?.is_none()
+        {
+            first = Some(file);
+        }
         let suggestion = match first {
             Some(path) => Some(typed_globs::naming(path, base).await?),
             None => None,

@@ -8,7 +8,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use forklog_core::{Reservation, Result};
-use forklog_protocol::api::Rule;
+use forklog_protocol::api::{ConflictKind, Rule};
 use forklog_tree::{Ino, Kind};
 
 use crate::databases::{Databases, files_of};
@@ -55,7 +55,8 @@ async fn undo_moves_that_stay_behind(
     let dropped = rows.values().filter(|row| row.is_left_behind && row.rule == Some(Rule::Exclude));
     let mut moved = HashSet::<Ino>::from_iter(dropped.flat_map(|row| &row.source).map(|it| it.ino));
     rows.values().filter_map(Row::result).for_each(|kept| _ = moved.remove(&kept.ino));
-    let (replaced, mut undone) = (replaced(table, git, &moved).await?, BTreeSet::new());
+    let Refilled { replaced, doubtful } = Refilled::find(table, git, &moved).await?;
+    let mut undone = BTreeSet::new();
     for (path, row) in rows.iter() {
         let is_removed = !is_within(&replaced, path) && row.outcome == Outcome::Take(Side::Source);
         let is_free = row.rule.is_none() && row.unit_side.is_none() && !row.is_asked_for();
@@ -70,37 +71,54 @@ async fn undo_moves_that_stay_behind(
             undone.insert(path.clone());
         }
     }
-    let rows = &mut table.rows;
-    undone.iter().for_each(|path| rows.get_mut(path).expect("it is a row").award(Side::Target));
+    for path in undone {
+        let row = table.rows.get_mut(&path).expect("it is a row");
+        match row.winner.is_none() && is_within(&doubtful, &path) {
+            true => row.outcome = Outcome::conflict(ConflictKind::EditDelete),
+            false => row.award(Side::Target),
+        }
+    }
     Ok(())
 }
 
-/// A source that fills the place of a moved file anew has replaced what was in that directory, and none
-/// of it comes back. But the top of a workspace, a work tree or a scratch directory is no one program's.
-/// There only a database's logs go with the file.
-async fn replaced(
-    table: &Table<'_, impl Ancestry>,
-    git: &Git,
-    moved: &HashSet<Ino>,
-) -> Result<BTreeSet<Path>> {
-    let mut replaced = BTreeSet::new();
-    for (path, row) in &table.rows {
-        let is_refilled = row.source.as_ref().is_some_and(|it| it.inode.kind != Kind::Symlink);
-        let Some(dir) = parents(path).next() else { continue };
-        if !is_refilled || row.target.is_none() || !row.had_one_of(moved) {
-            continue;
-        } else if is_dir(&row.target) {
-            replaced.insert(path.clone());
-        } else if dir.is_empty()
-            || table.policy.scratch().outermost_match(path, false) == Some(dir)
-            || git.repository_at(path, false).await?.is_some_and(|top| top == dir)
-        {
-            replaced.extend(files_of(path));
-        } else {
-            replaced.insert(dir.to_vec());
+/// Where the source has filled the place of a moved file anew.
+#[derive(Default)]
+struct Refilled {
+    /// Nothing comes back into these, since old files would mix with the new.
+    replaced: BTreeSet<Path>,
+    /// The top of a workspace or a work tree may hold one program's files or many's, and no name tells.
+    doubtful: BTreeSet<Path>,
+}
+
+impl Refilled {
+    async fn find(
+        table: &Table<'_, impl Ancestry>,
+        git: &Git,
+        moved: &HashSet<Ino>,
+    ) -> Result<Self> {
+        let mut found = Self::default();
+        for (path, row) in &table.rows {
+            let (Some(dir), Some(old)) = (parents(path).next(), &row.target) else { continue };
+            let has_moved = moved.contains(&old.ino)
+                || row.outcome == Outcome::Take(Side::Source) && row.had_one_of(moved);
+            if !has_moved || row.source.as_ref().is_none_or(|it| it.inode.kind == Kind::Symlink) {
+                continue;
+            } else if old.is_dir() {
+                found.replaced.insert(path.clone());
+            } else if dir.is_empty()
+                || git.repository_at(path, false).await?.is_some_and(|it| it == dir)
+            {
+                found.replaced.extend(files_of(path));
+                found.doubtful.insert(dir.to_vec());
+            } else if table.policy.scratch().outermost_match(path, false) == Some(dir) {
+                // Each thing that lies right in a scratch directory is a unit of its own.
+                found.replaced.extend(files_of(path));
+            } else {
+                found.replaced.insert(dir.to_vec());
+            }
         }
+        Ok(found)
     }
-    Ok(replaced)
 }
 
 /// The paths at which a unit is split. It reads only the rows as they will be written, so it
