@@ -12,8 +12,12 @@
 
 **Fix.** The call holds a token, and a lease is on its way for as long as that exists, so a dropped call needs no clock. Such a lease cannot lapse. A repeat clears the mark before it tells a host.
 
+The finder also read that a repeat which then fails keeps such a lease, since a listing might have named it, and leaves its session `held`. The leader now notes whether one did. Without that, the independent test of this fix saw a spawn stay on a host that was cut off, for as long as the cut lasted.
+
+That test also repeated the first case under a new leader, whose inherited lease had no token. A repeat now gives one to each lease that it offers. A live host's failure to claim the lease does not count meanwhile, but its death does, or a caller who kept repeating would keep a dead host's lease.
+
 **A wrong guess.** We had seen the 7 s while fixing [the move of a listed lease](repeat-moves-a-listed-lease.md), and left it, since no mount takes that long. We had not counted the commit.
 
-**Tests.** `a_lease_whose_delivery_outlasts_a_term_is_neither_taken_nor_named` and `a_fork_has_a_holder_save_whose_lease_a_repeat_has_taken_up` in `crates/control/server/tests/sessions/arriving_mounts.rs`.
+**Tests.** `a_lease_whose_delivery_outlasts_a_term_is_neither_taken_nor_named`, `a_lease_that_a_repeat_is_delivering_for_a_dead_leader_is_not_taken`, `a_repeat_that_fails_after_an_outage_gives_back_a_lease_that_was_never_named` and `a_fork_has_a_holder_save_whose_lease_a_repeat_has_taken_up` in `crates/control/server/tests/sessions/arriving_mounts.rs`.
 
 **Cost.** If a host dies under a spawn, its leases lapse no sooner than the spawn is answered.

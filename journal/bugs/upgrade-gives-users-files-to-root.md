@@ -10,6 +10,6 @@
 
 **Tests.** `scenarios/merges/test_owners_in_images.py`, one of them on a store that 0.6.0 wrote.
 
-**What is left.** Merges and diffs take a missing id in an image for root's. So for a file that such a host saved under 0.6, they miss a `chown` to root that changes nothing else. The store does not say who that host's owner was.
+**What is left.** Merges and diffs take a missing id in an image for root's. So for a file that such a host saved under 0.6, they miss a `chown` to root, and take a rewrite with the same bytes for a change of owner. The independent test of this fix showed both, and 0.6 had neither. The store does not say who that host's owner was. Going back to 0.6's way would bring back root's false conflicts on every cluster, so the fix stays. `test_a_merge_keeps_a_chown_to_root_of_an_old_file` is an expected failure.
 
 **Cost.** A look-up in the tree for each id of a file that the mount's owner makes.

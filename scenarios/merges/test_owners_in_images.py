@@ -8,7 +8,7 @@ import os
 from pathlib import Path
 
 from buckets import Bucket
-from harness import TRIGGER, Cluster, Scene, promise
+from harness import TRIGGER, Cluster, Scene, known_issue, promise
 from merges.test_merge_limits import work
 from merges.test_merged_units import forks, merge
 from merges.units import files_of
@@ -47,13 +47,17 @@ def with_a_users_file(bucket: Bucket) -> Cluster:
     return cluster
 
 
-def test_an_upgrade_gives_root_no_file_of_the_hosts_owner(scene: Scene) -> None:
+def upgraded(scene: Scene) -> tuple[Cluster, str]:
     bucket = Bucket(scene)
     if TRIGGER:
         bucket.unpack(Path(__file__).with_name("old-owner.tar.gz"))
     cluster = bucket.up("old", "--adopt", USERS_HOST) if TRIGGER else with_a_users_file(bucket)
     (found,) = cluster.call("list")["sessions"]
-    owners = work(cluster, found["session"], "stat -c %u:%g own etc").split()
+    return cluster, found["session"]
+
+
+def test_an_upgrade_gives_root_no_file_of_the_hosts_owner(scene: Scene) -> None:
+    owners = work(*upgraded(scene), "stat -c %u:%g own etc").split()
     promise(owners == ["1000:1000", "0:0"], owners)
 
 
@@ -65,3 +69,21 @@ def test_roots_new_file_stays_roots_on_a_users_host(scene: Scene) -> None:
     cluster.call("cluster", "up", USERS_HOST)
     assert cluster.resume().path.stat().st_uid == 1000
     promise(work(cluster, session, "stat -c %u:%g new").split() == ["0:0"])
+
+
+def test_an_old_file_that_is_given_its_own_owner_is_unchanged(scene: Scene) -> None:
+    cluster, parent = upgraded(scene)
+    source, _ = forks(cluster, parent, "chown 1000:1000 own; chmod 4755 own", ":")
+    promise(cluster.run("diff", parent, source).ok().out == "")
+
+
+@known_issue(
+    harm="wrong answer",
+    text="If a host of 0.6 whose owner was not root saved that user's file in an image, merges and"
+    " diffs miss a `chown` of it to root, and take a rewrite with the same bytes for a change.",
+)
+def test_a_merge_keeps_a_chown_to_root_of_an_old_file(scene: Scene) -> None:
+    cluster, parent = upgraded(scene)
+    source, target = forks(cluster, parent, "chown 0:0 own", "touch other")
+    assert merge(cluster, source, target)["applied"]
+    promise(work(cluster, target, "stat -c %u own").split() == ["0"])

@@ -116,7 +116,7 @@ impl ShardLeader {
             {
                 let (id, host, lease) = (session.id, &holder.host.name, session.lease());
                 // As in a listing, a lease that may still move is not named.
-                if self.holders.is_arriving(lease) {
+                if !self.holders.try_to_name(lease) {
                     return Err(Error::held(format!("session {id} is being mounted on {host}")));
                 }
                 Err(Error::held(format!("session {id} is mounted on {host}"))

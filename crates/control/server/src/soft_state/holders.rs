@@ -59,6 +59,8 @@ struct Entry {
     /// The first call to mount it has yet to return.
     mounting: bool,
     courier: Weak<()>,
+    /// A listing or a refusal may have given somebody its id.
+    is_named: bool,
     /// The call that acquired it has failed before any host was told, and it waits to be given back.
     stranded: bool,
     /// This leader granted it, and no call to mount it has succeeded, so it may yet be withdrawn.
@@ -144,6 +146,7 @@ impl State {
             check: Check::Due,
             mounting: false,
             courier: Weak::new(),
+            is_named: false,
             stranded: false,
             undelivered: false,
             ttl: Ttl::None,
@@ -204,6 +207,7 @@ impl Holders {
             check: Check::Done(now),
             mounting: true,
             courier: Arc::downgrade(&courier.0),
+            is_named: false,
             stranded: false,
             undelivered: true,
             ttl,
@@ -333,6 +337,16 @@ impl Holders {
         self.with(lease, |entry| entry.courier = Arc::downgrade(&courier.0));
     }
 
+    /// The call has failed to get it to its host.
+    pub fn put_down(&self, lease: LeaseId) {
+        self.with(lease, |entry| entry.courier = Weak::new());
+    }
+
+    /// Whether a call is offering it to its host, which may never have heard of it from an earlier one.
+    pub fn has_courier(&self, lease: LeaseId) -> bool {
+        self.with(lease, |entry| entry.courier.strong_count() > 0) == Some(true)
+    }
+
     /// Its host is about to be told of it.
     pub fn unstrand(&self, lease: LeaseId) {
         self.with(lease, |entry| entry.stranded = false);
@@ -389,9 +403,19 @@ impl Holders {
         is_mounting && (self.is_live(lease) || self.is_stranded(lease))
     }
 
-    /// Whether its host may have the mount already, although it has not said so.
-    pub fn is_arriving(&self, lease: LeaseId) -> bool {
-        self.is_mounting(lease) && !self.is_stranded(lease)
+    /// Ask before an answer names the lease. It must not while its host has yet to say that it has the mount.
+    pub fn try_to_name(&self, lease: LeaseId) -> bool {
+        let name = |entry: &mut Entry| {
+            let may_name = !entry.is_on_its_way() || entry.stranded;
+            entry.is_named |= may_name;
+            may_name
+        };
+        self.with(lease, name).unwrap_or(true)
+    }
+
+    /// Whether nobody can have been told of the lease.
+    pub fn is_secret(&self, lease: LeaseId) -> bool {
+        self.with(lease, |entry| entry.mounting && !entry.is_named) == Some(true)
     }
 
     fn with<T>(&self, lease: LeaseId, use_it: impl FnOnce(&mut Entry) -> T) -> Option<T> {

@@ -4,12 +4,22 @@ use std::time::Duration;
 
 use forklog_core::limits::LEASE_TERM;
 use forklog_core::{ErrorKind, SessionId};
-use forklog_protocol::api::{Delete, ListSessions, Show};
+use forklog_protocol::api::{Delete, ListSessions, Resume, Show};
 use tokio::time::sleep;
 
+use crate::attempts::copy;
 use crate::rig::{FakeHost, Health, Rig};
 
 const STEP: Duration = Duration::from_millis(100);
+
+/// A resume on `a` whose commit has applied only after the call had failed.
+async fn stranded(rig: &Rig, session: SessionId) -> Resume {
+    let (call, outage) = (rig.resume(session, Some("a")), rig.store.outage.write().await);
+    assert_eq!(rig.refused(copy(&call, 7, 0, 0)).await, ErrorKind::Unavailable);
+    drop(outage);
+    sleep(20 * STEP).await;
+    call
+}
 
 /// A host lets programs into each mount before it has answered for the whole group.
 #[tokio::test(start_paused = true)]
@@ -86,10 +96,7 @@ async fn a_lease_whose_delivery_outlasts_a_term_is_neither_taken_nor_named() {
 async fn a_fork_has_a_holder_save_whose_lease_a_repeat_has_taken_up() {
     let rig = Rig::start().await;
     let session = rig.session().await;
-    let (call, outage) = (rig.resume(session, Some("a")), rig.store.outage.write().await);
-    assert_eq!(rig.refused(call.clone()).await, ErrorKind::Unavailable);
-    drop(outage);
-    sleep(20 * STEP).await;
+    let call = stranded(&rig, session).await;
     rig.host("a", |host| host.mount_time = 2 * STEP);
     let fork = async {
         sleep(STEP).await;
@@ -97,4 +104,34 @@ async fn a_fork_has_a_holder_save_whose_lease_a_repeat_has_taken_up() {
         assert_eq!(rig.host("a", |host| host.flushes), 1);
     };
     assert_eq!(tokio::join!(rig.ok(call), fork).0.epoch.0, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_that_fails_after_an_outage_gives_back_a_lease_that_was_never_named() {
+    for is_named in [false, true] {
+        let rig = Rig::start().await;
+        let session = rig.session().await;
+        rig.set_health("a", Health::Broken);
+        let call = stranded(&rig, session).await;
+        if is_named {
+            assert!(rig.ok(Show { session }).await.holder.is_some());
+        }
+        rig.refused(copy(&call, 7, 1, 1)).await;
+        assert_eq!(rig.call(rig.fork(session, 1)).await.is_ok(), !is_named);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lease_that_a_repeat_is_delivering_for_a_dead_leader_is_not_taken() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let call = stranded(&rig, session).await;
+    rig.restart_server().await;
+    sleep(LEASE_TERM).await;
+    rig.host("a", |host| host.mount_time = 2 * STEP);
+    let delete = async {
+        sleep(STEP).await;
+        assert_eq!(rig.refused(Delete::by_id(session, false)).await, ErrorKind::Held);
+    };
+    assert_eq!(tokio::join!(rig.ok(call), delete).0.epoch.0, 1);
 }

@@ -58,7 +58,7 @@ impl SlowWire {
     }
 }
 
-fn copy<C: Clone>(call: &C, series: u64, number: u32, oldest_awaited: u32) -> Attempted<C> {
+pub fn copy<C: Clone>(call: &C, series: u64, number: u32, oldest_awaited: u32) -> Attempted<C> {
     Attempted {
         call: call.clone(),
         attempt: Some(Attempt { series, number, oldest_awaited, last_refusal: None }),

@@ -51,10 +51,11 @@ impl Workspace {
                 drop_privileges(&mut inode);
             }
             inode.mode = change.mode.map_or(inode.mode, |mode| (mode & PERMISSIONS) as u16);
-            if let Some(uid) = change.uid {
+            let shown = self.attr(ino, &inode);
+            if let Some(uid) = change.uid.filter(|it| *it != shown.uid) {
                 inode.uid = stored_id(&txn, uid, self.owner().uid).await?;
             }
-            if let Some(gid) = change.gid {
+            if let Some(gid) = change.gid.filter(|it| *it != shown.gid) {
                 inode.gid = stored_id(&txn, gid, self.owner().gid).await?;
             }
             set_time(&mut inode.atime, change.atime, txn.now)?;

@@ -47,7 +47,8 @@ impl ShardLeader {
     }
 
     async fn is_deserted(&self, lease: LeaseId, host: &HostRun, alive: Option<Instant>) -> bool {
-        let (node, is_unclaimed) = (&self.node, || !self.holders.is_live(lease));
+        let Self { node, holders, .. } = self;
+        let is_unclaimed = || !holders.is_live(lease) && !holders.has_courier(lease);
         let is_silent = node.vigil.is_silent(host.run, alive);
         let is_dead_to_a_peer = !is_silent && alive.is_none() && node.is_dead_to_a_peer(host).await;
         if !is_silent && !is_dead_to_a_peer && !is_unclaimed() {

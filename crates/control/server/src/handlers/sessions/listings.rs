@@ -155,7 +155,7 @@ async fn describe(leader: &ShardLeader, view: &View, session: Session) -> Result
     let lease = session.lease();
     let live = leader.shows_live(&session).await?;
     // A lease's id lets a program enter its mount, which may yet move with no regard for its writes.
-    let holder = session.holder.filter(|_| !leader.holders.is_arriving(lease));
+    let holder = session.holder.filter(|_| leader.holders.try_to_name(lease));
     // An earlier leader may have granted a lease that it never delivered.
     let is_unclaimed = !live && leader.holders.last_sign(lease).is_none();
     let is_heard =

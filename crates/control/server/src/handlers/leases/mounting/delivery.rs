@@ -44,13 +44,11 @@ impl Request<'_> {
 
     async fn deliver(&self, txn: Txn, plan: Plan) -> Result<(Position, Vec<Resumed>)> {
         let Plan { mut placement, assignments, revoked, ended, moving } = plan;
-        let staged = txn.stage()?;
         let all = Vec::from_iter(assignments.iter().map(Assignment::lease));
         let holders = &self.leader.holders;
-        let _delivery = holders.places.deliver(all.iter().map(|it| it.session).collect());
-        // An earlier copy's lease may have been listed since, and a program may be writing in it.
-        let listed = Vec::from_iter(all.iter().copied().filter(|it| !holders.is_arriving(*it)));
         all.iter().for_each(|lease| holders.take_up(*lease, &self.courier));
+        let staged = txn.stage()?;
+        let _delivery = holders.places.deliver(all.iter().map(|it| it.session).collect());
         let groups = by_host(assignments);
         for group in groups.iter().filter(|_| !self.leader.node.mounts.is_heavy()) {
             let mut files = group[0].grant.files.clone();
@@ -58,7 +56,9 @@ impl Request<'_> {
             self.tell(&group[0].host.address, Prepare { files, mounts: group.len() as u32 });
         }
         staged.durable().await.inspect_err(|_| self.strand(all.clone()))?;
-        all.into_iter().for_each(|lease| holders.unstrand(lease));
+        all.iter().for_each(|lease| holders.unstrand(*lease));
+        // An earlier copy's lease may have been listed since, and a program may be writing in it.
+        let listed = Vec::from_iter(all.into_iter().filter(|it| !holders.is_secret(*it)));
         for (address, lease) in revoked {
             tokio::spawn(revoke(self.leader.clone(), lease, address));
         }
@@ -194,6 +194,7 @@ impl Request<'_> {
                 continue;
             };
             if listed.contains(&session.lease()) {
+                self.leader.holders.put_down(session.lease());
                 match self.leader.vacate(&mut txn, &mut session).await {
                     Err(it) if it.kind == ErrorKind::Held => {
                         return Err(stuck_on(host, placement, &cause));
