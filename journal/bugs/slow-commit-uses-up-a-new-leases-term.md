@@ -12,7 +12,7 @@
 
 **Fix.** The call holds a token, and a lease is on its way for as long as that exists, so a dropped call needs no clock. Such a lease cannot lapse. A repeat clears the mark before it tells a host.
 
-The finder also read that a repeat which then fails keeps such a lease, since a listing might have named it, and leaves its session `held`. The leader now notes whether one did. Without that, the independent test of this fix saw a spawn stay on a host that was cut off, for as long as the cut lasted.
+The finder also read that a repeat which then fails keeps such a lease, since a listing might have named it, and leaves its session `held`. The leader now notes whether one did. Without that, the independent test of this fix saw a spawn stay on a host that was cut off, for as long as the cut lasted, and a session that was never mounted become `held`.
 
 That test also repeated the first case under a new leader, whose inherited lease had no token. A repeat now gives one to each lease that it offers. A live host's failure to claim the lease does not count meanwhile, but its death does, or a caller who kept repeating would keep a dead host's lease.
 

@@ -185,7 +185,7 @@ impl Holders {
                 entries.retain(|_, entry| {
                     entry.seen.elapsed() < LEASE_TERM
                         || entry.stranded
-                        || entry.is_on_its_way()
+                        || entry.courier.strong_count() > 0
                         || matches!(entry.ttl, Ttl::Running { .. } | Ttl::UsedUp)
                         || matches!(entry.check, Check::Ending(at) if at.elapsed() < RECHECK_AFTER)
                 });
@@ -334,7 +334,7 @@ impl Holders {
 
     /// A repeat of the call that acquired the lease goes on with it.
     pub fn take_up(&self, lease: LeaseId, courier: &Courier) {
-        self.with(lease, |entry| entry.courier = Arc::downgrade(&courier.0));
+        self.state.lock().entry(lease).courier = Arc::downgrade(&courier.0);
     }
 
     /// The call has failed to get it to its host.
