@@ -84,6 +84,6 @@ def test_an_old_file_that_is_given_its_own_owner_is_unchanged(scene: Scene) -> N
 )
 def test_a_merge_keeps_a_chown_to_root_of_an_old_file(scene: Scene) -> None:
     cluster, parent = upgraded(scene)
-    source, target = forks(cluster, parent, "chown 0:0 own", "touch other")
+    source, target = forks(cluster, parent, "chown 0:0 own; chmod 4755 own", "touch other")
     assert merge(cluster, source, target)["applied"]
     promise(work(cluster, target, "stat -c %u own").split() == ["0"])
