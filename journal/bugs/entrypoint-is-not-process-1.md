@@ -18,10 +18,12 @@ A Compose file's `init: true` had been ignored, and now decides who is process 1
 |---|---|---|
 | An entrypoint exited under the scorer, which got 137 and gave a valid 0 | The kernel reports the end of process 1 only after those that it kills | After a 137 or 126 the adapter asks a new command for its parent. That is 0 only inside the namespace, so any other answer means that the entrypoint is ending |
 | In a fork, where an entrypoint may fail, its end killed the scorer | It took its namespace with it | A fork's entrypoint is not process 1. So a stray signal still reaches it there, which is open |
-| 4,200 orphans left no process to fork with | `tail` reaps none, and Docker has no limit on processes | The adapters' idle script keeps its shell as process 1. Under an image's own entrypoint that reaps none, this is open. Ignoring SIGCHLD for it would break its `wait` |
+| 4,200 orphans left no process to fork with | `tail` reaps none, and Docker has no limit on processes | The adapters' idle script keeps its shell as process 1. Under an image's own, [the limit is raised](dead-orphans-use-up-the-processes.md) |
 | Under gVisor `killall sleep` voided the score again | The adapters' guesses had been deleted for every runtime | They are back, for an entrypoint that is not process 1 |
 
-`scenarios/adapters/test_entrypoint_endings.py` has all four, and the two expected failures.
+`scenarios/adapters/test_entrypoint_endings.py` has all four, and the expected failures for forks.
+
+**Forks** were tried again, after an entrypoint that checks `$$` had silently exited in one. As process 1 it passed both expected failures, and failed the case "it ends" of `test_a_command_succeeds_beside_a_forks_entrypoint`. No choice passes all three: the kernel spares only process 1 a SIGKILL, and kills its namespace when it exits. It was left, since a second start that fails of the first one's files is the likelier case. A namespace that commands do not join would make every file of process ids wrong for them.
 
 **gVisor** is left as it was. With plain `runsc` of December 2022, a first process that sent itself SIGTERM died, and under plain runc it lived. So there is nothing to match. `test_gvisor_spares_its_first_process_no_signal` shows that.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Once the adapter has heard of the exit, no command returns before that is recorded. Inspect's clean-up also looks once more, and withdraws the score. Under Harbor, and with `--no-sandbox-cleanup`, there is no such look, but Harbor makes several more calls after its verifier.
 
-**What failed first.** A look after every command doubled their time, which the agent's limit counted: 100 took 13.6 s and not 7.0. And a `/bin/sh` that printed anything passed for the entrypoint's end, so now only a number does. The independent test of that fix found both.
+**What failed first.** A look after every command doubled their time, which the agent's limit counted: 100 took 13.6 s and not 7.0. And a `/bin/sh` that printed anything passed for the entrypoint's end, so now the host must confirm it. The independent test of that fix found both.
 
 **Test.** `test_no_command_is_scored_that_ran_after_the_entrypoints_end` in `scenarios/adapters/test_entrypoint_endings.py`.
 

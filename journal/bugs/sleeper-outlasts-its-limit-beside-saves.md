@@ -19,4 +19,13 @@ So one of them must be misjudged. To charge the sleep would give 0 to right solu
 
 Under the adapters, [a sound store's latency](harbor-limits-count-ordinary-latency.md) is left out in the same way, up to nine times the limit. That made this bug worse: the independent test of that fix had a solution sleep for 18 s under a limit of 6 s and get 1, on a healthy store. The proof holds there too, since a test that waits on a socket for its database looks like an agent that waits on one for its model. We kept the fix, because without it right solutions get 0 with no fault and no intent. `test_saves_in_the_background_buy_a_sleeper_no_time` is its expected failure.
 
+These rules for the grace were weighed later, and not built. Each passes that test and leaves the bug.
+
+| no grace while | right solution that it times out | sleeper that still gains |
+|---|---|---|
+| a thread of the command is in `nanosleep` | `until pg_isready; do sleep 1; done` | one that waits on a socket, as for a model |
+| its longest single sleep lasts | one with a slow heartbeat | ten sleeps of 1 s |
+| a thread of it has not woken since the last look | one long query that commits often | one with a timer |
+| the saver is another command's, or outlives this one | any client of a database | one that starts and stops its own |
+
 **Tests.** In `scenarios/outcomes/test_unexcused_waits.py`, `test_a_daemons_saves_extend_no_time_limit` is an expected failure, and `test_a_command_that_sleeps_until_a_daemon_has_saved_is_not_timed_out` is its twin.

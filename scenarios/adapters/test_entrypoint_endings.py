@@ -10,11 +10,6 @@ from harness import TRIGGER, Cluster, Scene, known_issue, promise
 from harness.labs import INSPECT, in_lab, with_programs
 
 UNTIL_TOLD = "echo $$ > /tmp/pid; until [ -e /tmp/end ]; do usleep 50000; done; exit 1"
-NEVER_REAPS = known_issue(
-    harm="wrong answer",
-    text="If an image's own entrypoint reaps no orphans, they count towards the limit on processes,"
-    " and after 4,096 no command can fork. Compose's `init: true` avoids that.",
-)
 IS_NOT_PROCESS_1 = known_issue(
     harm="wrong answer",
     text="In a fork of a trial, or under gVisor, the entrypoint is not process 1, so an agent's"
@@ -36,7 +31,7 @@ def test_gvisors_idle_command_may_be_killed(scene: Scene) -> None:
     promise(answer is True, answer)
 
 
-@pytest.mark.parametrize("idle", ["infinity", pytest.param("999", marks=NEVER_REAPS)])
+@pytest.mark.parametrize("idle", ["infinity", "999"])
 @pytest.mark.usefixtures("ahead_of_others")
 def test_orphans_do_not_use_up_the_processes(scene: Scene, idle: str) -> None:
     cluster = scene.up("--runtime=runc", "--host-arg=--container-processes=64")
@@ -116,3 +111,36 @@ def test_a_shell_that_talks_does_not_pass_for_the_entrypoints_end(cluster: Clust
     cluster.image(with_programs("echo"), "--name=task", Cmd=["sleep", "999"])
     script = "ln -sf echo /bin/sh; exit 137"
     promise((answer := under_inspect(cluster, "tty: false", script)) is False, answer)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="An entrypoint that insists on being process 1 exits in a fork of a trial, which is then"
+    " scored without its services.",
+)
+def test_a_forks_entrypoint_is_process_1(cluster: Cluster) -> None:
+    cluster.image("", "--name=task", Cmd=["sh", "-c", "echo $$ > /dev/shm/pid; exec sleep 999"])
+    Path("compose.yaml").write_text("services: {default: {image: task, network_mode: none}}")
+    program = f"""
+        async def work(state):
+            global answer
+            box = sandbox().as_type(forklog.inspect_ai.ForklogSandbox)
+            if {TRIGGER}:
+                await box.restore(await box.checkpoint(), entrypoint=True)
+            wait = "until grep . /dev/shm/pid; do sleep 0.1; done"
+            answer = (await box.exec(["sh", "-c", wait])).stdout
+        assert not evaluate("compose.yaml", work).error"""
+    promise(in_lab(cluster, INSPECT, program) == "1\n")
+
+
+def test_living_orphans_use_up_the_processes(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runc", "--host-arg=--container-processes=64")
+    cluster.image("", "--name=task", Cmd=["sleep", "999"])
+    script = "for _ in $(seq 80); do (sleep 999 > /dev/null 2>&1 &) && usleep 20000 || exit; done"
+    promise((answer := under_inspect(cluster, "tty: false", script)) is False, answer)
+
+
+def test_a_shell_that_prints_a_number_does_not_pass_for_it_either(cluster: Cluster) -> None:
+    cluster.image("", "--name=task", Cmd=["sleep", "999"])
+    script = "rm /bin/sh; printf '#!/bin/ash\\necho 1' > /bin/sh; chmod +x /bin/sh; /bin/sh"
+    promise((answer := under_inspect(cluster, "tty: false", script)) is True, answer)

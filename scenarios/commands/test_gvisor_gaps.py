@@ -103,3 +103,10 @@ def test_a_fifo_takes_a_hard_link_if_it_does_under_the_runtime(cluster: Cluster)
 def test_gvisor_spares_its_first_process_no_signal(cluster: Cluster) -> None:
     said = plain(cluster, "echo $$; kill $$; sleep 1; echo spared").out.split()
     assert said == (["1"] if TRIGGER else ["1", "spared"])
+
+
+def test_gnu_stat_works_if_it_does_under_the_runtime(cluster: Cluster) -> None:
+    setup, script = with_programs("stat"), "/bin/stat -c %F /tmp"
+    done, expected = cluster.exec(cluster.container(setup), script), plain(cluster, script, setup)
+    assert expected.out == "directory\n" or "cannot statx" in expected.err, expected
+    promise(done == expected, (done, expected))

@@ -505,8 +505,12 @@ class DisposableSession:
         if self._has_main_exited or await self._parent_of_command() not in (b"0", b""):
             await asyncio.wait([self._main], timeout=DEATH_WAIT)
             if not self._main.done():
+                # The agent may have written that shell, so only the host's word counts.
                 await self.probe.ask_host()
-                self._record(EntrypointEnded("its first command has ended"))
+                servers, lease = self.client._servers, self.workspace.lease
+                found = await start_services(servers, lease, None, StartupOptions(), None)
+                if any(it.name == ENTRYPOINT and it.exit is not None for it in found.services):
+                    self._record(EntrypointEnded("its first command has ended"))
 
     async def _run_main(self, service: Service, begun: asyncio.Event, ready: asyncio.Event) -> None:
         """Under Docker its end is the container's, so the task then has no score."""

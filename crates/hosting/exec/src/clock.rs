@@ -103,6 +103,7 @@ pub struct Clock {
 /// The processes whose threads must all sleep for a command to be idle.
 struct Watch {
     root: Pid,
+    look: fn(Pid) -> Threads,
     last: Option<(Instant, Threads)>,
     /// A look that a process has held up.
     unfinished: Option<JoinHandle<Threads>>,
@@ -117,8 +118,8 @@ impl Watch {
         if self.unfinished.is_some() || !is_needed && self.last.as_ref().is_some_and(is_recent) {
             return Activity::Busy;
         }
-        let root = self.root;
-        let look = self.unfinished.insert(spawn_blocking(move || Threads::of(root)));
+        let Self { root, look, .. } = *self;
+        let look = self.unfinished.insert(spawn_blocking(move || look(root)));
         let Ok(Ok(now)) = timeout(TICK, look).await else { return Activity::Busy };
         let (_, before) = self.last.take().unwrap_or((Instant::now(), Threads::Busy));
         let activity = match now.in_sync().iter().any(|it| before.in_sync().contains(it)) {
@@ -162,7 +163,8 @@ impl Clock {
     /// decides nothing, and is not looked into.
     pub fn watch(&mut self, root: Option<Pid>) {
         let root = self.limits.time_limit.and(root);
-        self.watch = root.map(|root| Watch { root, last: None, unfinished: None });
+        self.watch =
+            root.map(|root| Watch { root, look: Threads::of, last: None, unfinished: None });
     }
 
     /// Adds its measurements to an outcome.
@@ -346,6 +348,8 @@ impl LeaseClocks {
             while is_listed(&clock.registry, lease) {
                 if clock.watch.is_none() {
                     clock.watch(shim_process(&mount).await);
+                    // The shim's own work is no computation of the task's.
+                    clock.watch.iter_mut().for_each(|it| it.look = Threads::below);
                 }
                 let _ = clock.ask(FOREVER, Streams::default(), false).await;
                 // The host may also have been frozen during the look at the threads.

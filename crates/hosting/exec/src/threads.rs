@@ -20,7 +20,16 @@ pub enum Threads {
 impl Threads {
     /// It may block for as long as one of the processes waits in `exec`.
     pub fn of(root: Pid) -> Self {
-        let Some(mut in_sync) = sleepers(root) else { return Self::Busy };
+        Self::of_trees(vec![root.as_raw_pid()])
+    }
+
+    /// It leaves out the threads of `root` itself.
+    pub fn below(root: Pid) -> Self {
+        Self::of_trees(children(root.as_raw_pid()))
+    }
+
+    fn of_trees(roots: Vec<i32>) -> Self {
+        let Some(mut in_sync) = sleepers(roots) else { return Self::Busy };
         in_sync.retain(|(thread, _)| is_in_sync(thread));
         Self::Asleep { in_sync }
     }
@@ -33,10 +42,17 @@ impl Threads {
     }
 }
 
+pub fn children(process: i32) -> Vec<i32> {
+    let threads = fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
+    let lists =
+        String::from_iter(threads.flat_map(|it| fs::read_to_string(it.path().join("children"))));
+    lists.split_whitespace().flat_map(str::parse).collect()
+}
+
 /// `None` if any thread can run. One that ends meanwhile has run. A stopped thread is left out, since it
 /// still shows its last call, and under gVisor every idle thread of a command is stopped.
-fn sleepers(root: Pid) -> Option<Vec<(PathBuf, u64)>> {
-    let (mut processes, mut found) = (vec![root.as_raw_pid().to_string()], Vec::new());
+fn sleepers(roots: Vec<i32>) -> Option<Vec<(PathBuf, u64)>> {
+    let (mut processes, mut found) = (Vec::from_iter(roots.iter().map(i32::to_string)), Vec::new());
     let mut count = 0;
     while let Some(process) = processes.pop() {
         for thread in fs::read_dir(format!("/proc/{process}/task")).ok()? {
@@ -56,7 +72,7 @@ fn sleepers(root: Pid) -> Option<Vec<(PathBuf, u64)>> {
             }
         }
     }
-    Some(found)
+    (count > 0).then_some(found)
 }
 
 fn is_in_sync(thread: &Path) -> bool {
@@ -116,5 +132,19 @@ mod tests {
         });
         shell.wait().unwrap();
         assert!(sleeps);
+    }
+
+    #[test]
+    fn a_busy_parent_is_left_out_of_what_is_below_it() {
+        let script = "exec 3<&0; cat <&3 & while :; do :; done";
+        let mut shell =
+            Command::new("sh").args(["-c", script]).stdin(Stdio::piped()).spawn().unwrap();
+        let sleeps = (0..12_000).any(|_| {
+            std::thread::sleep(Duration::from_millis(10));
+            Threads::below(Pid::from_child(&shell)) != Threads::Busy
+        });
+        let whole = Threads::of(Pid::from_child(&shell));
+        shell.kill().and_then(|()| shell.wait()).unwrap();
+        assert!(sleeps, "{whole:?}");
     }
 }

@@ -28,6 +28,8 @@ const KILL_DELAY_MAX: Duration = Duration::from_secs(2);
 
 pub struct Counters {
     pub cpu: CpuTimes,
+    /// The cgroup that limits its processes, if that is its own and they are this kernel's.
+    pub pids: Option<PathBuf>,
     refused_forks: Counter,
     /// Those outside its cells.
     kills: Counter,
@@ -129,6 +131,7 @@ impl Counters {
         let is_own = may_have_cells && group.dir.ends_with(id);
         Ok(Self {
             cpu: CpuTimes::of(dir_of, find("cpu").is_some()),
+            pids: Some(dir_of("pids")).filter(|it| may_have_cells && it.ends_with(id)),
             refused_forks: Counter::open(&dir_of("pids").join("pids.events"), "max "),
             kills: group.kills(),
             cells: is_own.then(|| Cells::open(&group, init)).transpose()?,
@@ -261,6 +264,7 @@ mod tests {
         let events = tempfile::NamedTempFile::new().unwrap();
         let counter = |label| Counter::open(events.path(), label);
         let counters = Arc::new(Counters {
+            pids: None,
             cpu: CpuTimes::default(),
             refused_forks: counter("max "),
             kills: counter("oom_kill "),

@@ -407,6 +407,14 @@ impl Containers {
         let _ = tokio::time::timeout(STOP_TIMEOUT, stop).await;
     }
 
+    /// Call it when one of the task's own programs becomes process 1.
+    pub fn expect_zombies(&self, container: &Container) {
+        if let (Some(group), Ok(runtime)) = (container.counters.pids.clone(), self.runtime()) {
+            let (init, limit) = (container.process, runtime.processes as usize);
+            tokio::spawn(super::zombies::make_room(group, init, limit, runtime.zombies));
+        }
+    }
+
     fn runtime(&self) -> Result<&Runtime> {
         self.settings.runtime.as_ref().ok_or_else(no_runtime)
     }

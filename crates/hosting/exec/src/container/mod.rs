@@ -18,3 +18,4 @@ pub(crate) mod seccomp;
 pub(crate) mod spec;
 pub(crate) mod tenancy;
 pub(crate) mod termination;
+mod zombies;

@@ -49,6 +49,8 @@ pub struct Runtime {
     arguments: Vec<String>,
     pub offer: Offer,
     pub(crate) processes: u32,
+    #[serde(default)]
+    pub(crate) zombies: usize,
 }
 
 impl RuntimeArgs {
@@ -68,6 +70,7 @@ impl RuntimeArgs {
             arguments: self.runtime_arg.clone(),
             offer: self.offer.offer(program, self.container_processes),
             processes: self.container_processes,
+            zombies: super::zombies::allowance(),
         }))
     }
 }

@@ -216,6 +216,7 @@ impl Services {
                     let entered = running.supervisor.entered.clone();
                     tokio::spawn(self.clone().follow(name.clone(), running));
                     if is_first(name) {
+                        containers.expect_zombies(&container);
                         // Nothing else may start before there are namespaces to join.
                         let mut states = self.states.subscribe();
                         tokio::select! {
