@@ -10,7 +10,7 @@
 
 **Fix.** A limit leaves out the longer of what it would with no grace, and all its waits up to the grace. The same loops take 20.1 to 20.2 s on either store, also beside four busy loops for each core. On a host, outages come on top, so that none causes a timeout. A framework's limit counts them in, since a timeout after an outage has no score anyway.
 
-**Cost.** Where saves take over 100 ms, fewer of them fit into a limit: at 150 ms about 660 in 10 s, by arithmetic, where 1,000 did.
+**Cost.** Where saves take over 100 ms, fewer of them fit into a limit: at 150 ms about 660 in 10 s, by arithmetic, where 1,000 did. So a right solution in between is now timed out, and `docs/outcomes.md` promises less of a `grace` than it did. Where a save takes over a second, its price alone lets a loop run for over ten times its limit. That was so before, and `docs/python.md` now says it.
 
 **Two more causes of chance failures.** With three busy loops for each core, `test_harbors_limits_leave_out_the_stores_ordinary_latency` failed long before its grace was spent: a limit counts the time in which a program waits for a core. Such tests now run in a cgroup with more weight, and that one then used 3.8 s of its 10. The adapters' scenarios also keep their clusters in memory, since a stall of the disk is an outage and voids a trial.
 
