@@ -1,6 +1,4 @@
 //! Three teams follow teams.md in a cluster that is too small for them, while faults strike.
-//!
-//! `QUEUE_SEEDS=100..200` runs other seeds.
 
 use std::cell::{Cell, RefCell};
 
@@ -217,9 +215,7 @@ fn hold_through(faults: &[Fault]) {
 
 /// Each team also runs `bound` trials at a time that need one host.
 fn hold_with_bound_trials(faults: &[Fault], bound: usize) {
-    let seeds = std::env::var("QUEUE_SEEDS").unwrap_or("0..3".into());
-    let (first, end) = seeds.split_once("..").expect("the seeds are a range");
-    with_seeds(first.parse().unwrap()..end.parse().unwrap(), PLACES as usize, async |rig| {
+    with_seeds(0..3, PLACES as usize, async |rig| {
         let (world, hears_all) = (&rig.fleet.world, faults == [Fault::KilledHost]);
         let teams = [("red", Some(6)), ("green", Some(8)), ("blue", None)];
         let trainers =

@@ -1,4 +1,6 @@
 //! Teams that share a full cluster. Times here are simulated, and so exact.
+//!
+//! `QUEUE_SEEDS=100..200` runs other seeds.
 
 mod faults;
 mod stalls;
@@ -45,6 +47,10 @@ fn with_places(places: usize, scenario: impl AsyncFn(&Rig)) {
 }
 
 fn with_seeds(seeds: Range<u64>, places: usize, scenario: impl AsyncFn(&Rig)) {
+    let seeds = std::env::var("QUEUE_SEEDS").map_or(seeds, |seeds| {
+        let (first, end) = seeds.split_once("..").expect("the seeds are a range");
+        first.parse().unwrap()..end.parse().unwrap()
+    });
     for seed in seeds {
         println!("seed {seed}");
         World::run(seed, async |world| {

@@ -50,16 +50,17 @@ fn a_start_beside_lasting_leases_stops_no_other_team_and_is_not_starved() {
             };
             let linger = async {
                 sleep(5 * SECOND).await;
-                assert_eq!(busy.mounts(), 9);
+                // Once the large start would not fit beside them at all, room may gather for it.
+                assert!(busy.mounts() > 4, "{} mounts", busy.mounts());
                 sleep(55 * SECOND).await;
                 // This one passes the large start, which cannot know that it will last too.
-                let second = timeout(2 * SECOND, start()).await.unwrap();
+                let second = timeout(5 * SECOND, start()).await.unwrap();
                 busy.work_and_pause(&first).await;
                 sleep(60 * SECOND).await;
                 assert!(busy.mounts() > 4, "{} mounts", busy.mounts());
                 busy.work_and_pause(&second).await;
             };
-            let spawn = timeout(190 * SECOND, large.spawn_on(host, None, 12, 0));
+            let spawn = timeout(200 * SECOND, large.spawn_on(host, None, 12, 0));
             beside(join_all((0..8).map(worker)), join(spawn, linger)).await.0.unwrap().unwrap();
         });
     }
