@@ -45,3 +45,9 @@ So a resume now also waits behind the saves that are queued. In one run with the
 
 - A server's collectors share 256 requests for deletes and probes. The bound is not in the store's client, where the log's own cleaning would wait behind a mass delete.
 - Admission reports each half second that a renewal, or a forwarded call that may be one, waits. Terms then stand still on every server. This was found by reading, and only the report has a test.
+
+## Whether an outage makes a server grow
+
+One run of `--scale full --share 20 --packs 0 --faults outage`, with a release build on six cores of a busy machine, sampled the two servers' anonymous memory every 4 s. They had 163 and 170 MiB in calm, 335 and 357 some 10 s into the outage, and 333 and 373 at its end. The peak of 489 MiB came afterwards.
+
+So at a twentieth of the load nothing grows with the length of an outage. The bench's figure is also the peak of the process's whole life, and not of the outage. By reading, admission bounds the number of small saves and the bytes of large ones, but nothing bounds the buffers of all hosts' connections together. That is a lead for the 4.1 GiB at full size. It was not confirmed, and no fix was tried.

@@ -13,3 +13,5 @@
 **Cost.** A report has up to 256 more tickets for each team with a long line of forks.
 
 **Tests.** `a_host_that_is_away_briefly_makes_no_deadlock_of_a_long_wait` and `a_deadlock_of_a_long_line_is_broken_although_small_calls_come_and_go` in `sim/sharing`.
+
+**What is left.** The independent test of this fix found that a small fork which queues for a moment does fit, and so starts the 30 s again. No fix was tried. Leaving out the forks that the same plan lets in should do. `test_small_forks_keep_no_deadlock_alive` is an expected failure.

@@ -6,18 +6,31 @@ import signal
 import threading
 import time
 import uuid
+from collections.abc import Callable
 from typing import Any, Self
 
 import httpx
 
 from harness import PATIENCE, Cluster, eventually, within
 
-TURN_SECONDS = 25
-"""A call that fits is let in long before this. One that had to wait for a stall would take 30 s."""
+TURN_SECONDS = 8
+"""A call that fits is let in well within this, less the stalls that `in_time` measures."""
+STALL_SECONDS = 0.5
 WATCH_SECONDS = 8
 """How long a test watches for what must not happen."""
 LATENESS_MAX = 5
 """A caller that is this late is rightly passed over."""
+
+
+def in_time(seconds: float, is_so: Callable[[], object]) -> bool:
+    """As `within`, but a look that the machine has stalled counts for only `STALL_SECONDS`."""
+    while seconds > 0:
+        began = time.monotonic()
+        if is_so():
+            return True
+        time.sleep(0.05)
+        seconds -= min(time.monotonic() - began, STALL_SECONDS)
+    return bool(is_so())
 
 
 class Team:
@@ -104,6 +117,10 @@ class Call:
 
     def ask_for(self, seconds: float) -> Self:
         within(seconds, lambda: self.ask().kind != "unavailable")
+        return self
+
+    def ask_in_time(self, seconds: float = TURN_SECONDS) -> Self:
+        in_time(seconds, lambda: self.ask().kind != "unavailable")
         return self
 
     def granted(self) -> Self:

@@ -1,8 +1,10 @@
 """Calls that need a host which is away for a while."""
 
+import time
+
 from harness import PATIENCE, TRIGGER, Cluster, Scene, promise, within
 
-from .callers import TURN_SECONDS, Call, Team, kill_unnoticed
+from .callers import TURN_SECONDS, Call, Team, in_time, kill_unnoticed
 
 
 def holders(cluster: Cluster) -> list[object]:
@@ -46,7 +48,7 @@ def test_a_call_that_tried_a_dead_host_is_queued(scene: Scene) -> None:
         kill_unnoticed(cluster, "host-1")
     else:
         red.resume(host="host-1").granted()
-    promise(within(TURN_SECONDS, lambda: call.ask().queued), call)
+    promise(in_time(TURN_SECONDS, lambda: call.ask().queued), call)
     red.pause(*busy.leases)
     call.granted()
 
@@ -58,7 +60,7 @@ def test_a_spawn_that_fails_on_one_host_leaves_no_child_mounted(scene: Scene) ->
         kill_unnoticed(cluster, "host-1")
     assert spawn.ask().kind == "unavailable"
     # A leader gives the caller 7 s to repeat its call.
-    promise(within(7 + TURN_SECONDS, lambda: not holders(cluster)), holders(cluster))
+    promise(in_time(7 + TURN_SECONDS, lambda: not holders(cluster)), holders(cluster))
 
 
 def test_a_spawn_that_waited_for_a_host_has_live_children(scene: Scene) -> None:
@@ -70,5 +72,7 @@ def test_a_spawn_that_waited_for_a_host_has_live_children(scene: Scene) -> None:
         assert spawn.ask().kind == "unavailable"
         within(30, lambda: not holders(cluster))
         cluster.call("cluster", "restart", "host-1")
-    saves = [red.post("sync", lease=it) for it in spawn.granted().leases]
-    promise(not any("error" in it for it in saves) or spawn.age > 5, saves)
+    promise(not any(it.get("ended") for it in spawn.granted().mounts), spawn)
+    answered = time.monotonic()
+    saves = [red.post("sync", lease=it) for it in spawn.leases]
+    promise(not any("error" in it for it in saves) or time.monotonic() - answered > 5, saves)

@@ -5,7 +5,7 @@ import time
 
 from harness import TRIGGER, Request, Scene, eventually, promise, within
 
-from .callers import TURN_SECONDS, WATCH_SECONDS, Team, host_row
+from .callers import TURN_SECONDS, WATCH_SECONDS, Team, host_row, in_time
 
 
 def test_a_takeover_keeps_its_place_in_a_full_cluster(scene: Scene) -> None:
@@ -14,7 +14,7 @@ def test_a_takeover_keeps_its_place_in_a_full_cluster(scene: Scene) -> None:
     first, second = (it["session"] for it in red.spawn(2).granted().mounts)
     eventually(lambda: host_row(cluster, "host-0")["leases"] == 2)
     calls = [red.resume(first, takeover=True), red.resume(second, takeover=True, wait={})]
-    promise(within(TURN_SECONDS, lambda: {it.ask().kind for it in calls} == {"ok"}), calls)
+    promise(in_time(TURN_SECONDS, lambda: {it.ask().kind for it in calls} == {"ok"}), calls)
 
 
 def test_a_stalled_store_overfills_no_host(scene: Scene) -> None:

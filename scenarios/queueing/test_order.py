@@ -2,9 +2,9 @@
 
 import signal
 
-from harness import TRIGGER, Result, Scene, eventually, promise, within
+from harness import TRIGGER, Result, Scene, eventually, promise
 
-from .callers import TURN_SECONDS, WATCH_SECONDS, Team, host_row, overview
+from .callers import TURN_SECONDS, WATCH_SECONDS, Team, host_row, in_time, overview
 
 
 def test_a_plain_resume_passes_nobody_who_waits_for_its_host(scene: Scene) -> None:
@@ -74,4 +74,4 @@ def test_an_interrupted_command_leaves_the_queue(scene: Scene) -> None:
         if TRIGGER:
             caller.send_signal(number)
         assert Result.of(caller).code != 0
-        promise(within(3, lambda: overview(cluster)["waiting"]["calls"] == 0))
+        promise(in_time(1, lambda: overview(cluster)["waiting"]["calls"] == 0))

@@ -3,9 +3,9 @@
 A cluster of four places keeps one for running trials, and a smaller one keeps none.
 """
 
-from harness import TRIGGER, Scene, promise, within
+from harness import TRIGGER, Scene, promise
 
-from .callers import TURN_SECONDS, WATCH_SECONDS, Team
+from .callers import TURN_SECONDS, WATCH_SECONDS, Team, in_time
 
 
 def test_one_teams_headroom_holds_back_no_other_team(scene: Scene) -> None:
@@ -14,7 +14,7 @@ def test_one_teams_headroom_holds_back_no_other_team(scene: Scene) -> None:
     blue.resume().granted()
     red.resume(wait={"headroom": 8 if TRIGGER else 0}).ask_for(0.5).keep_asking()
     calls = [blue.resume(), blue.resume(wait={})]
-    promise(within(TURN_SECONDS, lambda: {it.ask().kind for it in calls} == {"ok"}), calls)
+    promise(in_time(TURN_SECONDS, lambda: {it.ask().kind for it in calls} == {"ok"}), calls)
 
 
 def test_trials_of_several_leases_leave_room_for_a_verifier(scene: Scene) -> None:
@@ -22,7 +22,7 @@ def test_trials_of_several_leases_leave_room_for_a_verifier(scene: Scene) -> Non
     red.spawn(2, wait={}).granted()
     red.spawn(2 if TRIGGER else 1, wait={}).ask_for(2).keep_asking()
     verifier = red.resume(wait={"for_running_trial": True})
-    promise(verifier.ask_for(TURN_SECONDS).kind == "ok", verifier)
+    promise(verifier.ask_in_time().kind == "ok", verifier)
 
 
 def test_a_deadlock_of_forks_that_are_resumed_apart_is_broken(scene: Scene) -> None:
@@ -33,7 +33,7 @@ def test_a_deadlock_of_forks_that_are_resumed_apart_is_broken(scene: Scene) -> N
         (child,) = cluster.call("fork", parent)["children"]
         forks.append(red.resume(child, wait={}) if TRIGGER else red.spawn(1, parent, wait={}))
     # A deadlock must last for 30 s before the youngest fork fails.
-    within(30 + TURN_SECONDS, lambda: "invalid" in [it.ask().kind for it in forks])
+    in_time(30 + TURN_SECONDS, lambda: "invalid" in [it.ask().kind for it in forks])
     promise(sorted(it.kind for it in forks) == ["invalid", "unavailable"], forks)
 
 
@@ -43,7 +43,7 @@ def test_a_waiting_start_leaves_the_kept_places_to_running_trials(scene: Scene) 
     if TRIGGER:
         red.spawn(3, wait={}).in_queue().ask_for(0.5).keep_asking()
     verifier = red.spawn(1, search.mounts[0]["session"], wait={})
-    promise(verifier.ask_for(TURN_SECONDS).kind == "ok", verifier)
+    promise(verifier.ask_in_time().kind == "ok", verifier)
 
 
 def test_trials_that_fork_one_task_get_their_headroom(scene: Scene) -> None:
@@ -55,7 +55,7 @@ def test_trials_that_fork_one_task_get_their_headroom(scene: Scene) -> None:
     promise(third.ask_for(3).queued, third)
     third.keep_asking()
     forks = red.spawn(2, first.mounts[0]["session"], wait={})
-    promise(forks.ask_for(TURN_SECONDS).kind == "ok", forks)
+    promise(forks.ask_in_time().kind == "ok", forks)
 
 
 def test_a_running_trial_can_build_its_verifiers_image(scene: Scene) -> None:
@@ -73,4 +73,4 @@ def test_trials_that_need_one_host_leave_room_there_for_their_forks(scene: Scene
     first, *_ = (red.resume(host="host-0", wait={}).granted() for _ in range(3))
     red.resume(host="host-0", wait={}).ask_for(WATCH_SECONDS)
     fork = red.spawn(1, first.mounts[0]["session"], hosts=["host-0"], wait={})
-    promise(fork.ask_for(TURN_SECONDS).kind == "ok", fork)
+    promise(fork.ask_in_time().kind == "ok", fork)

@@ -13,8 +13,8 @@ WIDTH = 16
 CAPACITY = 15
 """Three such hosts keep 11 places, so two of the six searches run at a time."""
 LIMITS = {"red": 20, "green": 40, "blue": None}
-SHARDS = {"red": 1, "green": 2, "blue": None}
-"""Across shards a limit holds only while no server stalls, so `sim/sharing` tests that."""
+SHARDS = {"red": 1, "green": None, "blue": None}
+"""Across shards a limit holds only while no server stalls, so the tightest is kept to one."""
 
 
 class Trainer:

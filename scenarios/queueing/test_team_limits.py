@@ -7,12 +7,13 @@ import time
 from buckets import Bucket
 from harness import TRIGGER, Scene, eventually, promise, within
 
-from .callers import TURN_SECONDS, WATCH_SECONDS, Team, host_row, kill_unnoticed, leaders
+from .callers import TURN_SECONDS, WATCH_SECONDS, Team, host_row, in_time, kill_unnoticed, leaders
 
 
 def test_quota_counts_a_spawn_that_has_returned(scene: Scene) -> None:
     cluster = scene.up(servers=2)
     red = Team(cluster, limit=100)
+    judged = 0
     # News takes 0.1 s to reach the other server, so nearly every round would do by itself.
     for count in range(1, 41 if TRIGGER else 3):
         red.url = cluster.address("server-1" if leaders(cluster) == ["server-0"] else "server-0")
@@ -22,6 +23,8 @@ def test_quota_counts_a_spawn_that_has_returned(scene: Scene) -> None:
             asked, used = time.monotonic(), client.quota("red").used
         # The last report stands for a server that takes 0.7 s to answer.
         promise(used >= count or time.monotonic() - asked > 0.7, used)
+        judged += time.monotonic() - asked <= 0.7
+    promise(judged, "no answer came in time")
 
 
 def test_a_closed_shard_stops_no_team_on_the_others(scene: Scene) -> None:
@@ -34,7 +37,7 @@ def test_a_closed_shard_stops_no_team_on_the_others(scene: Scene) -> None:
         bucket.delete("c/log/1/head")
     cluster.start("cluster", "restart", "server-0")
     unlimited.granted()
-    promise(limited.ask_for(TURN_SECONDS).kind == "ok", limited)
+    promise(limited.ask_in_time().kind == "ok", limited)
 
 
 def test_a_restarted_server_counts_the_leases_of_a_silent_host(scene: Scene) -> None:
@@ -74,8 +77,8 @@ def test_a_call_that_tried_a_dead_host_keeps_to_the_limit(scene: Scene) -> None:
         assert first.ask_for(0.5).kind == "unavailable"
         cluster.call("cluster", "restart", "host-0")
     second.ask_for(20)
-    first.ask_for(WATCH_SECONDS)
-    eventually(lambda: second.ask().leases + first.ask().leases)
+    promise(in_time(TURN_SECONDS, lambda: second.ask().leases + first.ask().leases))
+    within(WATCH_SECONDS, lambda: len(second.ask().leases + first.ask().leases) > 2)
     leases = second.leases + first.leases
     promise(len(leases) == 2, leases)
 

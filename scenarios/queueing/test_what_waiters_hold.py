@@ -5,7 +5,7 @@ import threading
 
 from harness import PATIENCE, TRIGGER, Scene, eventually, promise, within
 
-from .callers import TURN_SECONDS, Team, kill_unnoticed, overview
+from .callers import TURN_SECONDS, WATCH_SECONDS, Team, kill_unnoticed, overview
 
 
 def test_a_trial_that_goes_on_in_a_fork_still_counts(scene: Scene) -> None:
@@ -28,7 +28,7 @@ def test_a_failed_repeat_spares_a_lease_that_was_listed(scene: Scene) -> None:
         cluster.call("cluster", "restart", "server-0")
         lease = seen[0].parent.name
         was_live = cluster.run("sync", lease).code == 0
-        spawn.ask_for(TURN_SECONDS)
+        spawn.ask_for(WATCH_SECONDS)
     # On a slow machine the first copy gives the lease back before its server dies.
     promise((lease in spawn.granted().leases) == was_live, spawn)
 
@@ -70,7 +70,7 @@ def test_a_fork_that_cannot_fit_beside_its_parent_holds_no_host(scene: Scene) ->
     red, blue = Team(cluster), Team(cluster, "blue")
     (parent,) = red.resume(host="host-0").granted().mounts
     red.spawn(4, parent["session"], hosts=["host-0"], wait={}).in_queue().ask_for(0.5).keep_asking()
-    promise(blue.resume(host="host-0").ask_for(TURN_SECONDS).kind == "ok")
+    promise(blue.resume(host="host-0").ask_in_time().kind == "ok")
 
 
 def start_beside_a_large_one(scene: Scene, is_own_lease: bool) -> None:
@@ -78,7 +78,7 @@ def start_beside_a_large_one(scene: Scene, is_own_lease: bool) -> None:
     red, blue = Team(cluster), Team(cluster, "blue")
     (red if is_own_lease else blue).resume().granted()
     red.spawn(12, wait={}).ask_for(0.5).keep_asking()
-    promise(blue.resume().ask_for(TURN_SECONDS).kind == "ok")
+    promise(blue.resume().ask_in_time().kind == "ok")
 
 
 def test_a_start_that_waits_for_its_own_team_holds_back_no_other(scene: Scene) -> None:
@@ -93,7 +93,7 @@ def test_a_new_server_refuses_a_spawn_that_can_never_fit(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=4")
     spawn = Team(cluster).spawn(100, wait={})
     cluster.call("cluster", "restart", "server-0")
-    promise(spawn.ask_for(4 + TURN_SECONDS).kind == "invalid", spawn)
+    promise(spawn.ask_in_time(4 + TURN_SECONDS).kind == "invalid", spawn)
 
 
 def test_the_leases_of_a_restarted_host_take_no_places(scene: Scene) -> None:
