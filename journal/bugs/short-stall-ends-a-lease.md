@@ -12,6 +12,10 @@
 
 **What failed.** At first any answer to a call restarted the 8 s, and only probes that timed out counted. Two existing tests failed: a fork was `unavailable` where it should be `held`, and an expiry on a host with no route came late. By reading, a stranger's refusals at a dead host's port would also have kept its leases for ever.
 
+**A second fix.** An independent test found three ways to lose a lease in 7.5 s all the same. A killed server's refusal of a probe that it should pass on was taken for the host's, so only the direct route counts now. Probes of a host that could never be called dated its stall too early, so none counts if one failed before it was last heard. And a [sign that a host sends itself](host-without-store-lapses-under-new-servers.md) did not count as hearing it.
+
+**What is left.** Behind a firewall that rejects the leader's calls, a stalled host looks killed, and 5 s can still do. `test_a_host_behind_a_rejecting_firewall_may_stall_for_8_s` is the expected failure. Giving it 8 s would break the promise for a killed host.
+
 **Test.** `a_host_that_stalls_for_under_8_s_keeps_its_leases` in `crates/testbed/sim/tests/lost_hosts.rs`. On real processes the same freeze ended none of eight leases.
 
 **Cost.** In the simulation, a frozen host's caller runs again after 8.8 s in the median of 400 seeds and 9.5 s at worst. It was 6.9 and 7.5 s in 30 seeds. A machine that vanishes counts as frozen.

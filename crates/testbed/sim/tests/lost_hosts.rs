@@ -129,6 +129,39 @@ fn a_host_that_stalls_for_under_8_s_keeps_its_leases() {
     }
 }
 
+/// Either a server that passes probes on dies, or the probes were failing before the stall.
+#[test]
+fn a_probe_that_fails_for_another_cause_shortens_no_stall() {
+    for seed in 0..24 {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 3).await;
+            let (host, lease) = (rig.fleet.process(&rig.mount.host), rig.mount.lease);
+            if seed % 2 == 0 {
+                let servers = addresses(rig.fleet.server_names()).into_iter();
+                let calls = servers.map(|server| (server, host.address.clone()));
+                world.net_weather.lock().blocked_calls.extend(calls);
+            }
+            let client = rig.client.clone();
+            tokio::spawn(async move {
+                loop {
+                    let _ = client.call(&Save { lease }).await;
+                    sleep(SECOND / 10).await;
+                }
+            });
+            sleep(6 * SECOND).await;
+            host.set_life(Life::Frozen);
+            sleep(SECOND * 28 / 10).await;
+            if seed % 2 == 1 {
+                rig.fleet.kill(&rig.follower());
+            }
+            sleep(5 * SECOND).await;
+            host.set_life(Life::Running);
+            *world.net_weather.lock() = Default::default();
+            assert!(rig.client.call(&Save { lease }).await.is_ok(), "seed {seed}");
+        });
+    }
+}
+
 #[test]
 fn a_leader_that_is_cut_off_from_every_host() {
     for_many_seeds("cut off from the hosts", 3 * SECOND, async |rig| {

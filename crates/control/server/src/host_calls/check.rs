@@ -93,8 +93,9 @@ impl Link {
     /// stall began before the next heartbeat was due, and before any check that it left unanswered.
     pub fn may_be_stalled(&self, alive: Instant) -> bool {
         let state = self.state.lock();
-        let silences = state.silences.iter().copied().filter(|began| *began >= alive);
-        let stalled_by = silences.fold(alive + HEARTBEAT_INTERVAL, Ord::min);
+        // Checks show nothing of a host that left one unanswered while it was still alive.
+        let silence = state.silences.first().copied().filter(|began| *began >= alive);
+        let stalled_by = silence.into_iter().fold(alive + HEARTBEAT_INTERVAL, Ord::min);
         // A stalled process keeps its port.
         stalled_by.elapsed() < STALL_MAX && state.vacant < Some(alive)
     }
@@ -144,7 +145,8 @@ impl Link {
         let reply = super::send(&net, via.as_ref(), &self.host, Probe::NAME, body);
         let reply =
             timeout(LEASE_TERM, reply).await.map_err(|_| Error::unavailable("no answer"))?;
-        if reply.as_ref().is_err_and(|error| error.is(ErrorCode::NotListening)) {
+        // On a detour it may be the other server's port that has refused.
+        if via.is_none() && reply.as_ref().is_err_and(|error| error.is(ErrorCode::NotListening)) {
             self.state.lock().vacant = Some(sent);
         }
         let reply = reply?;
@@ -198,7 +200,7 @@ impl Link {
 impl State {
     fn note(&mut self, finding: &Finding, began: Instant) {
         self.is_checking = false;
-        self.silences.retain(|it| it.elapsed() < HEARTBEAT_INTERVAL + STALL_MAX);
+        self.silences.retain(|it| it.elapsed() < 2 * STALL_MAX);
         if let Finding::Answered(beat) = finding {
             self.run = Some((beat.host.run, began));
         } else if self.silences.last().is_none_or(|last| began - *last >= SILENCES_APART) {

@@ -36,7 +36,9 @@ pub fn register(routes: &mut Routes) {
 }
 
 async fn receive_sign(node: Arc<Node>, sign: SignOfLife) -> Result<()> {
-    node.vigil.0.lock().note(sign);
+    let state = &mut *node.vigil.0.lock();
+    state.note(sign);
+    state.watch(sign.run).sent_sign = Some(Instant::now());
     Ok(())
 }
 
@@ -63,6 +65,8 @@ struct Watched {
     due: Instant,
     /// The sequence number of its newest heartbeat.
     heartbeat: Option<u64>,
+    /// When a sign last came from the host itself, as often as heartbeats would.
+    sent_sign: Option<Instant>,
     /// When this server last began to write a sign for it, and the key.
     written_here: Option<(Instant, String)>,
     /// When the last listing of its signs that succeeded began.
@@ -92,6 +96,7 @@ impl State {
             sequence: None,
             due,
             heartbeat: None,
+            sent_sign: None,
             written_here: None,
             listed: Arc::default(),
         };
@@ -212,7 +217,11 @@ impl Node {
     }
 
     fn may_yet_wake(&self, host: &HostRun, alive: Option<Instant>) -> bool {
-        let since = self.vigil.0.lock().listening_since();
+        let since = {
+            let state = self.vigil.0.lock();
+            let sent_sign = state.hosts.get(&host.run).and_then(|it| it.sent_sign);
+            sent_sign.into_iter().fold(state.listening_since(), Ord::max)
+        };
         let alive = alive.into_iter().chain(self.hosts.last_heard(host)).fold(since, Ord::max);
         self.may_be_stalled(&host.address, alive)
     }
