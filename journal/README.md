@@ -170,6 +170,7 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 - [flaky-tests](flaky-tests.md): hunting tests that fail by chance, and the race that it found
 - [late-review](late-review.md): a second reading of readers, forks, S3 and the collector
 - [leads-from-testing-operators-tools](leads-from-testing-operators-tools.md): how each untried lead ended
+- [leads-not-yet-followed](leads-not-yet-followed.md): what was seen once, or only read
 - [stand-in](stand-in.md): an S3 service that is as slow as asked, and fails as real ones do
 - [local-cluster](local-cluster.md): many clusters of real processes on one machine
 - [checking-around-the-history](checking-around-the-history.md): why a million checked calls missed wrong results, the Docker reference, and partitions on one machine
