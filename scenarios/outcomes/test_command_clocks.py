@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -260,8 +261,10 @@ def test_a_store_that_refuses_packs_as_conflicts_stops_the_clock(scene: Scene, b
     promise(done.code == 7, done)
 
 
-def read_through_a_queue(scene: Scene, queue: str, rest: str, *flags: str) -> Result:
-    """Runs a command whose cold reads fill the link of a new cluster."""
+def read_through_a_queue(
+    scene: Scene, queue: str, rest: str, *flags: str, lasts: int = 300
+) -> Result:
+    """Runs a command whose cold reads fill a new cluster's link, for `lasts` seconds at most."""
     words = ["unshare", "--net", "sh", "-ec", "ip link set lo up mtu 1500; echo; exec sleep 999"]
     keeper = scene.spawn(*words, is_service=True, stdout=subprocess.PIPE)
     assert keeper.stdout and keeper.stdout.readline()
@@ -275,8 +278,8 @@ def read_through_a_queue(scene: Scene, queue: str, rest: str, *flags: str) -> Re
         subprocess.run([*inside, *shape.split()], check=True)
     script = f"for it in /data/*; do dd if=$it of=/dev/null bs=128k & done; {rest}"
     caller = cluster.start("--json", "exec", mount.lease, *flags, "--", "sh", "-c", script)
-    # The reads alone take over half of the usual patience.
-    caller.wait()
+    within(lasts, lambda: caller.poll() is not None)
+    subprocess.run([*inside, "tc", "qdisc", "del", "dev", "lo", "root"], check=TRIGGER)
     return Result.of(caller)
 
 
@@ -296,15 +299,20 @@ def test_an_idle_commands_own_reads_do_not_pass_for_a_slow_store(scene: Scene) -
 @known_issue(
     harm="wrong answer",
     text="A command whose own reads fill a narrow link can get `outage_seconds`, and so no score,"
-    " if the host's probes of that link are lost too.",
+    " if they stretch its round trip to 3 s or more, at which connections are given up.",
     is_race=True,
 )
 def test_a_commands_own_reads_do_not_pass_for_an_outage(scene: Scene) -> None:
     """The queue keeps some requests silent for seconds, and the reads still pay their price."""
-    settings = "rate 8mbit latency 2s", "sleep 999", "--time-limit=3", "--timeout=120"
-    done = read_through_a_queue(scene, *settings)
-    assert is_timed_out(done), done
-    promise("outage_seconds" not in done.json, done)
+    tries = [("8mbit", 300)] * TRIES + [("1mbit", 60)]
+
+    def read(link: tuple[str, int]) -> Result:
+        settings = f"rate {link[0]} latency 2s", "sleep 999", "--time-limit=20", "--timeout=120"
+        return read_through_a_queue(scene, *settings, lasts=link[1])
+
+    with ThreadPoolExecutor(len(tries)) as pool:
+        ends = list(pool.map(read, tries))
+    promise(all(is_timed_out(it) and "outage_seconds" not in it.json for it in ends), ends)
 
 
 def test_reads_that_advance_between_silences_are_timed_out(scene: Scene) -> None:

@@ -15,6 +15,7 @@ use forklog_core::retry::retry;
 use forklog_core::{Condition, Env, Outages, Service, Store};
 use forklog_exec::round_trip;
 use futures::{StreamExt, stream};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 /// More than a packet holds, since a path may lose only the large ones.
@@ -69,24 +70,31 @@ async fn probe_link<F: Future<Output = Option<Duration>>>(
     outages: &Outages,
     measure: impl Fn() -> F,
 ) {
+    let queue = watch::Sender::new(None);
     let doubts = stream::repeat(()).then(async |()| {
         sleep(PAUSE).await;
-        outages.doubted(|_| true).await;
+        // Behind a queue, one that started only at the next doubt would be late.
+        if !(queue.borrow().is_some() && outages.has_traffic()) {
+            outages.doubted(|_| true).await;
+        }
     });
     doubts
         .for_each_concurrent(CONNECTIONS_MAX, async |()| {
             let (began, mut measuring) = (Instant::now(), pin!(measure()));
             let measured = loop {
                 match timeout(PAUSE, &mut measuring).await {
-                    Ok(measured) => break measured,
+                    Ok(Some(measured)) => break measured,
+                    Ok(None) => return,
                     Err(_) if outages.has_traffic() => {
-                        outages.allow_for_queue(began.elapsed() * SILENT_ROUND_TRIPS_MAX);
+                        let least = began.elapsed().max(queue.borrow().unwrap_or_default());
+                        outages.allow_for_queue(least * SILENT_ROUND_TRIPS_MAX);
                     }
                     Err(_) => {}
                 }
             };
-            if let Some(queue) = measured.filter(|it| *it > QUEUE_MIN) {
-                outages.allow_for_queue(queue * SILENT_ROUND_TRIPS_MAX);
+            queue.send_replace(Some(measured).filter(|it| *it > QUEUE_MIN));
+            if measured > QUEUE_MIN {
+                outages.allow_for_queue(measured * SILENT_ROUND_TRIPS_MAX);
             }
         })
         .await;
