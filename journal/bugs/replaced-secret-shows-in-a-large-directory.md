@@ -14,4 +14,6 @@ If the machine replaced the secret's directory itself, a daemon could still read
 
 Nor can a mount. A cover stands on a directory entry, and a new directory's entries are all new. So some directory on the way down from the share must have the sandbox's own names, and if the replaced one is just below the share, that is the share itself, whose new names must reach the machine. Landlock's rules only allow, and stand on inodes. That leaves refusing such shares, or serving them through a file system of forklog's that filters by name. Neither was built.
 
+**A check at each `open` was tried, and failed.** A prototype put a `fanotify` mark with `FAN_OPEN_PERM` on the share's mount, and refused the secret by its name. That acts in time, and a plain `cat` of a replaced secret failed. But the reader got it after `mv` of its directory, after `ln`, and through a bind of the share, for none of which `fanotify` asks permission. Once the command has renamed the directory, nothing but the order of past events says that the file is a secret. Each `open` also took 30 µs in place of 2.6 (a listener in Python), and only root may listen. So a filter would have to serve the share itself, and see every look-up.
+
 **Test.** `a_token_that_could_not_be_kept_hidden_is_refused` in `crates/cli/tests/commands/machine_changes.rs`.

@@ -283,9 +283,10 @@ async def _pack_live(
         page = await servers.call("walk", body)
         body["after"] = page["next"]
         for file in page["files"]:
-            if (info := FileInfo(**file["info"])).kind not in MEMBER_TYPES:
+            # What is left out counts too, since this is the only bound on the walk.
+            reserve(BLOCK_BYTES + _content_size(info := FileInfo(**file["info"])))
+            if info.kind not in MEMBER_TYPES:
                 continue
-            reserve(BLOCK_BYTES + _content_size(info))
             member, is_file = _member(info.path, info), info.kind == "file"
             has_names = is_file and info.links > 1
             if has_names and (first := firsts.setdefault(file["inode"], info.path)) != info.path:

@@ -37,7 +37,7 @@ struct Walker<'a> {
 }
 
 pub fn page(paths: &Paths, call: &Walk) -> io::Result<WalkPage> {
-    let (root, began) = (paths.root()?, Instant::now());
+    let root = paths.root()?;
     let top = root.resolve(&call.path.bytes().map_err(io::Error::other)?, LastLink::Follow)?;
     root.open(&top, OFlags::PATH | OFlags::DIRECTORY)?;
     let after = call.after.as_ref().map(Base64::bytes).transpose().map_err(io::Error::other)?;
@@ -48,7 +48,8 @@ pub fn page(paths: &Paths, call: &Walk) -> io::Result<WalkPage> {
     let mut walker = Walker { paths, root, top, last: after.clone(), waiting: BTreeSet::new() };
     after.ancestors().try_for_each(|directory| walker.list(directory))?;
 
-    let (mut files, mut bytes) = (Vec::new(), 0);
+    // Every page lists these again, so in a crowded directory that would leave no time for its files.
+    let (mut files, mut bytes, began) = (Vec::new(), 0, Instant::now());
     for _ in 0..FILES_MAX {
         let Some(path) = walker.waiting.pop_first() else { break };
         if let Some(file) = unless_gone(walker.visit(path))? {
