@@ -8,7 +8,17 @@ from pathlib import Path
 
 import pytest
 
-from harness import TRIGGER, Cluster, Result, Scene, eventually, known_issue, promise, within
+from harness import (
+    PATIENCE,
+    TRIGGER,
+    Cluster,
+    Result,
+    Scene,
+    eventually,
+    known_issue,
+    promise,
+    within,
+)
 from harness.processes import Marked, shim_of
 
 HOG = "dd if=/dev/zero of=/dev/null bs=300M count=1"
@@ -43,7 +53,10 @@ def test_a_busy_command_is_dead_when_it_has_timed_out(cluster: Cluster) -> None:
     def outlives(limit: int) -> bool:
         done = cluster.run("exec", mount.lease, f"--time-limit={limit}", *command.words)
         assert done.code in (124, 125), done
-        return done.code == 124 and any(map(can_run, command.pids()))
+        is_stopped = not any(map(can_run, command.pids()))
+        return done.code == 124 and not (
+            is_stopped and within(PATIENCE, lambda: not command.pids())
+        )
 
     # On a slow machine the first limit may pass before the processes are all busy.
     promise(not any(outlives(limit) for limit in (10, 30)))

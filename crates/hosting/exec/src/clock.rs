@@ -417,6 +417,7 @@ async fn answer(host: Host, pace: Arc<Pace>, mut caller: UnixStream) -> io::Resu
         is_light,
         waits: waits(false),
         uploaded_bytes: workspace.map_or(0, |it| it.uploaded_bytes()),
+        has_traffic: host.outages().has_traffic(),
     };
     send(&mut caller, &reading).await
 }

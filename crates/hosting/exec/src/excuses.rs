@@ -27,6 +27,9 @@ const FELT_WAIT_MIN: Duration = Duration::from_secs(1);
 /// Shorter waits are felt too, once failures have taken [`FELT_WAIT_MIN`] more than one part in this
 /// many of the time. A sound store's latency varies by more than that.
 const TOLERATED_SHARE: u32 = 4;
+/// Reads that share a narrow link may all be answered at the very end. Leases share their fetches, so
+/// nothing says whose is advancing. A read is thus given up this many times later, and not never.
+const PATIENCE_IN_TRAFFIC: u32 = 10;
 
 /// What a host says of itself and of one lease. The counts start again with each host program.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -40,6 +43,9 @@ pub struct Reading {
     pub is_light: bool,
     pub waits: Waits,
     pub uploaded_bytes: u64,
+    /// Whether a lasting transfer is advancing, for any of the host's leases.
+    #[serde(default)]
+    pub has_traffic: bool,
 }
 
 /// What a command's streams need of its caller, who can reach them only through the servers.
@@ -185,7 +191,9 @@ impl Excuses {
         let excused = overdue.saturating_sub(owed) * u32::from(activity != Activity::Busy);
         self.over_price += excused;
         let has_advanced = bytes > 0 || now.waits.late_answers != before.waits.late_answers;
-        self.stalled = (self.stalled + waited) * u32::from(!has_advanced && !overdue.is_zero());
+        let is_fetching = now.has_traffic && growth(|it| it.waits.saving).is_zero();
+        let stall = if is_fetching { waited / PATIENCE_IN_TRAFFIC } else { waited };
+        self.stalled = (self.stalled + stall) * u32::from(!has_advanced && !overdue.is_zero());
 
         let slowed = growth(|it| it.slow_time) * u32::from(now.is_light);
         let outage = growth(|it| it.outages).max(slowed);
@@ -291,6 +299,14 @@ mod tests {
             }
             assert_eq!(rig.ticks(), expected, "{name}");
         }
+    }
+
+    #[test]
+    fn a_read_is_given_up_later_while_data_arrives() {
+        let mut rig = Rig::new();
+        rig.host.has_traffic = true;
+        rig.wait(301, 0, false, Idle);
+        assert_eq!(rig.ticks(), [300, 30, 0]);
     }
 
     #[test]
