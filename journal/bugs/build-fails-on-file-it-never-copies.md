@@ -16,4 +16,4 @@
 
 **Tests.** `test_only_what_the_steps_name_is_read` in `scenarios/builds/test_contexts.py`, and `scenarios/builds/test_image_variables.py`.
 
-**Cost.** Such a build makes two more calls. Its pull comes before its first step, and shows no note.
+**Cost.** Such a build makes two more calls. Its pull comes before its first step, and shows no note. A registry that fails is tried twice, which took the independent test 82 s against 51.

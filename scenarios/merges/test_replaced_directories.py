@@ -18,7 +18,7 @@ def test_a_scratch_directory_that_stays_keeps_its_files(cluster: Cluster) -> Non
 
 
 @known_issue(
-    harm="other",
+    harm="wrong answer",
     text="If the source put a file in place of a directory in `/tmp`, `left_behind` has all of that"
     " directory although `--take-source` has removed one inside it. `decided` is right.",
 )
@@ -27,7 +27,7 @@ def test_nothing_is_taken_from_what_is_listed_as_left_behind(cluster: Cluster) -
 
 
 @known_issue(
-    harm="other",
+    harm="wrong answer",
     text="If the source put a file in place of a scratch directory such as `~/.cache`, and that"
     " stays behind, a repository right in the directory is removed all the same.",
 )

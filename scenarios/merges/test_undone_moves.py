@@ -8,7 +8,7 @@ from merges.units import files_of
 
 
 def merged(cluster: Cluster, top: str, theirs: str, ours: str, *flags: str) -> dict[str, bytes]:
-    """The files in `top`, where both scripts run, unless it refuses. The sides clash in `$out`."""
+    """The files in `top`, where both scripts run, or the conflicts. The sides clash in `$out`."""
     start = f"out=$PWD/tmp/out; mkdir -p $out ./{top}; cd ./{top}"
     first = "mkdir data; echo old | tee data/a notes log db db-wal"
     first += "; git init -q" * (top == "repository/")
@@ -16,7 +16,7 @@ def merged(cluster: Cluster, top: str, theirs: str, ours: str, *flags: str) -> d
     source, target = sides(cluster, *(f"{start}; {it}" for it in scripts))
     done = cluster.run("--json", "merge", source, "--into", target, "--preset=code", *flags)
     if done.code == 4:
-        return {}
+        return {it["path"].removeprefix(top): b"conflict" for it in done.json["conflicts"]}
     done.ok()
     files, names = files_of(cluster, target), ["data/a", "notes", "log", "db", "db-wal"]
     return {name: files[top + name].strip() for name in names if top + name in files}
@@ -31,23 +31,22 @@ def test_a_new_file_at_a_top_drops_no_other_unasked(cluster: Cluster, top: str) 
     theirs = "mv data notes log db db-wal $out; echo new | tee log db"
     found = merged(cluster, top, theirs, ":")
     if top != "tmp/":
-        promise(not found, found)
-        promise(
-            list(merged(cluster, top, theirs, ":", *globs("take-source", top))) == ["log", "db"]
-        )
+        promise(found.get("data/a") == found.get("notes") == b"conflict", found)
+        found = merged(cluster, top, theirs, ":", *globs("take-source", top))
+        promise(found == {"log": b"new", "db": b"new"}, found)
         found = merged(cluster, top, theirs, ":", *globs("keep-target", top))
     promise(found == {"data/a": b"old", "notes": b"old", "log": b"new", "db": b"new"}, found)
 
 
 def test_a_move_is_undone_although_the_other_side_rewrote_the_file(cluster: Cluster) -> None:
     move, rewrite = "mv notes $out", "sed -i s/absent/x/ notes"
-    promise("notes" in merged(cluster, "srv/", move, rewrite))
-    promise("notes" in merged(cluster, "srv/", rewrite, move, "--take-source=/tmp/out"))
+    promise(merged(cluster, "srv/", move, rewrite).get("notes") == b"old")
+    promise(merged(cluster, "srv/", rewrite, move, "--take-source=/tmp/out").get("notes") == b"old")
 
 
 def test_a_copy_that_the_target_edited_replaces_nothing(cluster: Cluster) -> None:
     theirs = "mv data notes $out; cp $out/notes ."
-    promise("data/a" in merged(cluster, "srv/", theirs, "sed -i s/old/new/ notes"))
+    promise(merged(cluster, "srv/", theirs, "sed -i s/old/new/ notes").get("data/a") == b"old")
 
 
 def test_an_old_name_that_the_caller_took_goes_and_the_new_one_can_follow(cluster: Cluster) -> None:
