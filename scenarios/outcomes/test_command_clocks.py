@@ -312,6 +312,8 @@ def test_a_commands_own_reads_do_not_pass_for_an_outage(scene: Scene) -> None:
 
     with ThreadPoolExecutor(len(tries)) as pool:
         ends = list(pool.map(read, tries))
+    # Only on the narrowest link can the known issue cost a command its outcome.
+    assert all(map(is_timed_out, ends[:TRIES])), ends
     promise(all(is_timed_out(it) and "outage_seconds" not in it.json for it in ends), ends)
 
 
