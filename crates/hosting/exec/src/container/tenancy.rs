@@ -100,6 +100,8 @@ pub struct Container {
     started: AtomicU64,
     /// The counts for which a command has answered.
     judged: Mutex<Counts>,
+    /// The forks that it had been refused before the start of a command that it has answered.
+    survived_refusals: AtomicU64,
     /// Whether its death has been put down to a command.
     is_self_inflicted: AtomicBool,
     network: Option<ContainerNetwork>,
@@ -126,6 +128,7 @@ impl Container {
         }
         Ok(Self {
             judged: Mutex::new(counters.counts()),
+            survived_refusals: AtomicU64::new(counters.counts().refused_forks),
             is_self_inflicted: AtomicBool::new(false),
             id: id.to_owned(),
             process,
@@ -251,17 +254,22 @@ impl Container {
         }
         // The limit on processes applies to gVisor's own threads, and it dies for want of one.
         let lacked_thread = self.tracing.is_none() && now.refused_forks > before.refused_forks;
-        (lacked_thread || self.was_killed_from_inside().await).then_some(killed)
+        (lacked_thread || self.has_gvisor_ended_itself(now).await).then_some(killed)
     }
 
     /// Linux keeps a container's signals from its first process. gVisor does not, and then exits with
     /// the status that a shell would give, whereas a kill from outside shows as a signal. It exits in the
     /// same way when it loses its file server, which otherwise follows it, with success.
-    async fn was_killed_from_inside(&self) -> bool {
+    ///
+    /// Either of the two takes a moment to crash for want of a thread, and commands may start and end
+    /// meanwhile. So a refusal explains a crash until a command that started after it has been answered.
+    async fn has_gvisor_ended_itself(&self, now: Counts) -> bool {
         let Some(gofers) = self.gofers_exit.clone() else { return false };
         let exits = timeout(DEATH_TIMEOUT, join(self.exit.clone(), gofers)).await;
+        let was_refused = now.refused_forks > self.survived_refusals.load(Relaxed);
         exits.is_ok_and(|(own, gofers)| {
             (own.exit_status(), gofers.exit_status()) == (Some((128 + KILLED).into()), Some(0))
+                || was_refused && [own, gofers].into_iter().any(is_go_crash)
         })
     }
 
@@ -403,6 +411,9 @@ impl Tenancy {
             Ok(())
         };
         let surroundings = surroundings.map_err(note);
+        if let Ok(Ending::Exited(_)) = ending {
+            container.survived_refusals.fetch_max(self.counts.refused_forks, Relaxed);
+        }
         match lives_on {
             true => *container.judged.lock() = now,
             // An init that has failed this command would fail the next too.
@@ -413,6 +424,11 @@ impl Tenancy {
             Evidence { surroundings, is_kill_certain: true, memory_kills, ..Evidence::of(ending) };
         (evidence, Some(counters.peak_bytes()).filter(|bytes| *bytes > 0))
     }
+}
+
+/// A Go program that panics exits with 2, or aborts if it is to leave a core.
+fn is_go_crash(status: WaitStatus) -> bool {
+    status.exit_status() == Some(2) || status.terminating_signal() == Some(Signal::ABORT.as_raw())
 }
 
 fn host_out_of_memory() -> Error {
