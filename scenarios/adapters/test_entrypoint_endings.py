@@ -4,10 +4,12 @@ from pathlib import Path
 
 import pytest
 
+from adapters.test_harbor_scores import agent
+from adapters.test_harbor_zeroes import SEPARATE, TASK, TOOLS
 from adapters.test_inspect_as_under_docker import SCORING
 from adapters.test_tasks_as_under_docker import under_inspect
-from harness import TRIGGER, Cluster, Scene, known_issue, promise
-from harness.labs import INSPECT, in_lab, with_programs
+from harness import TRIGGER, Cluster, Scene, known_issue, promise, sh
+from harness.labs import INSPECT, harbor_trial, in_lab, reward_of, verifier, with_programs
 
 UNTIL_TOLD = "echo $$ > /tmp/pid; until [ -e /tmp/end ]; do usleep 50000; done; exit 1"
 IS_NOT_PROCESS_1 = known_issue(
@@ -144,3 +146,55 @@ def test_a_shell_that_prints_a_number_does_not_pass_for_it_either(cluster: Clust
     cluster.image("", "--name=task", Cmd=["sleep", "999"])
     script = "rm /bin/sh; printf '#!/bin/ash\\necho 1' > /bin/sh; chmod +x /bin/sh; /bin/sh"
     promise((answer := under_inspect(cluster, "tty: false", script)) is True, answer)
+
+
+# It ends the entrypoint just after a command that makes /tmp/last, and holds the news of that back.
+LATE_NEWS = f"""
+        import asyncio, forklog._disposable as adapter
+        ask, run = adapter.start_services, adapter.DisposableSession.exec
+        async def late(servers, lease, after, *rest):
+            found = await ask(servers, lease, after, *rest)
+            is_news = after is not None and found.services[0].exit is not None
+            return await asyncio.sleep(10 * is_news, found)
+        async def ending(session, *words, **options):
+            done, mount = await run(session, *words, **options), session.workspace
+            removal = await mount.exec("rm", "/tmp/last", no_services=True)
+            if {TRIGGER} and removal.returncode == 0:
+                await mount.write_file("/tmp/end", "")
+                call = session.client._servers, mount.lease, None, dict()
+                while (await ask(*call)).services[0].exit is None:
+                    await asyncio.sleep(0.05)
+            return done
+        adapter.start_services, adapter.DisposableSession.exec = late, ending"""
+
+
+@pytest.mark.parametrize("last", ["verifier", "agent"])
+def test_harbors_reward_does_not_overtake_the_entrypoints_end(cluster: Cluster, last: str) -> None:
+    cluster.image(TOOLS, "--name=task", Entrypoint=["sh", "-c", f'"$@" & {UNTIL_TOLD}', "sh"])
+    cluster.image(TOOLS + verifier("true"), "--name=verifier")
+    sh(f"mkdir task; cd task; {verifier('touch /tmp/last')}", Path())
+    body = f"""{LATE_NEWS}
+        # This answers the call that was waiting for news already.
+        await environment.exec("echo > /proc/1/fd/1")
+        if {last == "agent"}:
+            await environment.exec("touch /tmp/last")"""
+    trial = harbor_trial(cluster, TASK + SEPARATE * (last == "agent"), "", agent(body))
+    error = trial["exception_info"] and trial["exception_info"]["exception_type"]
+    outcome = reward_of(trial), trial["reward_valid"], error
+    promise(outcome == ((None, False, "EntrypointEnded") if TRIGGER else (1, True, None)), outcome)
+
+
+@pytest.mark.parametrize(("cleans_up", "init"), [(False, "false"), (True, "true")])
+def test_inspects_score_does_not_overtake_the_entrypoints_end(
+    cluster: Cluster, cleans_up: bool, init: str
+) -> None:
+    cluster.image("", "--name=task", Cmd=["sh", "-c", UNTIL_TOLD])
+    service = f"{{image: task, network_mode: none, init: {init}}}"
+    Path("compose.yaml").write_text(f"services: {{default: {service}}}")
+    program = f"""
+        async def judge(state):
+            return Score(value=int((await sandbox().exec(["touch", "/tmp/last"])).success))
+        log = evaluate("compose.yaml", rest, scorer=scoring(judge), sandbox_cleanup={cleans_up})
+        answer = str(log.samples[0].scores["tests"].value)"""
+    answer = in_lab(cluster, INSPECT, SCORING, LATE_NEWS, program)
+    promise(answer == ("nan" if TRIGGER else "1"), answer)

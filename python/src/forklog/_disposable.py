@@ -507,10 +507,22 @@ class DisposableSession:
             if not self._main.done():
                 # The agent may have written that shell, so only the host's word counts.
                 await self.probe.ask_host()
-                servers, lease = self.client._servers, self.workspace.lease
-                found = await start_services(servers, lease, None, StartupOptions(), None)
-                if any(it.name == ENTRYPOINT and it.exit is not None for it in found.services):
+                if await self._has_host_seen_mains_end():
                     self._record(EntrypointEnded("its first command has ended"))
+
+    async def catch_up_with_main(self) -> None:
+        """Call it before a score is final, since any result can overtake the news of an end."""
+        if self._main is None or self._is_fork:
+            return
+        await self.hear_of_mains_end()
+        if not self.disturbance.failure and await self._has_host_seen_mains_end():
+            # Each call that it has left to make has a time limit.
+            await asyncio.wait([self._main])
+
+    async def _has_host_seen_mains_end(self) -> bool:
+        servers, lease = self.client._servers, self.workspace.lease
+        found = await start_services(servers, lease, None, StartupOptions(), None)
+        return any(it.name == ENTRYPOINT and it.exit is not None for it in found.services)
 
     async def _run_main(self, service: Service, begun: asyncio.Event, ready: asyncio.Event) -> None:
         """Under Docker its end is the container's, so the task then has no score."""

@@ -171,13 +171,13 @@ class Oversight:
     async def _verify_with_timeout(
         self,
         verify: Callable[[object, None], Awaitable[VerifierResult]],
-        verifier: object,
+        verifier: Any,
         timeout_sec: float | None,
     ) -> VerifierResult:
         self.is_verifying = True
         try:
             async with self.disturbance.clock.limit(timeout_sec):
-                return await verify(verifier, None)
+                result = await verify(verifier, None)
         except errors.EnvironmentStartTimeoutError:
             raise
         except TimeoutError as cause:
@@ -185,3 +185,5 @@ class Oversight:
             raise errors.VerifierTimeoutError(message) from cause
         finally:
             self.is_verifying = False
+        await verifier.environment._confirm_reward()
+        return result

@@ -31,7 +31,7 @@ from ._disposable import TTL, CannotStart, Container, DisposableSession
 from ._disturbance import Disturbance
 from ._harbor_trials import Oversight, RuntimeRequestError, SandboxBuildFailedError, raise_if_void
 from .client import LimitOptions
-from .errors import Invalid, TimedOut
+from .errors import ForklogError, Invalid, TimedOut
 from .search import Branch, Checkpoint
 from .workspace import AsyncWorkspace, Fsync
 
@@ -238,7 +238,17 @@ class ForklogEnvironment(BaseEnvironment):
             if was_running and self._started is not None:
                 if (seconds := self._started.session.save_seconds) > 0:
                     self.logger.debug(f"Its commands waited {seconds:.1f} s for saves, as in fsync")
-                await self._started.end(keep=not delete)
+                try:
+                    # A failure that comes only now has spoiled no score.
+                    with contextlib.suppress(ForklogError):
+                        await self._started.session.catch_up_with_main()
+                finally:
+                    await self._started.end(keep=not delete)
+
+    async def _confirm_reward(self) -> None:
+        """Raises if the entrypoint has ended. A host tells of a loss once, so that raises too."""
+        with self._reporting(), self._running.watching():
+            await self._running.catch_up_with_main()
 
     @contextlib.contextmanager
     def with_default_user(self, user: str | int | None) -> Generator[None]:

@@ -8,6 +8,7 @@ import contextlib
 import contextvars
 import errno
 import functools
+import inspect
 import json
 import math
 import os
@@ -15,12 +16,15 @@ import re
 import shlex
 import time
 import traceback
+from collections.abc import AsyncIterator
 from pathlib import Path, PurePosixPath
 from signal import SIGALRM, SIGKILL
-from typing import Literal, Self, Unpack, overload
+from typing import Any, Literal, Self, Unpack, overload
 
 import yaml
+from inspect_ai._eval.task import run as task_run
 from inspect_ai._eval.task.run import _task_run_sample_attempt
+from inspect_ai._eval.task.sandbox import sandboxenv_context
 from inspect_ai._util.working import report_sample_waiting_time
 from inspect_ai.event import Event, SampleLimitEvent, ScoreEvent, SpanEndEvent
 from inspect_ai.log import transcript
@@ -213,10 +217,7 @@ class ForklogSandbox(SandboxEnvironment):
             session = branch.session
             try:
                 if not interrupted and sample_active() is not None:
-                    # A failure that comes only now has spoiled no score.
-                    with contextlib.suppress(ForklogError):
-                        await session.hear_of_mains_end()
-                    _withdraw_scores_if_disturbed(session.disturbance)
+                    await _settle_scores(session)
                     session.disturbance.check()
             finally:
                 await branch.end()
@@ -357,8 +358,30 @@ class ForklogSandbox(SandboxEnvironment):
         return await self._session.exec(*words, ending_signal=ending_signal, **options)
 
 
+@contextlib.asynccontextmanager
+async def _sandbox_context(*arguments: Any, **options: Any) -> AsyncIterator[None]:
+    """Under `--no-sandbox-cleanup`, Inspect has no hook at which a sandbox could ask its host."""
+    given = inspect.signature(sandboxenv_context).bind(*arguments, **options).arguments
+    async with sandboxenv_context(*arguments, **options):
+        yield
+        if not given["cleanup"] and (sample := sample_active()) is not None:
+            for environment in sample.sandbox_environments.values():
+                if isinstance(own := getattr(environment, "_sandbox", None), ForklogSandbox):
+                    await _settle_scores(own._session)
+
+
+task_run.sandboxenv_context = _sandbox_context  # type: ignore[attr-defined]
+
+
+async def _settle_scores(session: DisposableSession) -> None:
+    # A failure that comes only now has spoiled no score.
+    with contextlib.suppress(ForklogError):
+        await session.catch_up_with_main()
+    _withdraw_scores_if_disturbed(session.disturbance)
+
+
 def _check_score(disturbance: Disturbance, event: Event) -> None:
-    """Under `--no-sandbox-cleanup`, Inspect tells a sandbox of nothing else after its last call."""
+    """A sample may be cancelled between its score and the end of its sandbox."""
     if isinstance(event, SpanEndEvent) and (state := sample_state()) and state.scores:
         _withdraw_scores_if_disturbed(disturbance)
 
