@@ -54,7 +54,7 @@ impl Client {
         deleted: &mut Vec<SessionId>,
     ) -> Result<()> {
         loop {
-            let found = self.labelled(labels).await?;
+            let mut found = self.labelled(labels).await?;
             if found.is_empty() {
                 return Ok(());
             }
@@ -66,6 +66,10 @@ impl Client {
                     holder.host
                 ))
                 .with_hint("--force ends the leases first"));
+            }
+            // A host that shows as lapsed may yet wake and refuse, so the rest wait for the next turn.
+            if !force && found.iter().any(|it| it.holder.is_some()) {
+                found.retain(|it| it.holder.is_some());
             }
             let delete = |&SessionInfo { session, .. }| async move {
                 match self.call(&Delete { session, force, labels: labels.clone() }).await {

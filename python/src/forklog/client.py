@@ -501,6 +501,9 @@ class AsyncClient:
                 if info.holder and info.holder.live and not force:
                     message = f"session {info.session} is mounted on {info.holder.host}"
                     raise Held(message, "`force=True` ends the leases first")
+            # A host that shows as lapsed may yet wake, so the rest wait for the next turn.
+            if not force:
+                found = [info for info in found if info.holder] or found
             for start in range(0, len(found), DELETES_AT_ONCE):
                 batch = [info.session for info in found[start : start + DELETES_AT_ONCE]]
                 calls = [self._delete_if_labelled(session, labels, force) for session in batch]

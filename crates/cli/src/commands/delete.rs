@@ -31,6 +31,8 @@ enum Turn {
     /// Only a deletion tells what is already deleted from what never was, and it changes nothing.
     Absent,
     Doubtful,
+    /// Its lease shows as lapsed, but the host may yet wake.
+    Lapsed,
     Session,
     /// After the sessions, which may be the last to use it.
     Base(BaseId),
@@ -85,6 +87,7 @@ async fn turn_of(client: &Client, name: &str, force: bool) -> Result<Turn> {
     let turn = match name.parse::<SessionId>() {
         Ok(session) => client.call(&Show { session }).await.map(|info| match info.holder {
             Some(holder) if holder.live && !force => Turn::Doubtful,
+            Some(_) if !force => Turn::Lapsed,
             _ => Turn::Session,
         }),
         Err(_) => {
