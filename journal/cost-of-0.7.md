@@ -24,3 +24,28 @@ forklog bench rollout --scale full --tasks DIR --python PYTHON --case warm
 
 The ranges overlap, so three runs show no cost. The second run with the fixes had the slowest syncs and the slowest median
 episode of all six, and why is not known. This benchmark does not use the adapters, whose `fsync` now waits.
+
+## 3,000 hosts that start at once
+
+**This is a regression, and it is open.** 0.6 and `f307e266` ran in turn on the same kind of machine, twice each, with no
+warm-up. A third pair was left out for lack of time.
+
+```sh
+timeout -k 3 260 forklog bench recovery --scale full --server-cores 12 --faults restart --packs 0
+```
+
+| | 0.6 | `f307e266` |
+|---|---|---|
+| starting 120,000 sessions | 36.8, 36.9 s | **not finished after 260 s, both times** |
+| sync p99 in calm | 193, 172 ms | no figure |
+| normal again after every server restarts (goal 10 s) | 21, 19 s | no figure |
+
+In both runs of `f307e266`, all 3,000 simulated hosts said that they could not use the store, and thousands of heartbeats failed
+because the write of a proof failed or got no answer. The machine waited 5 s for its processors in the first of them, and
+863 s in the second. Earlier, 0.6 had been normal again after 28, 20 and 20 s, and `e9a370ca` once after 23 s. Code close
+to `f307e266` had finished none of three runs: one took 88 s to start its sessions and ended with "server-0 is not ready
+after 30s", and two met a limit of 340 s.
+
+The cause is not established. Since 0.6, a host's first proof makes two hedged writes at once in place of one, and a host
+whose periodic read fails adds trial writes of its own. The simulated hosts share one process and one stand-in, so real hosts on S3
+may fare differently. What signs of life cost when 3,000 hosts lose their servers is thus not measured for this commit.
