@@ -56,6 +56,8 @@ def _signals() -> list[Command]:
     inside = f"[ $(readlink /proc/self/ns/pid) != '{os.readlink('/proc/self/ns/pid')}' ] || exit 99"
     # Bash would report the death of a job of its own, with a process id.
     child, gone = "sleep 1000 & disown", "while [ -e /proc/$! ]; do :; done; echo alive"
+    # Until the child has that name, `pkill` could succeed by an earlier command's `sleep` alone.
+    sleeps = "until grep -qx sleep /proc/$!/comm; do :; done"
     names = ("HUP", "INT", "QUIT", "ABRT", "KILL", "SEGV", "PIPE", "TERM", "USR2", "RTMIN")
     return [
         *(
@@ -76,7 +78,7 @@ def _signals() -> list[Command]:
         ),
         _bash("timeout", "timeout 0.1 sleep 5; echo $?"),
         _bash("it kills all others", f"{inside}; {child}; kill -9 -1; {gone}"),
-        _bash("pkill", f"{inside}; {child}; until pkill -x sleep; do :; done; {gone}"),
+        _bash("pkill", f"{inside}; {child}; {sleeps}; pkill -x sleep || exit; {gone}"),
         _bash("it kills the first process", f"{inside}; kill -9 1; kill -STOP 1; echo alive"),
         _bash(
             "orphans are reaped",

@@ -231,7 +231,10 @@ fn no_save_succeeds_without_a_store_that_was_over_quota() {
     let refused = fs::write(session.path.join("more"), "data").unwrap_err();
     assert_eq!(refused.raw_os_error(), Some(libc::EDQUOT));
 
-    mapping.store(0, &vec![2; 4 * QUOTA]);
+    // Only the last page of these is past the overdraft, so no write-back can get one refused.
+    mapping.store(PAGE, &vec![2; 2 * QUOTA]);
+    // These are refused if the kernel has written that page back. No save may have them either way.
+    let _ = mapping.try_store(0, &vec![2; 4 * QUOTA]);
     let failure = rig.runtime.block_on(session.workspace.save()).unwrap_err();
     assert!(failure.message.contains("quota"), "{failure}");
     assert_eq!(session.saved_file("file").unwrap()[0], 1);
