@@ -43,7 +43,6 @@ def test_a_source_with_a_platforms_variable_needs_no_other_file(scene: Scene) ->
     harm="other",
     text="If a caller's token is renewed during a build, a cancel leaves the step that was under"
     " way running for up to a minute. It gives no name.",
-    is_race=True,
 )
 def test_a_cancel_reaches_a_build_that_began_with_an_earlier_token(cluster: Cluster) -> None:
     cluster.image("", "--name=busybox")
@@ -52,5 +51,7 @@ def test_a_cancel_reaches_a_build_that_began_with_an_earlier_token(cluster: Clus
     cluster.request("POST", f"{cluster.url}/v1/build", first, json=call)
     with cluster.client() as client:
         waiting_step(client)
+    # A build ends a minute after it was last asked for, however long the set-up has taken.
+    cluster.request("POST", f"{cluster.url}/v1/build", first, json=call).raise_for_status()
     assert follow(cluster, call | {"cancel": True})["kind"] == "interrupted"
     promise(not stored(cluster)["sessions"])

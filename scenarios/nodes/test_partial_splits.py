@@ -128,7 +128,6 @@ def test_a_dropped_server_comes_back_without_its_old_connections(scene: Scene) -
 @known_issue(
     harm="other",
     text="If one of two servers loses its peer and a host, that host's saves can wait about 10 s.",
-    is_race=True,
 )
 def test_a_server_that_loses_its_peer_and_a_host_delays_a_save_by_3_s(scene: Scene) -> None:
     cluster = in_own_network(scene, servers=2, hosts=4)

@@ -9,7 +9,6 @@ from .callers import WATCH_SECONDS, Call, Team
     harm="other",
     text="If trials of one task need different hosts, and one goes on in a fork while another has a"
     " fork, a new trial can take its host's kept place. A fork there can then be refused or hang.",
-    is_race=True,
 )
 def test_a_trial_that_goes_on_in_a_fork_still_counts_on_its_host(scene: Scene) -> None:
     red = Team(scene.up("--host-arg=--capacity=4", hosts=2))
@@ -24,14 +23,13 @@ def test_a_trial_that_goes_on_in_a_fork_still_counts_on_its_host(scene: Scene) -
         spawn("host-1", other).granted()
     spawn("host-0", first).granted()
     red.pause(*first.leases)
-    promise(spawn("host-0").ask_for(WATCH_SECONDS).kind == "unavailable")
+    promise(spawn("host-0").ask_in_time(WATCH_SECONDS).kind == "unavailable")
 
 
 @known_issue(
     harm="crash or hang",
     text="A deadlock of forks is not broken while another trial queues a small fork, which does"
     " fit, at least every 30 s.",
-    is_race=True,
 )
 def test_small_forks_keep_no_deadlock_alive(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=6", servers=3)
