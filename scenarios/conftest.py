@@ -1,12 +1,15 @@
 import signal
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from pathlib import Path
 
 import pytest
 
 pytest.register_assert_rewrite("harness")
 
-from harness import Cluster, Scene, sh  # noqa: E402
+from harness import Cluster, Scene, order, reports, sh, weights  # noqa: E402
+
+# A cluster has about four processes, and each would weigh 1 without a cgroup.
+USUAL_WEIGHT, HIGH_WEIGHT = 4, 80
 
 
 def pytest_configure(config: pytest.Config) -> None:
@@ -22,14 +25,41 @@ def pytest_configure(config: pytest.Config) -> None:
             signal.signal(number, lambda *_: None)
 
 
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    order.put_slowest_first(items)
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport(
+    item: pytest.Function,
+) -> Generator[None, pytest.TestReport, pytest.TestReport]:
+    report = yield
+    if report.failed:
+        scene = (item.funcargs or {}).get("scene")
+        reports.keep_failure(report, scene and scene.directory)
+    return report
+
+
 @pytest.fixture
-def scene(monkeypatch: pytest.MonkeyPatch) -> Iterator[Scene]:
-    """The test runs in the scene's directory, so it can use relative paths."""
+def scene(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> Iterator[Scene]:
+    """The test runs in the scene's directory, so it can use relative paths.
+
+    It has a share of the cores to itself, however many threads its neighbours keep busy.
+    """
     for name in ["URL", "TOKEN", "TOKEN_FILE", "CA", "CLUSTER"]:
         monkeypatch.delenv(f"FORKLOG_{name}", raising=False)
+    is_heavy = request.node.get_closest_marker("heavy") is not None
+    is_ahead = is_heavy or "ahead_of_others" in request.fixturenames
     with Scene() as made:
+        # The stand-in syncs each object, and a disk that other tests stall would be a real outage.
+        # A heavy test may cap a host's memory, against which that host's files would then count.
+        if not is_heavy or "in_memory" in request.fixturenames:
+            sh(f"mount -t tmpfs -o size=8g,mode=755 scene {made.directory}", made.directory)
         monkeypatch.chdir(made.directory)
-        yield made
+        group, _ = made.cgroup("cpu")
+        weights.set_weight(group, HIGH_WEIGHT if is_ahead else USUAL_WEIGHT)
+        with weights.inside(group):
+            yield made
 
 
 @pytest.fixture
@@ -39,21 +69,10 @@ def cluster(scene: Scene) -> Cluster:
 
 
 @pytest.fixture
-def in_memory(scene: Scene, monkeypatch: pytest.MonkeyPatch) -> None:
-    """The stand-in syncs each object to a disk that other tests stall, which is a real outage."""
-    sh(f"mount -t tmpfs -o size=8g,mode=755 scene {scene.directory}", scene.directory)
-    monkeypatch.chdir(scene.directory)
+def in_memory(scene: Scene) -> None:
+    """The scene's directory is on tmpfs even if the test is heavy."""
 
 
 @pytest.fixture
-def ahead_of_others(scene: Scene) -> Iterator[None]:
+def ahead_of_others(scene: Scene) -> None:
     """The test and all that it starts get a core sooner, since a time limit counts that wait."""
-    group, is_v1 = scene.cgroup("cpu")
-    # In version 2 it would have to leave its limits on memory too, and containers would not follow.
-    if is_v1:
-        (group / "cpu.shares").write_text(str(20 * 1024))
-        (group / "cgroup.procs").write_text("0")
-    yield
-    # The scene's end kills whatever is in the group.
-    if is_v1:
-        (group.parent / "cgroup.procs").write_text("0")

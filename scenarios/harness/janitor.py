@@ -12,6 +12,7 @@ import struct
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -81,6 +82,16 @@ def remove(directory: Path) -> bool:
     return not directory.exists()
 
 
+def await_removal(try_removal: Callable[[], bool]) -> bool:
+    """Processes take a moment to die, and keep their cgroups and mounts busy until then."""
+    deadline = time.monotonic() + 120
+    while not try_removal():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.2)
+    return True
+
+
 def main(binary: str, directory: Path) -> int:
     notes: list[list] = []
     groups: dict[str, list[Group]] = {"group": [], "service": []}
@@ -101,12 +112,8 @@ def main(binary: str, directory: Path) -> int:
         stop_cluster(binary, Path(cluster), inside)
     for group in groups["service"]:
         group.signal(signal.SIGKILL)
-    deadline = time.monotonic() + 120
-    while not all([*(empty_cgroup(Path(it)) for (it,) in noted("cgroup")), remove(directory)]):
-        if time.monotonic() > deadline:
-            return 1
-        time.sleep(0.2)
-    return 0
+    cgroups = [Path(it) for (it,) in noted("cgroup")]
+    return 0 if await_removal(lambda: all([*map(empty_cgroup, cgroups), remove(directory)])) else 1
 
 
 if __name__ == "__main__":

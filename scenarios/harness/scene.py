@@ -17,6 +17,7 @@ from rig import BINARY, PATIENCE, eventually
 from . import janitor
 from .cluster import Cluster
 from .proxies import Link, Proxy
+from .weights import new_cgroup
 
 # Sandboxes show neither /tmp nor /var/tmp, and other users may not enter the home.
 TOP = Path("/var/lib/forklog-scenarios")
@@ -129,14 +130,8 @@ class Scene:
 
     def cgroup(self, controller: str, *pids: int) -> tuple[Path, bool]:
         """Makes one with no limit yet, and also says whether it is of version 1."""
-        lines = [line.split(":", 2) for line in Path("/proc/self/cgroup").read_text().split()]
-        own = {name: path for _, names, path in lines for name in names.split(",")}
-        is_v1 = controller in own
-        # In version 2, a cgroup that has processes can give no limits to its children.
-        parent = f"{controller}{own[controller]}" if is_v1 else os.path.dirname(own[""])
-        group = Path(tempfile.mkdtemp(prefix="scenario-", dir=f"/sys/fs/cgroup/{parent}"))
+        group, is_v1 = new_cgroup(controller)
         self._note("cgroup", str(group))
-        group.chmod(0o755)
         for pid in pids:
             (group / "cgroup.procs").write_text(str(pid))
         return group, is_v1
