@@ -3,6 +3,7 @@
 //! [`Client::call`] makes any call of [`forklog_protocol::api`], and retries it with the same key.
 //! The other methods are the common calls with their defaults and a fresh key.
 
+mod commands;
 mod endpoint;
 mod files;
 mod import;
@@ -22,6 +23,7 @@ use forklog_protocol::api::{
 };
 use forklog_protocol::{Address, Call, Servers};
 
+pub use commands::{NewBytes, Output, RemoteCommand};
 pub use endpoint::{ClusterDir, Endpoint, addresses};
 pub use import::Import;
 pub use lifetimes::{delete_each, stopped_after};

@@ -6,11 +6,11 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use forklog_client::{Client, fresh_key};
+use forklog_client::{Client, NewBytes, fresh_key};
 use forklog_core::{Error, ErrorKind, LeaseId, Result};
 use forklog_protocol::api::{
     Base64, ControlCommand, EXEC_TIMEOUT, EarlierInput, Exec, ExecOutcome, KillCommand,
-    PIECE_BYTES_MAX, Piece, ReadOutput, WriteInput,
+    PIECE_BYTES_MAX, WriteInput,
 };
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, read, write};
@@ -185,28 +185,17 @@ impl Remote<'_> {
     }
 
     async fn follow(&self) -> Result<ExecOutcome, Stop> {
-        let mut silences = self.client.silences();
-        let mut progress = self.client.call_long_until(&self.call, |it| it.started).await?;
+        let mut command = self.client.start(&self.call).await?;
         let (earlier_input, compared) =
-            (progress.earlier_input.take(), watch::Sender::new((0, false)));
+            (command.earlier_input().cloned(), watch::Sender::new((0, false)));
         let receive = async {
-            let (lease, key) = (self.call.lease, self.call.key.clone());
-            let mut read =
-                ReadOutput { lease, key, stdout_offset: 0, stderr_offset: 0, peek: false };
-            let mut was_held_up = false;
             loop {
-                if self.client.silences() > silences {
-                    for piece in [&progress.stdout, &progress.stderr] {
-                        was_held_up |= piece.data_base64.bytes()?.len() >= PIECE_BYTES_MAX;
-                    }
-                }
-                if progress.stdout.offset > read.stdout_offset
-                    || progress.stderr.offset > read.stderr_offset
-                {
+                let progress = command.next().await?;
+                if progress.stdout.dropped > 0 || progress.stderr.dropped > 0 {
                     self.is_truncated.store(true, Ordering::Relaxed);
                 }
-                print(&progress.stdout, &mut read.stdout_offset, self.as_json).await?;
-                print(&progress.stderr, &mut read.stderr_offset, true).await?;
+                print(progress.stdout, self.as_json).await?;
+                print(progress.stderr, true).await?;
                 if let Some(outcome) = progress.outcome {
                     if let Some(all) = progress.earlier_input.as_ref().or(earlier_input.as_ref()) {
                         let _ = compared
@@ -214,8 +203,8 @@ impl Remote<'_> {
                             .wait_for(|it| *it >= (all.bytes, all.closed))
                             .await;
                     }
-                    was_held_up |=
-                        self.client.silences() > self.harmless_silences.load(Ordering::Relaxed);
+                    let was_held_up = command.was_held_up()
+                        || self.client.silences() > self.harmless_silences.load(Ordering::Relaxed);
                     // The host stops the clock only for as much of an outage as it sees itself.
                     if was_held_up && outcome.timed_out {
                         let why =
@@ -224,8 +213,6 @@ impl Remote<'_> {
                     }
                     return Ok(outcome);
                 }
-                silences = self.client.silences();
-                progress = self.client.call_long(&read).await?;
             }
         };
         tokio::select! {
@@ -366,10 +353,9 @@ fn read_input() -> Pieces {
     pieces
 }
 
-/// Writes a piece out, off the runtime's thread since its reader may be slow, and moves `offset` on.
-async fn print(piece: &Piece, offset: &mut u64, to_stderr: bool) -> Result<(), Stop> {
-    let (mut data, dropped) = (piece.data_base64.bytes()?, piece.offset.saturating_sub(*offset));
-    *offset = piece.offset + data.len() as u64;
+/// Writes output off the runtime's thread, since its reader may be slow.
+async fn print(output: NewBytes, to_stderr: bool) -> Result<(), Stop> {
+    let NewBytes { dropped, bytes: mut data } = output;
     if dropped > 0 {
         data = [format!("\n[forklog left out {dropped} bytes]\n").as_bytes(), &data].concat();
     }

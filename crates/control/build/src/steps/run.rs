@@ -4,8 +4,7 @@ use std::collections::VecDeque;
 
 use forklog_client::Client;
 use forklog_core::{Error, LeaseId, Result};
-use forklog_protocol::api::{At, Base64, BuildEventKind, Exec, ExecOutcome};
-use forklog_protocol::api::{Piece, ReadOutput, Saved, When};
+use forklog_protocol::api::{At, Base64, BuildEventKind, Exec, ExecOutcome, Saved, When};
 use forklog_server::{BaseFiles, StepName};
 use serde::Serialize;
 
@@ -93,14 +92,13 @@ impl Run {
             stdin_base64: input.map(|it| Base64::new(it.as_bytes())),
             ..Client::exec_call(lease, self.command.clone())
         };
-        let mut progress = builder.client.call_long_until(&exec, |it| it.started).await?;
+        let mut command = builder.client.start(&exec).await?;
         builder.go_on();
-        let mut read =
-            ReadOutput { lease, key: exec.key, stdout_offset: 0, stderr_offset: 0, peek: false };
         let (mut stdout, mut stderr, mut tail) = (Vec::new(), Vec::new(), VecDeque::new());
         loop {
-            let text = decode(&progress.stdout, &mut read.stdout_offset, &mut stdout)?
-                + &decode(&progress.stderr, &mut read.stderr_offset, &mut stderr)?;
+            let progress = command.next().await?;
+            let text = decode(progress.stdout.bytes, &mut stdout)
+                + &decode(progress.stderr.bytes, &mut stderr);
             tail.extend(text.bytes());
             tail.drain(..tail.len().saturating_sub(TAIL_BYTES));
             if !text.is_empty() {
@@ -109,7 +107,6 @@ impl Run {
             if let Some(outcome) = progress.outcome {
                 return judge(outcome, &String::from_utf8_lossy(tail.make_contiguous()));
             }
-            progress = builder.client.call_long(&read).await?;
         }
     }
 }
@@ -125,13 +122,11 @@ fn proxies(given: &Variables) -> impl Iterator<Item = (String, String)> {
 }
 
 /// A piece may end within a character, whose start then waits in `unfinished`.
-fn decode(piece: &Piece, offset: &mut u64, unfinished: &mut Vec<u8>) -> Result<String> {
-    let new = piece.data_base64.bytes()?;
-    *offset = (*offset).max(piece.offset + new.len() as u64);
+fn decode(new: Vec<u8>, unfinished: &mut Vec<u8>) -> String {
     let mut bytes = [std::mem::take(unfinished), new].concat();
     let end = bytes.utf8_chunks().last().map_or(0, |chunk| chunk.invalid().len());
     *unfinished = bytes.split_off(bytes.len() - end);
-    Ok(String::from_utf8_lossy(&bytes).into())
+    String::from_utf8_lossy(&bytes).into()
 }
 
 fn judge(outcome: ExecOutcome, output: &str) -> Result<()> {

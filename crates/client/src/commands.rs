@@ -1,0 +1,92 @@
+//! Starts a command in a lease's container, and follows its output to its outcome.
+
+use forklog_core::Result;
+use forklog_protocol::api::{
+    EarlierInput, Exec, ExecOutcome, ExecProgress, PIECE_BYTES_MAX, Piece, ReadOutput,
+};
+
+use crate::Client;
+
+/// A command that has started. Dropping it leaves the command running.
+pub struct RemoteCommand<'a> {
+    client: &'a Client,
+    /// Its offsets are those of the output that has been handed out.
+    read: ReadOutput,
+    /// The answer to `exec`, until it has been handed out.
+    first: Option<ExecProgress>,
+    earlier_input: Option<EarlierInput>,
+    /// The client's count of [`Client::silences`] before the latest call.
+    silences: u64,
+    was_held_up: bool,
+}
+
+/// What a command has done since the last look.
+pub struct Output {
+    pub stdout: NewBytes,
+    pub stderr: NewBytes,
+    /// It comes with the last of the output.
+    pub outcome: Option<ExecOutcome>,
+    /// It comes with the outcome after an `exact` write.
+    pub earlier_input: Option<EarlierInput>,
+}
+
+pub struct NewBytes {
+    /// How many bytes before these the host no longer keeps.
+    pub dropped: u64,
+    pub bytes: Vec<u8>,
+}
+
+impl Client {
+    /// Returns once the command has started, which may take as long as fetching its image does.
+    pub async fn start(&self, call: &Exec) -> Result<RemoteCommand<'_>> {
+        let silences = self.silences();
+        let mut first = self.call_long_until(call, |it| it.started).await?;
+        let (lease, key) = (call.lease, call.key.clone());
+        Ok(RemoteCommand {
+            client: self,
+            read: ReadOutput { lease, key, stdout_offset: 0, stderr_offset: 0, peek: false },
+            earlier_input: first.earlier_input.take(),
+            first: Some(first),
+            silences,
+            was_held_up: false,
+        })
+    }
+}
+
+impl RemoteCommand<'_> {
+    /// The input that an earlier call with the same key has given the command.
+    pub fn earlier_input(&self) -> Option<&EarlierInput> {
+        self.earlier_input.as_ref()
+    }
+
+    /// Whether failing servers have kept a full piece of its output waiting.
+    pub fn was_held_up(&self) -> bool {
+        self.was_held_up
+    }
+
+    /// Waits for more output or for the outcome, and lets the host free what was handed out before.
+    pub async fn next(&mut self) -> Result<Output> {
+        let progress = match self.first.take() {
+            Some(first) => first,
+            None => {
+                self.silences = self.client.silences();
+                self.client.call_long(&self.read).await?
+            }
+        };
+        let stdout = NewBytes::of(&progress.stdout, &mut self.read.stdout_offset)?;
+        let stderr = NewBytes::of(&progress.stderr, &mut self.read.stderr_offset)?;
+        self.was_held_up |= self.client.silences() > self.silences
+            && stdout.bytes.len().max(stderr.bytes.len()) >= PIECE_BYTES_MAX;
+        let ExecProgress { outcome, earlier_input, .. } = progress;
+        Ok(Output { stdout, stderr, outcome, earlier_input })
+    }
+}
+
+impl NewBytes {
+    /// Moves `offset` past the piece.
+    fn of(piece: &Piece, offset: &mut u64) -> Result<Self> {
+        let (bytes, dropped) = (piece.data_base64.bytes()?, piece.offset.saturating_sub(*offset));
+        *offset = (*offset).max(piece.offset + bytes.len() as u64);
+        Ok(Self { dropped, bytes })
+    }
+}
