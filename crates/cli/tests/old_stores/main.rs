@@ -17,6 +17,7 @@ use common::{LISTING, Shell};
 use forklog_core::Condition;
 use forklog_standin::{Args, StandIn};
 use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::json;
 use tokio::runtime::Runtime;
 
 const KEPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stores");
@@ -44,6 +45,10 @@ const HISTORY: &str = r#"
     forklog quota team --leases 3 --weight 2
     mkdir recipe; printf 'FROM scratch\nCOPY Dockerfile /\nEXPOSE 80\n' > recipe/Dockerfile
     forklog build recipe --name built
+    limited=$(forklog create base --cpus 0.5 --network none --label role=limited --key limited)
+    forklog merge $child --into $(forklog fork $limited --memory 64m --label role=larger --key larger) \
+        --preset code --key preset
+    forklog commit $child --name committed --key commit
     forklog gc
     cd "$(forklog resume $child)"; echo later >> answer; forklog sync; cd
     forklog cluster kill host-0
@@ -169,9 +174,33 @@ fn check_store(dir: &Path) {
         assert!(shell.ok("cat built Dockerfile").starts_with("FROM scratch"));
     }
 
+    // These were written before it had limits, a preset and a commit.
+    if !["0.1.0", "format-4", "0.6.0"].iter().any(|name| dir.ends_with(name)) {
+        check_limits_and_their_keys(&rig, &child);
+    }
+
     shell.ok(&format!("run {child} --takeover -- sh -c 'echo now >> answer'"));
     shell.sh(&format!("forklog merge {child} --into {parent}; forklog gc; forklog check"));
     assert_eq!(shell.ok(&format!("cat {parent} answer")), "child\nlater\nnow");
+}
+
+fn check_limits_and_their_keys(rig: &Rig, child: &str) {
+    let (shell, limited, larger) = (&rig.shell, rig.labelled("limited"), rig.labelled("larger"));
+    let create = "create base --cpus 0.5 --network none --label role=limited --key limited";
+    assert_eq!(shell.ok(create), limited);
+    let fork = format!("fork {limited} --memory 64m --label role=larger --key larger");
+    assert_eq!(shell.ok(&fork), larger);
+
+    let shown = shell.json(&format!("show {larger}"));
+    let expected = json!({
+        "cpus": 0.5, "memory": 64 << 20, "network": "none", "runtime": null, "architecture": null,
+    });
+    assert_eq!(shown["limits"], expected);
+    let merged = shell.json(&format!("merge {child} --into {larger} --preset code --key preset"));
+    assert_eq!(merged["position"], shown["position"]);
+    // The child has been written since, so a second commit would differ.
+    let base = shell.ok(&format!("commit {child} --name committed --key commit"));
+    assert_eq!(shell.ok(&format!("cat {base} answer")), "child");
 }
 
 #[test]

@@ -28,6 +28,55 @@ pub fn deserialize<'de, T: Stored, D: Deserializer<'de>>(from: D) -> Result<T, D
     T::Form::deserialize(from).map(T::load)
 }
 
+/// A field that a row has gained, for use as `#[serde(with = "stored::added")]`.
+///
+/// It must come after all the row's earlier fields, and the row must not be part of another, since
+/// an old row is recognised by ending where the field would start. Such a row reads as the field's
+/// default, which must therefore mean what the old rows meant. The field is stored as an option, and
+/// its default as `None`, so any number of them may follow each other.
+pub mod added {
+    use std::fmt;
+    use std::marker::PhantomData;
+
+    use serde::de::{Error, SeqAccess, Visitor};
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<T, S>(value: &T, to: S) -> Result<S::Ok, S::Error>
+    where
+        T: Serialize + Default + PartialEq,
+        S: Serializer,
+    {
+        Some(value).filter(|it| **it != T::default()).serialize(to)
+    }
+
+    pub fn deserialize<'de, T, D>(from: D) -> Result<T, D::Error>
+    where
+        T: Deserialize<'de> + Default,
+        D: Deserializer<'de>,
+    {
+        from.deserialize_tuple(2, Field(PhantomData))
+    }
+
+    struct Field<T>(PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de> + Default> Visitor<'de> for Field<T> {
+        type Value = T;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("an option, or the end of the row")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<T, A::Error> {
+            // Reading one byte fails only at the end of the row. Any later failure is damage.
+            match parts.next_element::<u8>() {
+                Err(_) | Ok(None | Some(0)) => Ok(T::default()),
+                Ok(Some(1)) => parts.next_element()?.ok_or_else(|| Error::invalid_length(1, &self)),
+                Ok(Some(tag)) => Err(Error::custom(format_args!("{tag} is no tag of an option"))),
+            }
+        }
+    }
+}
+
 impl Stored for Point {
     type Form = (SessionId, Position);
 

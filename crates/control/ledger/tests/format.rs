@@ -11,7 +11,7 @@ use forklog_ledger::pins::{self, Run};
 use forklog_ledger::scan::{Kind, Scan};
 use forklog_ledger::uploads::{self, Purpose};
 use forklog_ledger::{Writer, families, leases, mirrors, namespaces, private, repair, sessions};
-use forklog_ledger::{limits, origins};
+use forklog_ledger::{limits, origins, stored};
 use forklog_log::Shard;
 use forklog_protocol::api::{BeginImport, Labels, Limits, MergePolicy, Owner};
 use forklog_protocol::node::HostRun;
@@ -96,6 +96,20 @@ fn frozen_rows(text: &'static str) -> Vec<(Bytes, Bytes)> {
     lines.map(|(key, value)| (bytes(key), bytes(value))).collect()
 }
 
+/// Requires the frozen rows, each followed by no more than the defaults of fields that it has
+/// [gained](stored::added) since.
+#[track_caller]
+fn assert_frozen(rows: &[(Bytes, Bytes)], frozen: &'static str) {
+    let hex = |bytes: &Bytes| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
+    let lines = rows.iter().map(|(key, row)| format!("{} {}\n", hex(key), hex(row)));
+    let frozen = frozen_rows(frozen);
+    let is_same = rows.iter().zip(&frozen).all(|((key, row), (old_key, old_row))| {
+        let gained = row.strip_prefix(&old_row[..]);
+        key == old_key && gained.is_some_and(|rest| rest.iter().all(|byte| *byte == 0))
+    });
+    assert!(is_same && rows.len() == frozen.len(), "now written:\n{}", String::from_iter(lines));
+}
+
 /// Decodes every row, and reads the files of every record. Gives the number of records.
 #[tokio::main(flavor = "current_thread")]
 async fn read_all(rows: Vec<(Bytes, Bytes)>) -> Result<usize> {
@@ -135,11 +149,7 @@ async fn read_all(rows: Vec<(Bytes, Bytes)>) -> Result<usize> {
 
 #[tokio::test]
 async fn rows_are_written_as_they_were_frozen() {
-    let hex = |bytes: &Bytes| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
-    let rows = write_rows().await.unwrap();
-    let text =
-        String::from_iter(rows.iter().map(|(key, row)| format!("{} {}\n", hex(key), hex(row))));
-    assert!(text == VERSION_2, "now written:\n{text}");
+    assert_frozen(&write_rows().await.unwrap(), VERSION_2);
 }
 
 /// These kinds came after the others, with no new version.
@@ -155,7 +165,7 @@ async fn later_rows_are_written_as_they_were_frozen() -> Result<()> {
     let frozen = "6366 0000000000000001\n636e 0000000000000001\n6372 01
 660510000000010401010a 010105010304\n747465616d 0101";
     let rows = txn.scan(Bytes::new()..Bytes::from_static(&[0xff]), usize::MAX).await?;
-    assert_eq!(rows, frozen_rows(frozen));
+    assert_frozen(&rows, frozen);
     Ok(())
 }
 
@@ -169,7 +179,7 @@ async fn the_rows_that_version_4_added_are_frozen() -> Result<()> {
     let frozen =
         format!("6f0101 0101{0}01{1}\n70312061 01016201{0}", "11".repeat(16), "22".repeat(32));
     let rows = txn.scan(Bytes::new()..Bytes::from_static(&[0xff]), usize::MAX).await?;
-    assert_eq!(rows, frozen_rows(frozen.leak()));
+    assert_frozen(&rows, frozen.leak());
 
     use forklog_ledger::endings::Cause::*;
     let causes = [Expired, Drained, TakenOver, HostLost, Failed, NeverMounted];
@@ -191,7 +201,7 @@ async fn the_row_of_a_startup_is_frozen() -> Result<()> {
     };
     forklog_ledger::startup::record(txn, [session], startup.clone());
     let rows = txn.scan(Bytes::new()..Bytes::from_static(&[0xff]), usize::MAX).await?;
-    assert_eq!(rows, frozen_rows("6601010401010d 01010161016201012f00010164010163000100"));
+    assert_frozen(&rows, "6601010401010d 01010161016201012f00010164010163000100");
     assert_eq!(forklog_ledger::startup::of(txn, session).await?, startup);
     Ok(())
 }
@@ -202,7 +212,7 @@ async fn the_digest_of_a_local_import_is_frozen() -> Result<()> {
     let txn = &mut shard.begin(0).await?;
     origins::record_local_files(txn, "b-0-1".parse()?, [0x22; 32]);
     let rows = txn.scan(Bytes::new()..Bytes::from_static(&[0xff]), usize::MAX).await?;
-    assert_eq!(rows, frozen_rows(format!("790101 01{}", "22".repeat(32)).leak()));
+    assert_frozen(&rows, format!("790101 01{}", "22".repeat(32)).leak());
     Ok(())
 }
 
@@ -219,7 +229,7 @@ async fn the_rows_of_a_quota_are_frozen_and_a_late_copy_leaves_them() -> Result<
         quotas::change(txn, Namespace(1), series, Default::default(), set).await?;
     }
     let rows = txn.scan(Bytes::from_static(b"u")..Bytes::from_static(b"v"), usize::MAX).await?;
-    assert_eq!(rows, frozen_rows("750101 01010503020807"));
+    assert_frozen(&rows, "750101 01010503020807");
     assert_eq!(quotas::all(txn).await?.of(Namespace(1)).weight, 3);
     Ok(())
 }
@@ -251,6 +261,28 @@ async fn a_family_with_limits_has_a_row_of_version_2() -> Result<()> {
     assert_eq!(rows[1].1, b"\x01\x01\x64\x00\x01\x02\x01\x0a\x00\x00\x00\x08\x00\x00"[..]);
     assert_eq!(limits::of(txn, session).await?.in_force(), asked.or(&defaults));
     Ok(())
+}
+
+#[test]
+fn a_row_reads_its_added_fields_as_defaults_only_where_it_ends() {
+    #[derive(Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+    struct Row {
+        old: u8,
+        #[serde(with = "stored::added")]
+        first: Option<u32>,
+        #[serde(with = "stored::added")]
+        second: String,
+    }
+    let (old, read) = (7, |bytes| postcard::from_bytes::<Row>(bytes).ok());
+    assert_eq!(read(&[7]), Some(Row { old, ..Row::default() }));
+    assert_eq!(read(&[7, 1, 1, 9]), Some(Row { old, first: Some(9), ..Row::default() }));
+
+    let (row, bytes) = (Row { old, first: None, second: "a".into() }, [7, 0, 1, 1, b'a']);
+    assert_eq!(postcard::to_stdvec(&row).unwrap(), bytes);
+    assert_eq!(read(&bytes), Some(row));
+    for damaged in [&bytes[..3], &bytes[..4], &[7, 2]] {
+        assert_eq!(read(damaged), None);
+    }
 }
 
 #[test]
