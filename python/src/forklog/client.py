@@ -52,6 +52,8 @@ class LimitOptions(TypedDict, total=False):
     """The file name of the host's OCI runtime, such as `"runsc"`."""
     architecture: str | None
     """The host's architecture as images name it, such as `"arm64"`."""
+    sealed: bool | None
+    """Whether only its container can reach its files, so that programs need not wait for saves."""
 
 
 class SessionOptions(LimitOptions, StartupOptions, total=False):

@@ -116,6 +116,7 @@ class Limits(Model):
     network: str | None = None
     runtime: str | None = None
     architecture: str | None = None
+    sealed: bool = False
 
 
 class Service(Model):

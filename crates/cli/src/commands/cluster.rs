@@ -81,6 +81,10 @@ pub struct UpArgs {
     /// Let `forklog pull` fetch from this registry; may be repeated. It is kept as a --server-arg
     #[arg(long, value_name = "[http://]HOST[:PORT][/PATH]")]
     allow_registry: Vec<String>,
+    /// Seal each new session of an image, unless it is created with --no-sealed. It is kept as a
+    /// --server-arg
+    #[arg(long)]
+    default_sealed: bool,
     /// The latency of the stand-in store [default: none]
     #[arg(long, value_name = "P")]
     profile: Option<Profile>,
@@ -155,6 +159,12 @@ impl UpArgs {
             registry.parse::<forklog_registry::Allowed>()?;
             let kept = || without(server_args, &["--allow-registry"]);
             self.server_arg.get_or_insert_with(kept).push(format!("--allow-registry={registry}"));
+        }
+        if self.default_sealed {
+            let args = self.server_arg.as_deref().unwrap_or(server_args);
+            let mut args = without(args, &["--default-sealed"]);
+            args.push("--default-sealed".to_owned());
+            self.server_arg = Some(args);
         }
         let options = Options {
             hosts: self.hosts,

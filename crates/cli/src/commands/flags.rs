@@ -70,11 +70,19 @@ pub struct LimitFlags {
     /// Run only on hosts of this architecture, such as arm64
     #[arg(long, value_name = "NAME")]
     architecture: Option<String>,
+    /// Let only its container reach its files, so that programs need not wait for their saves
+    #[arg(long)]
+    sealed: bool,
+    /// Give it a path on its host, and let `fsync` wait for the save
+    #[arg(long, conflicts_with = "sealed")]
+    no_sealed: bool,
 }
 
 impl From<LimitFlags> for Limits {
-    fn from(LimitFlags { cpus, memory, network, runtime, architecture }: LimitFlags) -> Self {
-        Self { cpus, memory, network, runtime, architecture, processes: None }
+    fn from(flags: LimitFlags) -> Self {
+        let LimitFlags { cpus, memory, network, runtime, architecture, sealed, no_sealed } = flags;
+        let sealed = (sealed || no_sealed).then_some(sealed);
+        Self { cpus, memory, network, runtime, architecture, sealed, processes: None }
     }
 }
 

@@ -62,6 +62,9 @@ pub struct ServerArgs {
     /// The network of a new session's containers [default: as most hosts have it]
     #[arg(long, value_name = "none|out|CIDR,…")]
     default_network: Option<Network>,
+    /// Seal each new session of an image, unless it is created with --no-sealed
+    #[arg(long)]
+    default_sealed: bool,
 }
 
 fn at_least_a_second(text: &str) -> Result<Duration, String> {
@@ -90,6 +93,7 @@ impl ServerArgs {
                 cpus: self.default_cpus,
                 memory: self.default_memory,
                 network: self.default_network,
+                sealed: self.default_sealed.then_some(true),
                 ..Limits::default()
             },
             collection: Collection {

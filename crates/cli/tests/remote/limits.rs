@@ -1,7 +1,7 @@
 //! A session's limits as its container has them, and the container as Docker would make it.
 
 use crate::common::eventually;
-use crate::{cluster, exec};
+use crate::{cluster, exec, image_session};
 
 /// The quota and the period of time, and the memory, in either version of cgroups.
 const READ_LIMITS: &str = "cd /sys/fs/cgroup
@@ -99,4 +99,28 @@ fn no_cgroup_outlasts_its_lease_whatever_is_killed() {
         let find = format!("find /sys/fs/cgroup -name $(basename {cgroup})");
         eventually(&ending, || cluster.try_sh(&find).stdout.is_empty().then_some(()));
     }
+}
+
+#[test]
+fn the_default_seals_only_new_sessions_of_images_and_forks_inherit_it() {
+    let cluster = cluster("");
+    let is_sealed = |id: &str| cluster.json(&format!("show {id}"))["limits"]["sealed"] == true;
+    let earlier = image_session(&cluster);
+    let create = format!("create {}", cluster.json(&format!("show {earlier}"))["base"]);
+    cluster.sh("forklog cluster down; forklog cluster up --default-sealed");
+
+    let (sealed, open) = (cluster.ok(&create), cluster.ok(&format!("{create} --no-sealed")));
+    assert!(is_sealed(&sealed) && !is_sealed(&open));
+    assert!(!is_sealed(&cluster.ok("create image")), "that base is a plain directory");
+    assert!(is_sealed(&cluster.ok("create image --sealed")));
+    cluster.pause(&cluster.resume(&earlier, ""));
+    assert!(!is_sealed(&earlier));
+
+    cluster.sh("forklog cluster down; forklog cluster up --server-arg=--default-cpus=1");
+    assert!(!is_sealed(&cluster.ok(&create)));
+    let fork = |parent: &str, flags: &str| cluster.ok(&format!("fork {parent} {flags}"));
+    assert!(is_sealed(&fork(&sealed, "--cpus 1")) && is_sealed(&fork(&open, "--sealed")));
+    assert!(!is_sealed(&fork(&fork(&sealed, "--no-sealed"), "")));
+    cluster.refused(&format!("run {sealed} -- true"), "invalid");
+    cluster.refused(&format!("{create} --sealed --no-sealed"), "invalid");
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::keys::Digest;
 use crate::layout::{CHANGE_COUNTER, DIRTY, FAMILY, FAMILY_COUNTER, Key};
-use crate::stored::Stored;
+use crate::stored::{AddedLimits, Stored};
 use crate::{Reader, Row, Writer, mirrors, table};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,16 +25,16 @@ pub struct Family {
     /// The cluster's default [limits](crate::limits). `None` if no session of the family has any.
     #[serde(skip)]
     pub defaults: Option<Limits>,
-    /// When the server that made it had started, in milliseconds since 1970. It ends the row, where
-    /// an older server passes over it.
+    /// When the server that made it had started, in milliseconds since 1970. The rows of early
+    /// releases lack it.
     #[serde(skip)]
     pub era_ms: Option<u64>,
 }
 
-/// The version of a family's row that goes on with its `defaults`. An older server reads this row
-/// before it forks or resumes a session, and refuses, so it cannot run one without its limits. It
-/// does not read the row to take a host's saves.
+/// The version of a family's row in which releases up to 0.7 wrote its `defaults`.
 const VERSION_WITH_LIMITS: u8 = 2;
+/// The version that has taken the place of that one, whose end had no room for further limits.
+const VERSION_WITH_ADDED_LIMITS: u8 = 3;
 
 /// A field at the end of a row, which rows of earlier releases lack.
 pub(crate) struct Trailing<T>(pub Option<T>);
@@ -62,23 +62,33 @@ impl Row for Family {
     }
 
     fn encode(&self) -> Bytes {
-        let processes = self.defaults.as_ref().and_then(|it| it.processes);
-        // An era of 0 only keeps its place, and no token is older.
-        let era = Trailing(self.era_ms.or(processes.map(|_| 0)));
-        match &self.defaults {
-            Some(defaults) => table::encode_as(
-                VERSION_WITH_LIMITS,
-                &(self, defaults.store(), era, Trailing(processes)),
-            ),
-            None => table::encode(&(self, era)),
-        }
+        let Some(defaults) = &self.defaults else {
+            return table::encode(&(self, Trailing(self.era_ms)));
+        };
+        let limits = (defaults.store(), defaults.processes, AddedLimits::of(defaults));
+        table::encode_as(VERSION_WITH_ADDED_LIMITS, &(self, self.era_ms, limits))
     }
 
     fn decode(bytes: &[u8]) -> Result<Self> {
-        if bytes.first() < Some(&VERSION_WITH_LIMITS) {
-            let (family, Trailing(era_ms)) = table::decode(bytes)?;
-            return Ok(Self { era_ms, ..family });
+        match bytes.first() {
+            Some(&VERSION_WITH_LIMITS) => Self::decode_version_2(bytes),
+            Some(VERSION_WITH_ADDED_LIMITS..) => {
+                let (family, era_ms, (defaults, processes, added)) =
+                    table::decode_as(VERSION_WITH_ADDED_LIMITS, bytes)?;
+                let defaults = Limits { processes, ..Limits::load(defaults) };
+                Ok(Self { defaults: Some(AddedLimits::add_to(added, defaults)), era_ms, ..family })
+            }
+            _ => {
+                let (family, Trailing(era_ms)) = table::decode(bytes)?;
+                Ok(Self { era_ms, ..family })
+            }
         }
+    }
+}
+
+impl Family {
+    /// In that version, an era of 0 only keeps its place before the limit on processes.
+    fn decode_version_2(bytes: &[u8]) -> Result<Self> {
         let (family, defaults, Trailing(era_ms), Trailing(processes)) =
             table::decode_as(VERSION_WITH_LIMITS, bytes)?;
         let defaults = Some(Limits { processes, ..Limits::load(defaults) });

@@ -9,10 +9,16 @@ use forklog_log::Txn;
 use forklog_protocol::api::Limits;
 use serde::{Deserialize, Serialize};
 
+use crate::stored::AddedLimits;
 use crate::{Reader, Writer, families};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Asked(#[serde(with = "crate::stored")] Limits);
+pub(crate) struct Asked {
+    #[serde(with = "crate::stored")]
+    limits: Limits,
+    #[serde(with = "crate::stored::added")]
+    added: AddedLimits,
+}
 
 /// A session's limits, and where they come from.
 #[derive(Clone, Debug, Default)]
@@ -26,13 +32,20 @@ impl Recorded {
     pub fn in_force(&self) -> Limits {
         self.asked.clone().or(&self.defaults)
     }
+
+    /// The limits that only a container can keep. A session with none may also simply be mounted.
+    /// The cluster's defaults are not among them, unless they seal the session.
+    pub fn binding(&self) -> Limits {
+        Limits { sealed: self.in_force().sealed.filter(|it| *it), ..self.asked.clone() }
+    }
 }
 
 pub async fn of(from: &impl Reader, session: SessionId) -> Result<Recorded> {
     let Some(defaults) = families::get(from, session.family).await?.defaults else {
         return Ok(Recorded::default());
     };
-    let asked = from.row(session).await?.map(|Asked(asked)| asked).unwrap_or_default();
+    let asked = from.row::<Asked>(session).await?;
+    let asked = asked.map(|row| row.added.add_to(row.limits)).unwrap_or_default();
     Ok(Recorded { asked, defaults })
 }
 
@@ -43,7 +56,7 @@ pub async fn ask(txn: &mut Txn, sessions: &[SessionId], asked: Limits) -> Result
     }
     // This keeps a server that knows no limits away from the family.
     add_defaults(txn, sessions[0].family, &Limits::default()).await?;
-    let row = Asked(asked);
+    let row = Asked { added: AddedLimits::of(&asked), limits: asked };
     for session in sessions {
         txn.set(*session, &row);
     }

@@ -176,7 +176,8 @@ impl Stored for Limits {
     type Form = StoredLimits;
 
     fn store(&self) -> StoredLimits {
-        let Self { cpus, memory, network, runtime, architecture, processes: _ } = self.clone();
+        let Self { cpus, memory, network, runtime, architecture, sealed: _, processes: _ } =
+            self.clone();
         let network = network.map(|network| match network {
             Network::None => StoredNetwork::None,
             Network::Out => StoredNetwork::Out,
@@ -199,7 +200,24 @@ impl Stored for Limits {
         });
         let cpus = cpu_thousandths.map(|thousandths| Cpus { thousandths });
         let memory = memory_bytes.map(|bytes| Memory { bytes });
-        Self { cpus, memory, network, runtime, architecture, processes: None }
+        Self { cpus, memory, network, runtime, architecture, sealed: None, processes: None }
+    }
+}
+
+/// The limits that version 6 added. A row has them after its [`StoredLimits`], which cannot grow.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct AddedLimits {
+    sealed: Option<bool>,
+}
+
+impl AddedLimits {
+    pub fn of(limits: &Limits) -> Self {
+        Self { sealed: limits.sealed }
+    }
+
+    pub fn add_to(self, limits: Limits) -> Limits {
+        let Self { sealed } = self;
+        Limits { sealed, ..limits }
     }
 }
 

@@ -12,7 +12,7 @@ use forklog_ledger::scan::{Kind, Scan};
 use forklog_ledger::uploads::{self, Purpose};
 use forklog_ledger::{Writer, families, leases, mirrors, namespaces, private, repair, sessions};
 use forklog_ledger::{limits, origins, stored};
-use forklog_log::Shard;
+use forklog_log::{Shard, Txn};
 use forklog_protocol::api::{BeginImport, Labels, Limits, MergePolicy, Owner};
 use forklog_protocol::node::HostRun;
 use forklog_protocol::{Address, Archive, Author};
@@ -234,32 +234,64 @@ async fn the_rows_of_a_quota_are_frozen_and_a_late_copy_leaves_them() -> Result<
     Ok(())
 }
 
-/// An older server reads a family's row before it forks or resumes, and refuses this version of it.
-#[tokio::test]
-async fn a_family_with_limits_has_a_row_of_version_2() -> Result<()> {
-    let shard = Shard::in_memory(ShardId(0)).await;
-    let txn = &mut shard.begin(0).await?;
-    let rows = frozen_rows(VERSION_2);
-    let is_family = |(key, _): &&(Bytes, Bytes)| matches!(key[..], [b'f', 1, _, 0]);
-    let (key, old) = rows.iter().find(is_family).unwrap();
-    txn.put(key.clone(), old.clone());
+/// Stores a frozen family that has no limits. Gives its first session, and its row's key and value.
+fn put_frozen_family(txn: &mut Txn) -> (SessionId, Bytes, Bytes) {
+    let is_family = |(key, _): &(Bytes, Bytes)| matches!(key[..], [b'f', 1, _, 0]);
+    let (key, row) = frozen_rows(VERSION_2).into_iter().find(is_family).unwrap();
+    txn.put(key.clone(), row.clone());
     let family = FamilyId { shard: ShardId(0), number: key[2].into() };
-    let session = SessionId { family, number: 1 };
-    assert!(limits::of(txn, session).await?.in_force().is_empty());
+    (SessionId { family, number: 1 }, key, row)
+}
 
+const ASKED_ROW: &[u8] = b"\x01\x01\x64\x00\x01\x02\x01\x0a\x00\x00\x00\x08\x00\x00";
+const STORED_DEFAULTS: &[u8] = b"\x00\x01\x80\x80\x80\x08\x01\x01\x01\x01r\x00";
+
+/// The limits that [`ASKED_ROW`] and [`STORED_DEFAULTS`] hold.
+fn asked_and_defaults() -> Result<(Limits, Limits)> {
     let network = Some("10.0.0.0/8".parse()?);
     let asked = Limits { cpus: Some("0.1".parse()?), network, ..Limits::default() };
-    limits::ask(txn, &[session], asked.clone()).await?;
-    assert_eq!(txn.get(key).await?.unwrap(), [&[2], &old[1..], &[0; 5]].concat());
     let (memory, runtime) = (Some("16m".parse()?), Some("r".into()));
-    let defaults = Limits { memory, runtime, network: Some("out".parse()?), ..Limits::default() };
-    limits::add_defaults(txn, family, &defaults).await?;
+    Ok((asked, Limits { memory, runtime, network: Some("out".parse()?), ..Limits::default() }))
+}
+
+#[tokio::test]
+async fn the_limits_of_earlier_versions_are_read_and_seal_nothing() -> Result<()> {
+    let shard = Shard::in_memory(ShardId(0)).await;
+    let txn = &mut shard.begin(0).await?;
+    let (session, key, old) = put_frozen_family(txn);
+    assert!(limits::of(txn, session).await?.in_force().is_empty());
+
+    txn.put([&key[..key.len() - 1], &[4, 1, 1, 11]].concat(), ASKED_ROW);
+    let (asked, defaults) = asked_and_defaults()?;
+    for (end, era_ms, processes) in
+        [(&[][..], None, None), (&[5], Some(5), None), (&[0, 9], None, Some(9))]
+    {
+        txn.put(key.clone(), [&[2], &old[1..], STORED_DEFAULTS, end].concat());
+        let expected = Limits { processes, ..asked.clone().or(&defaults) };
+        assert_eq!(limits::of(txn, session).await?.in_force(), expected);
+        assert_eq!(families::get(txn, session.family).await?.era_ms, era_ms);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_limits_of_version_6_are_frozen() -> Result<()> {
+    let shard = Shard::in_memory(ShardId(0)).await;
+    let txn = &mut shard.begin(0).await?;
+    let (session, _, old) = put_frozen_family(txn);
+    let (asked, defaults) = asked_and_defaults()?;
+    let asked = Limits { sealed: Some(false), ..asked };
+    let defaults = Limits { sealed: Some(true), processes: Some(9), ..defaults };
+    families::set_era(txn, session.family, 5).await?;
+    limits::ask(txn, &[session], asked.clone()).await?;
+    limits::add_defaults(txn, session.family, &defaults).await?;
 
     let rows = txn.scan(Bytes::new()..Bytes::from_static(&[0xff]), usize::MAX).await?;
-    assert_eq!(rows[0].1[old.len()..], *b"\x00\x01\x80\x80\x80\x08\x01\x01\x01\x01r\x00");
-    assert_eq!(rows[1].0[key.len() - 1..], [4, 1, 1, 11]);
-    assert_eq!(rows[1].1, b"\x01\x01\x64\x00\x01\x02\x01\x0a\x00\x00\x00\x08\x00\x00"[..]);
-    assert_eq!(limits::of(txn, session).await?.in_force(), asked.or(&defaults));
+    assert_eq!(rows[0].1, [&[3], &old[1..], &[1, 5], STORED_DEFAULTS, &[1, 9, 1, 1]].concat());
+    assert_eq!(rows[1].1, [ASKED_ROW, &[1, 1, 0]].concat());
+    let recorded = limits::of(txn, session).await?;
+    assert_eq!((recorded.asked, recorded.defaults), (asked, defaults));
+    assert_eq!(families::get(txn, session.family).await?.era_ms, Some(5));
     Ok(())
 }
 
@@ -289,7 +321,7 @@ fn a_row_reads_its_added_fields_as_defaults_only_where_it_ends() {
 fn old_rows_are_read_and_newer_ones_refused() {
     assert_eq!(read_all(frozen_rows(VERSION_1)), Ok(4));
     assert_eq!(read_all(frozen_rows(VERSION_2)), Ok(5));
-    let newer = |(key, row): (Bytes, Bytes)| (key, [&[3], &row[1..]].concat().into());
+    let newer = |(key, row): (Bytes, Bytes)| (key, [&[4], &row[1..]].concat().into());
     let error = read_all(frozen_rows(VERSION_2).into_iter().map(newer).collect()).unwrap_err();
     assert!(error.is_too_old(), "{error:?}");
 }

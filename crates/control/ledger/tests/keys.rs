@@ -44,3 +44,11 @@ fn the_requests_of_version_1_keep_their_hashes() {
         ],
     );
 }
+
+#[test]
+fn the_limits_of_version_5_keep_their_hashes() {
+    is_encoded_as_before::<Create>(
+        "create",
+        &[br#"{"base":"repo","labels":{},"limits":{"cpus":0.5,"memory":null,"network":"none","runtime":null,"architecture":null},"key":"k"}"#],
+    );
+}

@@ -6,7 +6,8 @@ use std::str::FromStr;
 
 use forklog_core::{Error, Result};
 use ipnet::{IpNet, Ipv4Net};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 use utoipa::openapi::{RefOr, Schema, Type, schema};
 
@@ -18,9 +19,7 @@ const NAME_BYTES_MAX: usize = 64;
 
 /// What a session's containers may use, and what they run on. Whatever a request leaves out is the
 /// parent's, or else the cluster's default.
-#[derive(
-    Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
-)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     /// How many cores' worth of time, from 0.01 up.
@@ -36,10 +35,33 @@ pub struct Limits {
     pub runtime: Option<String>,
     /// The host's architecture as images name it, such as `amd64`.
     pub architecture: Option<String>,
+    /// Whether the session's files can be reached only through its container. An answer leaves it
+    /// out for a session that nobody has sealed or unsealed, which is not sealed.
+    pub sealed: Option<bool>,
     /// The most processes and threads. Nobody asks for it, and any host can give it. Clients do not
     /// see it, so it goes at the end of each row and message that carries it.
     #[serde(skip)]
     pub processes: Option<u32>,
+}
+
+/// JSON has a limit that came after release 0.7 only if it is set. That keeps the hashes by which stored
+/// keys are matched, and older clients refuse a field that they do not know. Postcard names no fields,
+/// so it must have them all.
+impl Serialize for Limits {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Self { cpus, memory, network, runtime, architecture, sealed, processes: _ } = self;
+        let has_sealed = sealed.is_some() || !to.is_human_readable();
+        let mut fields = to.serialize_struct("Limits", 5 + usize::from(has_sealed))?;
+        fields.serialize_field("cpus", cpus)?;
+        fields.serialize_field("memory", memory)?;
+        fields.serialize_field("network", network)?;
+        fields.serialize_field("runtime", runtime)?;
+        fields.serialize_field("architecture", architecture)?;
+        if has_sealed {
+            fields.serialize_field("sealed", sealed)?;
+        }
+        fields.end()
+    }
 }
 
 impl Limits {
@@ -48,8 +70,12 @@ impl Limits {
         *self == Self::default()
     }
 
+    pub fn is_sealed(&self) -> bool {
+        self.sealed == Some(true)
+    }
+
     pub fn is_complete(&self) -> bool {
-        let Self { cpus, memory, network, runtime, architecture, processes: _ } = self;
+        let Self { cpus, memory, network, runtime, architecture, sealed: _, processes: _ } = self;
         cpus.and(*memory).and(network.as_ref()).and(runtime.as_ref()).is_some()
             && architecture.is_some()
     }
@@ -63,6 +89,7 @@ impl Limits {
             network: self.network.or_else(|| rest.network.clone()),
             runtime: self.runtime.or_else(|| rest.runtime.clone()),
             architecture: self.architecture.or_else(|| rest.architecture.clone()),
+            sealed: self.sealed.or(rest.sealed),
             processes: self.processes.or(rest.processes),
         }
     }
@@ -91,6 +118,7 @@ impl Limits {
             runtime: self.runtime.clone().filter(|_| self.runtime != most.runtime),
             architecture: (self.architecture.clone())
                 .filter(|_| self.architecture != most.architecture),
+            sealed: None,
             processes: None,
         }
     }
@@ -105,6 +133,7 @@ impl fmt::Display for Limits {
             self.network.as_ref().map(|it| format!("network={it}")),
             self.runtime.as_ref().map(|it| format!("runtime={it}")),
             self.architecture.as_ref().map(|it| format!("architecture={it}")),
+            self.sealed.map(|it| format!("sealed={it}")),
         ];
         f.write_str(&Vec::from_iter(fields.into_iter().flatten()).join(" "))
     }
@@ -331,6 +360,18 @@ mod tests {
             for wire in [Wire::Json, Wire::Binary] {
                 assert_eq!(wire.decode(&wire.encode(&limits)).as_ref(), Ok(&limits));
             }
+        }
+    }
+
+    #[test]
+    fn sealed_survives_both_wires_and_is_in_json_only_if_it_is_set() {
+        for sealed in [None, Some(false), Some(true)] {
+            let limits = Limits { sealed, ..Limits::default() };
+            for wire in [Wire::Json, Wire::Binary] {
+                let sent = (limits.clone(), 7_u8);
+                assert_eq!(wire.decode(&wire.encode(&sent)).as_ref(), Ok(&sent));
+            }
+            assert_eq!(json!(limits).get("sealed"), sealed.map(|it| json!(it)).as_ref());
         }
     }
 

@@ -28,7 +28,8 @@ pub struct Files {
     /// The host that wrote this state, and probably still has it cached.
     pub written_on: Option<Address>,
     pub fsync: Fsync,
-    /// The limits that were asked for the session, without the cluster's defaults.
+    /// The limits that were asked for the session, without the cluster's defaults. It also says
+    /// whether the session is sealed, whoever chose that.
     pub given: Box<Limits>,
 }
 

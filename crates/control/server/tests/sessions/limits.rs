@@ -141,3 +141,18 @@ async fn a_host_with_no_runtime_mounts_only_a_session_that_was_given_no_limits()
     let refusal = rig.call(rig.resume(asked, Some("b"))).await.unwrap_err();
     assert!(refusal.message.ends_with("b lacks a runtime"), "{refusal:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_host_is_told_that_a_session_is_sealed_and_needs_a_runtime_for_it() {
+    let rig = Rig::start().await;
+    set_hosts(&rig, None).await;
+    let sealed = create(&rig, json!({ "sealed": true })).await;
+    assert_eq!(rig.refused(rig.resume(sealed, Some("b"))).await, Invalid);
+    let lease = rig.ok(rig.resume(sealed, None)).await.lease;
+    assert!(rig.host("a", |host| host.grants[&lease].files.given.is_sealed()));
+
+    let fork = Fork { limits: limits(json!({ "sealed": false })), ..rig.fork(sealed, 1) };
+    let open = rig.ok(fork).await.children[0];
+    let lease = rig.ok(rig.resume(open, Some("b"))).await.lease;
+    assert!(rig.host("b", |host| host.grants[&lease].files.given.is_empty()));
+}

@@ -36,6 +36,7 @@ impl OfferArgs {
             network: Some(if self.container_network { Network::Out } else { Network::None }),
             runtime: runtime.file_name().map(|name| name.to_string_lossy().into_owned()),
             architecture: Some(forklog_tree::native_architecture().to_owned()),
+            sealed: None,
             processes: Some(processes),
         };
         let or = |cpus, memory| {

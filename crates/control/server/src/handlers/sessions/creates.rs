@@ -122,6 +122,7 @@ async fn create_here(
         let session = sessions::create(&mut txn, mirror, &call.labels, call_key.key, now).await?;
         families::set_era(&mut txn, session.family, leader.node.cluster.opened_ms).await?;
         forklog_ledger::limits::ask(&mut txn, &[session], as_stored(&call.limits)?).await?;
+        leader.seal_by_default(&mut txn, session.family).await?;
         leader.settle_limits(&mut txn, session).await?;
         forklog_ledger::startup::record(&mut txn, [session], startup);
         call_key.record(&mut txn, &session);

@@ -23,7 +23,7 @@ impl From<Recorded> for Demand {
             recorded.asked.memory.map_or(0, |it| HostMemory::mebibytes(it.bytes));
         Self {
             limits: recorded.in_force(),
-            was_asked: !recorded.asked.is_empty(),
+            was_asked: !recorded.binding().is_empty(),
             asked_memory_mib,
         }
     }

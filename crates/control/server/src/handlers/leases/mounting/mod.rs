@@ -341,7 +341,7 @@ impl<'a> Request<'a> {
         let base = families::get(txn, session.id.family).await?.base_root;
         let snapshot = snapshot_ref.snapshot(txn, session.id.family).await?;
         let (owner, fsync) = (self.terms.owner, self.fsync);
-        let given = limits::of(txn, session.id).await?.asked.into();
+        let given = limits::of(txn, session.id).await?.binding().into();
         Ok(Files { snapshot, owner, fsync, given, base, written_on: session.written_on.clone() })
     }
 }
