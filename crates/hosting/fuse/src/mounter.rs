@@ -6,7 +6,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::{Error, LeaseId, Result};
-use forklog_workspace::{Mounted, Mounter, Waits, Workspace};
+use forklog_workspace::{Health, Mounted, Mounter, Workspace};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -163,7 +163,7 @@ impl Mounted for Leased {
         self.path.to_string_lossy().into_owned()
     }
 
-    async fn flush_mapped_pages(&self) -> Result<()> {
+    async fn capture(&self) -> Result<()> {
         self.mount()?.flush_mapped_pages().await
     }
 
@@ -186,9 +186,9 @@ impl Mounted for Leased {
         }
     }
 
-    fn waits(&self) -> Waits {
-        let Ok(mount) = self.mount() else { return Waits::default() };
-        self.lowers.waits(self.lease, || mount.connection.waiting.waits())
+    fn health(&self) -> Health {
+        let Ok(mount) = self.mount() else { return Health::default() };
+        Health { waits: self.lowers.waits(self.lease, || mount.connection.waiting.waits()) }
     }
 
     async fn quiesce(&self) -> Result<()> {

@@ -120,7 +120,7 @@ impl Lease {
     }
 
     pub fn waits(&self) -> Waits {
-        self.open().map(|open| open.mount.waits()).unwrap_or_default()
+        self.open().map(|open| open.mount.health().waits).unwrap_or_default()
     }
 
     /// Returns once its processes have been killed and it has left the table.

@@ -27,7 +27,7 @@ mod workspace;
 
 pub use budget::Charge;
 pub use live::LiveFiles;
-pub use mounter::{Mounted, Mounter, Waits};
+pub use mounter::{Health, Mounted, Mounter, Waits};
 pub use ops::COOKIES_END;
 pub use resources::{Limits, Resources};
 pub use save::Touches;

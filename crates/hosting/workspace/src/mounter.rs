@@ -36,6 +36,12 @@ impl Waits {
     }
 }
 
+/// What a mount says of how it is serving its programs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Health {
+    pub waits: Waits,
+}
+
 #[async_trait]
 pub trait Mounter: Send + Sync + 'static {
     /// Shows `workspace` at a path that has the lease id as one component.
@@ -86,8 +92,9 @@ pub trait Mounter: Send + Sync + 'static {
 pub trait Mounted: Send + Sync + 'static {
     fn path(&self) -> String;
 
-    /// Returns once every page dirtied through `mmap` so far has been written to the workspace.
-    async fn flush_mapped_pages(&self) -> Result<()>;
+    /// Returns once the workspace has every change that programs have finished so far. It comes before
+    /// each cut. A mount that writes through lacks only the pages that were dirtied through `mmap`.
+    async fn capture(&self) -> Result<()>;
 
     /// Whether any file is open in a way that lets it be mapped for stores.
     fn may_have_stores(&self) -> bool {
@@ -100,9 +107,8 @@ pub trait Mounted: Send + Sync + 'static {
     /// Returns once the kernel shows nothing that is left over from a recent write that failed.
     async fn evict_stale_pages(&self) {}
 
-    fn waits(&self) -> Waits {
-        Waits::default()
-    }
+    /// It has no default, since a mount that hid its waits would have commands blamed for them.
+    fn health(&self) -> Health;
 
     /// Fails whatever still uses the mount, and removes it.
     async fn unmount(&self);

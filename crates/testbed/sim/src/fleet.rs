@@ -14,7 +14,7 @@ use forklog_protocol::node::ToShim;
 use forklog_protocol::{Address, Router, Servers, Wire};
 use forklog_server::{Collection, Node, Server};
 use forklog_tree::Chunks;
-use forklog_workspace::{Mounted, Mounter, Workspace};
+use forklog_workspace::{Health, Mounted, Mounter, Workspace};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -246,7 +246,10 @@ impl Fleet {
         let relay = host.clone();
         router.on(move |call: ToShim| {
             let host = relay.clone();
-            async move { host.live_workspace(call.lease).await.map(|_| Wire::Json.encode(&Done {})) }
+            async move {
+                host.live_workspace(call.lease).await?;
+                call.call.reply(Wire::Json.encode(&Done {}))
+            }
         });
         cache.serve(&mut router);
         process.listen(Arc::new(router));
@@ -282,7 +285,11 @@ impl Mounted for NoMount {
         format!("/mnt/{}", self.lease)
     }
 
-    async fn flush_mapped_pages(&self) -> Result<()> {
+    fn health(&self) -> Health {
+        Health::default()
+    }
+
+    async fn capture(&self) -> Result<()> {
         Ok(())
     }
 

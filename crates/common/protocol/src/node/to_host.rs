@@ -1,6 +1,5 @@
 //! What a server asks of hosts.
 
-use bytes::Bytes;
 use forklog_core::{ChunkRef, Error, LeaseId, Position, SessionId, Snapshot, UploadId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -111,22 +110,6 @@ pub enum AfterFlush {
     /// Release the lease and unmount.
     Pause,
 }
-
-/// A client's `exec`, `put` or `get`, whose rights have been checked, for the lease's shim. It stays
-/// in JSON, since a shim outlives its host's upgrade.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ToShim {
-    pub lease: LeaseId,
-    pub name: String,
-    pub body: Bytes,
-    /// The files of the image that it names.
-    pub image: Option<Snapshot>,
-    /// The session's. They travel with each call, so a host's upgrade has none to hand over.
-    #[serde(with = "super::containers::all_limits")]
-    pub limits: Limits,
-    pub start: super::SessionStart,
-}
-call!(ToShim => Bytes, "mount/shim", Binary, Host);
 
 /// Asks a silent host for its heartbeat, which may only have been lost on its way.
 #[derive(Clone, Debug, Serialize, Deserialize)]

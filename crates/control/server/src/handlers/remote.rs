@@ -6,13 +6,13 @@ use std::time::Duration;
 use forklog_core::{Error, ErrorKind, LeaseId, Result, Snapshot};
 use forklog_ledger::{finish, leases, limits, mirrors};
 use forklog_protocol::api::{
-    Base64, ControlCommand, Done, Exec, ExecProgress, ForwardPort, Get, KillCommand, Put,
-    ReadOutput, StartServices, Walk, WriteInput,
+    ControlCommand, Done, Exec, ExecProgress, ForwardPort, Get, KillCommand, Put, ReadOutput,
+    StartServices, Walk, WriteInput,
 };
-use forklog_protocol::node::{AfterFlush, FindHolder, Refusal, RefuseExec, RefusePut, ToShim};
+use forklog_protocol::node::{
+    AfterFlush, FindHolder, ForShim, Refusal, RefuseExec, RefusePut, ShimCall, ShimReply, ToShim,
+};
 use forklog_protocol::{Attempted, Call, namespace, while_wanted};
-use serde::Deserialize;
-use serde::de::IgnoredAny;
 use tokio::time::Instant;
 
 use super::attempts::{first, mark};
@@ -94,13 +94,16 @@ async fn put(leader: Arc<ShardLeader>, copy: Attempted<Put>) -> Result<Done> {
 
 /// Gives a refusal only once the shim knows of it, whoever's it was. Another copy may be on its way
 /// there, from the caller or from a server, and only the shim can put the two in order.
-async fn make_final<C: Call, R: Call<Reply = bool>>(
+async fn make_final<C: Call, R: ForShim<Reply = bool>>(
     leader: &Arc<ShardLeader>,
     (lease, key): (LeaseId, &str),
     copy: &Attempted<C>,
     answer: Result<C::Reply>,
     refuse: fn(Refusal) -> R,
-) -> Result<C::Reply> {
+) -> Result<C::Reply>
+where
+    Attempted<C>: ForShim<Reply = C::Reply>,
+{
     // After these two no copy can apply, since the lease, the shim or the key is spent.
     let is_spent = |error: &Error| matches!(error.kind, ErrorKind::Fenced | ErrorKind::Interrupted);
     let error = match answer {
@@ -115,11 +118,15 @@ async fn make_final<C: Call, R: Call<Reply = bool>>(
     }
 }
 
-async fn pass_on<C: Call>(leader: Arc<ShardLeader>, lease: LeaseId, call: C) -> Result<C::Reply> {
+async fn pass_on<C: ForShim>(
+    leader: Arc<ShardLeader>,
+    lease: LeaseId,
+    call: C,
+) -> Result<C::Reply> {
     pass_on_with(&leader, lease, &call, None).await
 }
 
-async fn pass_on_with<C: Call>(
+async fn pass_on_with<C: ForShim>(
     leader: &Arc<ShardLeader>,
     lease: LeaseId,
     call: &C,
@@ -136,8 +143,7 @@ async fn pass_on_with<C: Call>(
     let limits = limits::of(&view, lease.session).await?.in_force();
     let start = super::sessions::startup::for_host(&view, lease.session).await?;
     drop(view);
-    let call =
-        ToShim { lease, name: C::NAME.into(), body: C::WIRE.encode(call), image, limits, start };
+    let call = ToShim { lease, call: call.to_shim(), image, limits, start };
     let ask = || async {
         tokio::select! {
             biased;
@@ -147,23 +153,21 @@ async fn pass_on_with<C: Call>(
     };
     let replies = &leader.node.host_links.replies;
     let answer = while_wanted(async {
-        let turn = match [Get::NAME, Walk::NAME].contains(&C::NAME) {
+        let turn = match matches!(call.call, ShimCall::Get(_) | ShimCall::Walk(_)) {
             true => Some(replies.turn_to_get(&holder.host.address).await),
             false => None,
         };
         let timed = async {
             let reply = ask().await?;
-            let held = turn.map_or_else(|| replies.count_output(&reply), Ok)?;
-            let waits_since = (!is_within_stream(&call, &reply)).then(Instant::now);
+            let held = turn.map_or_else(|| replies.count_output(reply.bytes()), Ok)?;
+            let waits_since = (!is_within_stream(&call.call, &reply)).then(Instant::now);
             Ok((reply, held, waits_since))
         };
         let (reply, _held, waits_since) =
             leader.confirming_if(timed, |(_, _, since)| since.is_some()).await?;
         // A command that printed as it started has often ended by now. Asking again costs a call to the
         // host, and saves the caller one that would have to be confirmed in its turn.
-        if waits_since.is_some_and(|it| it.elapsed() > STALE_AFTER)
-            && is_start_of_output(&call, &reply)
-        {
+        if waits_since.is_some_and(|it| it.elapsed() > STALE_AFTER) && is_start_of_output(&reply) {
             return ask().await;
         }
         Ok(reply)
@@ -174,7 +178,7 @@ async fn pass_on_with<C: Call>(
         return refuse_ended(leader, lease, error).await;
     }
     let error = match answer {
-        Ok(reply) => return C::WIRE.decode(&reply),
+        Ok(reply) => return C::reply_of(reply),
         Err(error) => error,
     };
     let is_lost = error.kind == ErrorKind::Fenced
@@ -201,26 +205,17 @@ async fn refuse_ended<T>(leader: &ShardLeader, lease: LeaseId, error: Error) -> 
 
 /// Whether the answer only moves a running command's bytes. Confirming each piece would hold the command
 /// to the store's pace while its clock runs. Its start and its outcome vouch for the lease.
-fn is_within_stream(call: &ToShim, reply: &[u8]) -> bool {
-    #[derive(Deserialize)]
-    struct Claims {
-        outcome: Option<IgnoredAny>,
-        outages: Option<IgnoredAny>,
+fn is_within_stream(call: &ShimCall, reply: &ShimReply) -> bool {
+    match (call, reply.progress()) {
+        (ShimCall::WriteInput(_), _) => true,
+        (ShimCall::ReadOutput(_), Some(it)) => it.outcome.is_none() && it.outages.is_none(),
+        _ => false,
     }
-    let claims_nothing = |it: Claims| it.outcome.is_none() && it.outages.is_none();
-    call.name == WriteInput::NAME
-        || call.name == ReadOutput::NAME && ReadOutput::WIRE.decode(reply).is_ok_and(claims_nothing)
 }
 
 /// Whether the answer has a little output and no outcome. A repeat of the call then returns promptly,
 /// with that output and whatever has followed it.
-fn is_start_of_output(call: &ToShim, reply: &[u8]) -> bool {
-    let is_unfinished = |progress: ExecProgress| {
-        let is_silent =
-            [progress.stdout, progress.stderr].iter().all(|it| it.data_base64 == Base64::default());
-        progress.outcome.is_none() && !is_silent
-    };
-    [Exec::NAME, ReadOutput::NAME].contains(&call.name.as_str())
-        && reply.len() <= REPEATED_BYTES_MAX
-        && Exec::WIRE.decode(reply).is_ok_and(is_unfinished)
+fn is_start_of_output(reply: &ShimReply) -> bool {
+    reply.progress().is_some_and(|it| it.outcome.is_none())
+        && (1..=REPEATED_BYTES_MAX).contains(&reply.bytes())
 }

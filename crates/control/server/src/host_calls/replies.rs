@@ -84,11 +84,11 @@ impl Replies {
     }
 
     /// The host keeps a command's output until a later call says that it has arrived.
-    pub fn count_output(&self, reply: &[u8]) -> Result<Held> {
-        if reply.len() <= SMALL_REPLY_BYTES {
+    pub fn count_output(&self, bytes: usize) -> Result<Held> {
+        if bytes <= SMALL_REPLY_BYTES {
             return Ok(Held::default());
         }
-        match self.output.clone().try_acquire_many_owned(reply.len() as u32) {
+        match self.output.clone().try_acquire_many_owned(bytes as u32) {
             Ok(room) => Ok(Held { _permits: vec![room], _host: None }),
             Err(_) => Err(Error::unavailable("this server holds all the output that it can")),
         }
@@ -131,11 +131,11 @@ mod tests {
 
     #[test]
     fn output_is_refused_only_while_too_much_is_held() {
-        let (replies, reply) = (Replies::default(), vec![0; 1 << 20]);
-        let held = Vec::from_iter(std::iter::from_fn(|| replies.count_output(&reply).ok()));
+        let (replies, reply) = (Replies::default(), 1 << 20);
+        let held = Vec::from_iter(std::iter::from_fn(|| replies.count_output(reply).ok()));
         assert_eq!(held.len(), 64);
-        assert!(replies.count_output(b"{}").is_ok());
+        assert!(replies.count_output(2).is_ok());
         drop(held);
-        assert!(replies.count_output(&reply).is_ok());
+        assert!(replies.count_output(reply).is_ok());
     }
 }

@@ -421,10 +421,10 @@ impl Transport for Wires {
             (_, Mount::NAME) => Ok(wire.encode(&self.mount(&to.0, wire.decode(&body)?).await?)),
             (_, Flush::NAME) => Ok(wire.encode(&self.flush(&to.0, wire.decode(&body)?).await?)),
             (_, ToShim::NAME) => {
-                let ToShim { lease, .. } = wire.decode(&body)?;
+                let ToShim { lease, call, .. } = wire.decode(&body)?;
                 let reply = self.shim_replies.lock().pop().unwrap_or(Bytes::from_static(b"{}"));
                 match self.hosts.lock()[&*to.0].grants.contains_key(&lease) {
-                    true => Ok(wire.encode(&reply)),
+                    true => Ok(wire.encode(&call.reply(reply)?)),
                     false => Err(Error::fenced("no such mount")),
                 }
             }

@@ -13,14 +13,13 @@ use bytes::Bytes;
 use forklog_core::{ChunkRef, Error, LeaseId, Result, Snapshot, Store};
 use forklog_fuse::Lowers;
 use forklog_host::Host;
-use forklog_protocol::api::{Base64, Exec, ExecOutcome, ExecProgress, Limits, ReadOutput};
-use forklog_protocol::node::{SessionStart, StartContainers, ToShim};
+use forklog_protocol::api::{Base64, Exec, ExecOutcome, ExecProgress, Limits};
+use forklog_protocol::node::{SessionStart, ShimCall, ShimReply, StartContainers, ToShim};
 use forklog_protocol::version::{NODE_VERSION, UPGRADE_STEPS};
-use forklog_protocol::{Attempted, Call, Router, Wire, while_wanted};
+use forklog_protocol::{Attempted, Call, Router, while_wanted};
 use forklog_tree::{Chunks, ImageSettings, Kind, Tree, native_architecture, runs_on};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, geteuid};
-use serde::Deserialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::process::Command;
@@ -29,6 +28,7 @@ use tokio::time::{sleep, timeout};
 
 use super::activity::Activity;
 use super::metrics::ContainerMetrics;
+use super::output_gate::OutputGate;
 use super::process as shim;
 use super::{WAIT_MAX, to_the_end};
 use crate::container::bundle::COVERED_PATHS;
@@ -119,51 +119,50 @@ impl Relay {
         Ok(metrics)
     }
 
-    async fn answer(self: Arc<Self>, call: ToShim) -> Result<Bytes> {
-        let ToShim { lease, name, body, image, limits, start } = call;
+    async fn answer(self: Arc<Self>, call: ToShim) -> Result<ShimReply> {
+        let gate = OutputGate { host: self.host.clone(), lease: call.lease };
+        let answer = self.ask(call).await;
+        gate.pass(answer).await
+    }
+
+    async fn ask(self: &Arc<Self>, call: ToShim) -> Result<ShimReply> {
+        let ToShim { lease, call, image, limits, start } = call;
         let terms = Terms { limits, start };
         let tree = self.host.live_workspace(lease).await?.tree();
-        if name == ReadOutput::NAME && ReadOutput::WIRE.decode::<ReadOutput>(&body)?.key.is_empty()
+        if let ShimCall::ReadOutput(read) = &call
+            && read.decode()?.key.is_empty()
         {
             let failed = |cause| Error::unavailable(format!("cannot start a clock: {cause}"));
             let mount = LeaseMount { lease, mount_dir: self.mount_dir.clone() };
             let waits = self.clocks.waited(mount).map_err(failed)?;
             let [outages, waited, latency] =
                 [waits.outages, waits.excused, waits.latency].map(|it| Some(it.as_secs_f64()));
-            let counts = ExecProgress { outages, waited, latency, ..Default::default() };
-            return Ok(Wire::Json.encode(&counts));
+            return Ok(ExecProgress { outages, waited, latency, ..Default::default() }.into());
         }
-        let answer = while_wanted(async {
-            if let Some(image) = &image
-                && !self.bring_image(Exec::WIRE.decode(&body)?, &tree, &terms, image).await?
+        let reply = while_wanted(async {
+            if let (ShimCall::Exec(exec), Some(image)) = (&call, &image)
+                && !self.bring_image(exec.decode()?, &tree, &terms, image).await?
             {
-                return Ok(Wire::Json.encode(&ExecProgress::default()));
+                return Ok(ExecProgress::default().into());
             }
-            match self.send(lease, &tree, &terms, &name, &body).await {
+            match self.send(lease, &tree, &terms, call.name(), call.body()).await {
                 Err(error) if image.is_some() && error == unknown_image() => {
                     Err(Error::unavailable("another command has just brought another image"))
                 }
-                answer => answer,
+                answer => call.reply(answer?),
             }
         });
-        let mut answer = answer.await;
-        if let Ok(reply) = &answer
-            && [Exec::NAME, ReadOutput::NAME].contains(&&*name)
-            && self.may_be_of_a_stop(reply).await
-        {
-            answer = Err(Error::unavailable("the lease's host is stopping"));
+        let reply = reply.await?;
+        match reply.progress().and_then(|it| it.outcome.as_ref()) {
+            Some(outcome) if self.may_be_of_a_stop(outcome).await => {
+                Err(Error::unavailable("the lease's host is stopping"))
+            }
+            _ => Ok(reply),
         }
-        // The end of a lease can make a command, or the shim, fail in any way at all.
-        self.host.live_workspace(lease).await.and(answer)
     }
 
-    /// Whether `reply` has an outcome that the signal which stops the host may have caused.
-    async fn may_be_of_a_stop(&self, reply: &[u8]) -> bool {
-        #[derive(Deserialize)]
-        struct End {
-            outcome: ExecOutcome,
-        }
-        let Ok(End { outcome }) = serde_json::from_slice(reply) else { return false };
+    /// Whether the signal that stops the host may have caused `outcome`.
+    async fn may_be_of_a_stop(&self, outcome: &ExecOutcome) -> bool {
         if outcome.exit == ExecOutcome::of_signal(Signal::TERM.as_raw() as u8).exit {
             sleep(SIGNAL_SPREAD).await;
         }

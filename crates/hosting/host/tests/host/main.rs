@@ -23,7 +23,7 @@ use forklog_protocol::node::{
 };
 use forklog_protocol::{Address, Call, Caller, Incoming, Net, Router, Servers, Transport};
 use forklog_workspace::testing::{FakeSession, OWNER};
-use forklog_workspace::{Errno, FsResult, Mounted, Mounter, NewFile, Workspace};
+use forklog_workspace::{Errno, FsResult, Health, Mounted, Mounter, NewFile, Workspace};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -127,7 +127,11 @@ impl Mounted for KernelMount {
         format!("/mounts/{}", self.1)
     }
 
-    async fn flush_mapped_pages(&self) -> Result<()> {
+    fn health(&self) -> Health {
+        Health::default()
+    }
+
+    async fn capture(&self) -> Result<()> {
         self.0.was_flushed.store(true, SeqCst);
         Ok(())
     }

@@ -499,7 +499,7 @@ impl Saver {
         for (purpose, answer) in waiters {
             let vouch = async {
                 if matches!(purpose, Purpose::Sync | Purpose::Fork(_)) {
-                    self.flush_mapped_pages().await?;
+                    self.capture().await?;
                     if self.lost_mmap_writes.load(SeqCst) {
                         return Err(Error::fenced("a mapped file changed after the last save"));
                     }
@@ -529,16 +529,16 @@ impl Saver {
         self.query_flushes_begun.fetch_add(1, SeqCst);
         // The flush goes on if the query is dropped, so its guard must too.
         let saver = self.clone();
-        let flush = tokio::spawn(async move { (saver.flush_mapped_pages().await, flushing).0 });
+        let flush = tokio::spawn(async move { (saver.capture().await, flushing).0 });
         flush.await.map_err(|cause| Error::internal(format!("flushing: {cause}")))?
     }
 
-    async fn flush_mapped_pages(&self) -> Result<()> {
+    async fn capture(&self) -> Result<()> {
         if self.expects_mount.load(SeqCst) {
             self.mount.wait().await;
         }
         let Some(mount) = self.mount() else { return Ok(()) };
-        persist(|| mount.flush_mapped_pages()).await
+        persist(|| mount.capture()).await
     }
 
     pub fn mount(&self) -> Option<Arc<dyn Mounted>> {
@@ -550,7 +550,7 @@ impl Saver {
         let shut = self.gate.shut();
         self.resources.budget.changed.notify_waiters();
         let _writing = loop {
-            self.flush_mapped_pages().await?;
+            self.capture().await?;
             let writing = self.shared.write_lock.lock().await;
             if !shut.needs_another_flush() {
                 break writing;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use forklog_core::Result;
 use forklog_workspace::testing::FakeSession;
-use forklog_workspace::{Errno, Limits, Mounted, SetAttr};
+use forklog_workspace::{Errno, Health, Limits, Mounted, SetAttr};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -21,7 +21,11 @@ impl Mounted for SlowFlush {
         unreachable!()
     }
 
-    async fn flush_mapped_pages(&self) -> Result<()> {
+    fn health(&self) -> Health {
+        Health::default()
+    }
+
+    async fn capture(&self) -> Result<()> {
         drop(self.0.subscribe().wait_for(|may_end| *may_end).await);
         Ok(())
     }
@@ -137,7 +141,11 @@ impl Mounted for SlowWithdrawal {
         unreachable!()
     }
 
-    async fn flush_mapped_pages(&self) -> Result<()> {
+    fn health(&self) -> Health {
+        Health::default()
+    }
+
+    async fn capture(&self) -> Result<()> {
         Ok(())
     }
 

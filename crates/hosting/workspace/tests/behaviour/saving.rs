@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use forklog_core::{Change, ErrorKind, Position, Result};
 use forklog_protocol::node::Ticket;
 use forklog_workspace::testing::FakeSession;
-use forklog_workspace::{Errno, Mounted, RenameMode, SetAttr};
+use forklog_workspace::{Errno, Health, Mounted, RenameMode, SetAttr};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -45,7 +45,11 @@ impl Mounted for MappedFile {
         unreachable!()
     }
 
-    async fn flush_mapped_pages(&self) -> Result<()> {
+    fn health(&self) -> Health {
+        Health::default()
+    }
+
+    async fn capture(&self) -> Result<()> {
         let pages = std::mem::take(&mut *self.dirty.lock());
         for (index, page) in pages.chunks(4096).enumerate() {
             self.workspace.write_back(self.ino, index as u64 * 4096, page).await.unwrap();

@@ -5,15 +5,14 @@ use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use bytes::Bytes;
 use forklog_client::Client;
 use forklog_core::{Error, LeaseId, Result};
 use forklog_host::Host;
 use forklog_protocol::api::{
     Base64, Exec, ExecOutcome, ExecProgress, PIECE_BYTES_MAX, Piece, ReadOutput,
 };
-use forklog_protocol::node::ToShim;
-use forklog_protocol::{Attempted, Call, Router};
+use forklog_protocol::node::{ShimCall, ShimReply, ToShim};
+use forklog_protocol::{Call, Router};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -101,15 +100,19 @@ impl Shims {
         router.on(move |call| shims.clone().answer(call));
     }
 
-    async fn answer(self: Arc<Self>, ToShim { lease, name, body, .. }: ToShim) -> Result<Bytes> {
+    async fn answer(self: Arc<Self>, ToShim { lease, call, .. }: ToShim) -> Result<ShimReply> {
         self.host.live_workspace(lease).await?;
-        let (key, from) = if name == Exec::NAME {
-            let Exec { key, command, .. } = Exec::WIRE.decode::<Attempted<Exec>>(&body)?.call;
-            self.start(&key, Exec::WIRE.decode(command[0].as_bytes())?);
-            (key, 0)
-        } else {
-            let ReadOutput { key, stdout_offset, .. } = ReadOutput::WIRE.decode(&body)?;
-            (key, stdout_offset as usize)
+        let (key, from) = match call {
+            ShimCall::Exec(exec) => {
+                let Exec { key, command, .. } = exec.decode()?.call;
+                self.start(&key, Exec::WIRE.decode(command[0].as_bytes())?);
+                (key, 0)
+            }
+            ShimCall::ReadOutput(read) => {
+                let ReadOutput { key, stdout_offset, .. } = read.decode()?;
+                (key, stdout_offset as usize)
+            }
+            _ => return Err(Error::invalid("these shims only run commands")),
         };
         let command = self.commands.lock().get(&key).copied();
         let (script, end) = command.ok_or_else(|| Error::not_found("no such command"))?;
@@ -121,7 +124,7 @@ impl Shims {
         let written = if has_ended { script.bytes } else { script.early };
         let to = written.min(from + PIECE_BYTES_MAX);
         let data_base64 = Base64::new(&script.output()[from..to]);
-        Ok(Exec::WIRE.encode(&ExecProgress {
+        Ok(ShimReply::from(ExecProgress {
             started: true,
             stdout: Piece { offset: from as u64, data_base64 },
             stderr: Piece::default(),

@@ -171,7 +171,11 @@ impl Mounted for Unmounted {
         format!("/{}", self.0)
     }
 
-    async fn flush_mapped_pages(&self) -> Result<()> {
+    fn health(&self) -> forklog_workspace::Health {
+        forklog_workspace::Health::default()
+    }
+
+    async fn capture(&self) -> Result<()> {
         Ok(())
     }
 
