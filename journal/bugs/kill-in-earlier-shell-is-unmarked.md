@@ -6,12 +6,12 @@
 
 **Cause.** The kill is counted in the earlier command's cgroup.
 
-**Fix.** A cgroup tells the kills that came while its command ran from later ones. A command that exits with the status 137, and not by a signal, is also marked if there was such a later kill meanwhile.
+**The first fix was a guess.** A command that exited with the status 137 was also marked if a process that an ended command had left was killed meanwhile. So a command that turned the job's 137 into another failure was not marked, and one that passed on some other SIGKILL just as a daemon was killed for memory was.
 
-**What is left.** Nothing shows who handed a job over. So a command that turns the job's 137 into another failure is not marked, and one that passes on some other SIGKILL just as a daemon is killed for memory is.
+**Why no rule is right.** Take a command that runs `touch go`, waits for `over` and exits with 1, beside a daemon that waits for `go`, is killed for memory in a child, and makes `over`. In one task `go` orders that job, and the 1 reports its failure. In another `go` only says that a lock is free, the job is the daemon's own, and the 1 is a failed test. Every process makes the same system calls in both, so the host sees the same, and only the first should be marked. With 137 in place of 1 the same pair shows the false mark. Marking every failure, or none, only moves the error.
 
-**Why no rule is right.** Take a command that runs `touch go`, waits for `over` and exits with 1, beside a daemon that waits for `go`, is killed for memory in a child, and makes `over`. In one task `go` orders that job, and the 1 reports its failure. In another `go` only says that a lock is free, the job is the daemon's own, and the 1 is a failed test. Every process makes the same system calls in both, so the host sees the same, and only the first should be marked. With 137 in place of 1 the same pair shows the false mark. Marking every failure, or none, only moves the error. `test_only_the_command_that_handed_a_job_over_is_marked` is the expected failure.
+**Fix.** The host reports the two things that it knows, and joins them no more. `out_of_memory` says that one of the command's own processes was killed and the command failed. `memory_kills` counts the kills in the whole lease while it ran, whatever its exit code. A caller who knows that its commands hand jobs over reads the second.
 
-**Test.** `test_a_job_that_is_handed_to_an_earlier_shell_keeps_its_mark` in `scenarios/commands/test_command_kills.py`.
+**Test.** `test_a_job_that_is_handed_to_an_earlier_shell_counts_for_the_lease` in `scenarios/commands/test_command_kills.py`.
 
-**Cost.** Each cgroup's count is read twice at a command's start and end.
+**Cost.** None. The guess needed each cgroup to tell its command's kills from later ones, and that is deleted.

@@ -104,8 +104,10 @@ def test_an_outcome_names_a_kill_for_memory_and_has_its_usage(workspace):
     done = workspace.exec("dd", "if=/dev/zero", "of=/dev/null", "bs=1G", "count=1")
     assert (done.returncode, done.signal, done.out_of_memory) == (137, 9, True)
     assert done.peak_memory_bytes > 200 << 20
+    assert done.memory_kills == 1
     own = workspace.exec("sh", "-c", "exit 137")
     assert (own.signal, own.out_of_memory, own.waited_seconds) == (None, False, 0)
+    assert own.memory_kills == 0
     with pytest.raises(forklog.TimedOut) as raised:
         workspace.exec("sh", "-c", "while :; do :; done", time_limit=1)
     assert raised.value.cpu_seconds > 0

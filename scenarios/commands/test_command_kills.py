@@ -15,7 +15,6 @@ from harness import (
     Result,
     Scene,
     eventually,
-    known_issue,
     promise,
     within,
 )
@@ -166,28 +165,17 @@ def test_a_memory_kill_marks_no_command_that_was_killed_otherwise(cluster: Clust
     promise(not outcome.get("out_of_memory"), outcome)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A command that hands a job to an earlier command's shell lacks `out_of_memory` unless it"
-    " passes the job's 137 on. Any that exits with 137 has it if such a job was killed meanwhile.",
-)
-def test_only_the_command_that_handed_a_job_over_is_marked(cluster: Cluster) -> None:
+@pytest.mark.parametrize("status", [0, 1, 137])
+def test_a_job_that_is_handed_to_an_earlier_shell_counts_for_the_lease(
+    cluster: Cluster, status: int
+) -> None:
     mount = cluster.container("", "--memory=128m")
     cluster.exec(mount, f"({until('go')}; {HOG}; touch over) > /dev/null 2>&1 &").ok()
-    script = f"touch go; {until('over')}" if TRIGGER else HOG
-    outcome = cluster.exec(mount, f"{script}; exit 1", "--json").json
-    assert outcome["exit"] == 1
-    promise(outcome.get("out_of_memory"), outcome)
-
-
-def test_a_job_that_is_handed_to_an_earlier_shell_keeps_its_mark(cluster: Cluster) -> None:
-    mount = cluster.container("", "--memory=128m")
-    shell = f"{until('go')}; {HOG}; echo $? > part; mv part status"
-    cluster.exec(mount, f"({shell}) > /dev/null 2>&1 &").ok()
-    script = f"touch go; {until('status')}; exit $(cat status)" if TRIGGER else HOG
-    outcome = cluster.exec(mount, script, "--json").json
-    assert outcome["exit"] == 137
-    promise(outcome.get("out_of_memory"), outcome)
+    outcome = cluster.exec(mount, f"touch go; {until('over')}; exit {status}", "--json").json
+    assert outcome["exit"] == status
+    promise((outcome.get("out_of_memory"), outcome.get("memory_kills")) == (None, 1), outcome)
+    later = cluster.exec(mount, "exit 137", "--json").json
+    promise(not {"out_of_memory", "memory_kills"} & later.keys(), later)
 
 
 @pytest.mark.parametrize("runtime", ["runc", "crun"])

@@ -98,4 +98,5 @@ def _measured(ending: U, outcome: Mapping[str, Any]) -> U:
     ending.read_seconds = outcome.get("read_seconds")
     ending.save_seconds = outcome.get("save_seconds")
     ending.peak_memory_bytes = outcome.get("peak_memory_bytes")
+    ending.memory_kills = outcome.get("memory_kills", 0)
     return ending

@@ -111,6 +111,8 @@ class Usage:
     """For how long any program of its lease waited for a save, in `fsync` or for room to write."""
     peak_memory_bytes: int | None = None
     """The most that the lease's container has used so far, with its cached files."""
+    memory_kills: int = 0
+    """How many processes of its lease were killed for memory while it ran, its own included."""
 
 
 class TimedOut(TimeoutError, Usage):

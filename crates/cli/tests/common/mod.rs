@@ -171,6 +171,7 @@ pub fn unmeasured(mut outcome: Value) -> Value {
         "read_seconds",
         "save_seconds",
         "peak_memory_bytes",
+        "memory_kills",
     ] {
         outcome.as_object_mut().unwrap().remove(name);
     }

@@ -30,8 +30,8 @@ pub struct Evidence {
 pub struct MemoryKills {
     /// One that the command had started, or the whole container.
     pub has_own: bool,
-    /// One that an ended command had left.
-    pub has_daemon: bool,
+    /// How many there were in the whole container.
+    pub in_lease: u64,
 }
 
 impl Evidence {
@@ -54,15 +54,11 @@ impl Evidence {
         }
         let ending = self.ending.as_ref().map_err(Error::clone)?;
         self.surroundings.clone()?;
-        let MemoryKills { has_own, has_daemon } = self.memory_kills;
+        let MemoryKills { has_own, in_lease } = self.memory_kills;
         let outcome = match ending {
             Ending::Killed(outcome) | Ending::NotStarted(outcome, _) => *outcome,
             Ending::Exited(outcome) if outcome.exit == Some(0) => *outcome,
-            Ending::Exited(outcome) => {
-                // It may have handed a job to an earlier command's shell, and passed on its status.
-                let passes_kill_on = outcome.exit == Some(128 + KILLED) && outcome.signal.is_none();
-                ExecOutcome { out_of_memory: has_own || has_daemon && passes_kill_on, ..*outcome }
-            }
+            Ending::Exited(outcome) => ExecOutcome { out_of_memory: has_own, ..*outcome },
             Ending::Unconfirmed(outcome) if self.is_kill_certain => outcome.clone()?,
             Ending::Unconfirmed(_) => {
                 return Err(Error::unavailable(
@@ -75,6 +71,7 @@ impl Evidence {
                 ExecOutcome { out_of_memory: has_own, ..ExecOutcome::of_signal(KILLED) }
             }
         };
+        let outcome = ExecOutcome { memory_kills: Some(in_lease).filter(|it| *it > 0), ..outcome };
         match &self.lease {
             Ok(()) => self.files.clone().map(|()| outcome),
             // The clock has heard from the host up to the limit.
@@ -133,9 +130,10 @@ mod tests {
             [zero, oom_137, oom, e127, limit, unsure, oom, bad],
         );
         check(
-            "a daemon's memory",
-            |it| it.memory_kills.has_daemon = true,
-            [zero, oom_137, kill, e127, limit, unsure, kill, bad],
+            "another process's memory",
+            |it| it.memory_kills.in_lease = 2,
+            [zero, e137, kill, e127, limit, unsure, kill, bad]
+                .map(|it| it.map(|outcome| ExecOutcome { memory_kills: Some(2), ..outcome })),
         );
         check(
             "the machine",

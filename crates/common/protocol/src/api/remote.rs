@@ -136,6 +136,10 @@ pub struct ExecOutcome {
     /// It failed, and one of its processes was killed for the lease's memory.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub out_of_memory: bool,
+    /// How many processes of the lease were killed for its memory while it ran, if any were. They may be
+    /// its own, another command's or a service's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub memory_kills: Option<u64>,
     /// A background process still had its streams 2 s after its exit. Later output is dropped.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub output_open: bool,

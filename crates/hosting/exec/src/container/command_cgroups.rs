@@ -36,48 +36,34 @@ pub struct Cell {
     dir: PathBuf,
     door: File,
     kills: Counter,
-    tally: Mutex<Tally>,
     /// How many commands it has been given to.
     tenants: AtomicU64,
 }
 
-/// Which of a cell's kills came while a command was running in it.
-#[derive(Default)]
-struct Tally {
-    /// Those under commands that have ended.
-    past: u64,
-    /// The cell's count at the start of the command that is running.
-    at_start: Option<u64>,
-}
-
 /// A running command's hold on its cell.
-pub struct Tenant(Arc<Cell>);
+pub struct Tenant {
+    cell: Arc<Cell>,
+    earlier_kills: u64,
+}
 
 impl Tenant {
     /// A process with one thread joins the cell by writing `0` to this.
     pub fn door(&self) -> BorrowedFd<'_> {
-        self.0.door.as_fd()
+        self.cell.door.as_fd()
     }
 
     /// Kills whatever is in the cell. Returns whether none of it can run again.
     pub fn kill_all(&self) -> bool {
-        self.0.kill_all()
+        self.cell.kill_all()
     }
 
     pub fn stay(&self) -> Stay {
-        Stay { cell: Arc::downgrade(&self.0), tenants: self.0.tenants.load(Relaxed) }
+        Stay { cell: Arc::downgrade(&self.cell), tenants: self.cell.tenants.load(Relaxed) }
     }
 
     /// How many of the command's processes have been killed for memory.
     pub fn kills(&self) -> u64 {
-        self.0.tally.lock().at_start.map_or(0, |before| self.0.kills.read() - before)
-    }
-}
-
-impl Drop for Tenant {
-    fn drop(&mut self) {
-        let (kills, tally) = (self.kills(), &mut *self.0.tally.lock());
-        *tally = Tally { past: tally.past + kills, at_start: None };
+        self.cell.kills.read() - self.earlier_kills
     }
 }
 
@@ -127,9 +113,8 @@ impl Cells {
     /// One that has no process. It is the caller's until it is dropped.
     pub fn take(&self) -> io::Result<Tenant> {
         let cell = self.find_empty()?;
-        cell.tally.lock().at_start = Some(cell.kills.read());
         cell.tenants.fetch_add(1, Relaxed);
-        Ok(Tenant(cell))
+        Ok(Tenant { earlier_kills: cell.kills.read(), cell })
     }
 
     fn find_empty(&self) -> io::Result<Arc<Cell>> {
@@ -149,15 +134,6 @@ impl Cells {
     pub fn kills(&self) -> u64 {
         self.all.lock().iter().map(|cell| cell.kills.read()).sum()
     }
-
-    /// How many of those had been left by commands that had ended.
-    pub fn background_kills(&self) -> u64 {
-        let of = |cell: &Arc<Cell>| {
-            let tally = cell.tally.lock();
-            tally.at_start.unwrap_or_else(|| cell.kills.read()) - tally.past
-        };
-        self.all.lock().iter().map(of).sum()
-    }
 }
 
 impl Cell {
@@ -174,8 +150,8 @@ impl Cell {
             }
         }
         let door = File::options().write(true).open(own.dir.join(door))?;
-        let (tally, tenants) = Default::default();
-        Ok(Arc::new(Self { door, kills: own.kills(), tally, tenants, dir: own.dir }))
+        let tenants = AtomicU64::new(0);
+        Ok(Arc::new(Self { door, kills: own.kills(), tenants, dir: own.dir }))
     }
 
     fn kill_all(&self) -> bool {

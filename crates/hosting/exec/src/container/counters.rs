@@ -43,10 +43,10 @@ pub struct Counters {
 /// What has happened to a container so far.
 #[derive(Clone, Copy, Default)]
 pub struct Counts {
-    /// How many kills for lack of memory, its own or the machine's, may have hit its init.
+    /// How many of its processes have been killed for lack of memory, its own or the machine's.
+    pub kills: u64,
+    /// How many of those kills may have hit its init.
     pub init_kills: u64,
-    /// How many were in the cells of commands that had ended.
-    pub background_kills: u64,
     /// How many followed no shortage of its own.
     pub foreign_kills: u64,
     /// How often it has run out of its own memory. `None` if the machine does not count that.
@@ -149,7 +149,6 @@ impl Counters {
 
     pub fn counts(self: &Arc<Self>) -> Counts {
         // A shortage comes before the kill that it causes, so it is read after.
-        let background_kills = self.cells.as_ref().map_or(0, Cells::background_kills);
         let stray_kills = self.kills.read();
         let kills = stray_kills + self.cells.as_ref().map_or(0, Cells::kills);
         let shortages = self.shortages.as_ref().map(Shortages::read);
@@ -160,7 +159,7 @@ impl Counters {
         }
         let refused_forks = self.refused_forks.read();
         let init_kills = stray_kills + self.cells.as_ref().map_or(0, Cells::init_kills);
-        Counts { init_kills, background_kills, foreign_kills, shortages, refused_forks }
+        Counts { kills, init_kills, foreign_kills, shortages, refused_forks }
     }
 
     /// Only a reading ends a shortage, which must not answer for a kill that comes much later.

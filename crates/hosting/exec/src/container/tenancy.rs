@@ -396,7 +396,7 @@ impl Tenancy {
         let lives_on = container.is_alive() && !matches!(ending, Ok(Ending::Unknown));
         let mut memory_kills = MemoryKills {
             has_own: self.cell.is_some_and(|cell| cell.kills() > 0),
-            has_daemon: now.background_kills > self.counts.background_kills,
+            in_lease: now.kills - self.counts.kills,
         };
         let surroundings = if now.has_foreign_kill(self.counts) {
             Err(container.loss(host_out_of_memory(), lives_on.then_some(now)))
