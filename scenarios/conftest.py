@@ -25,8 +25,10 @@ def pytest_configure(config: pytest.Config) -> None:
             signal.signal(number, lambda *_: None)
 
 
-def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    order.put_slowest_first(items)
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
+    # The list of known issues keeps the order of the files.
+    if not config.option.collectonly:
+        order.put_slowest_first(items)
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)

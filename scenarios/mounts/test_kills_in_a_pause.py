@@ -2,25 +2,33 @@
 
 import os
 import signal
+import subprocess
+import sys
 from pathlib import Path
 
-from harness import PATIENCE, TRIGGER, Cluster, Scene, eventually, known_issue, promise, within
+import pytest
+
+from harness import BINARY, PATIENCE, TRIGGER, Scene, eventually, known_issue, promise, within
 
 from .test_killed_writes import Step, descendants, stop
+from .test_old_kernels import CLONE, KERNEL
+
+CAN_KILL_THE_WAIT = "invalidate_inode_pages2_range_killable" in Path("/proc/kallsyms").read_text()
+
+IN_GUEST = """
+from harness import Scene
+from mounts.test_kills_in_a_pause import fails_after_the_kills
+with Scene() as scene:
+    print("the read has failed:", fails_after_the_kills(scene))
+"""
 
 
-@known_issue(
-    harm="crash or hang",
-    text="If a host is killed with its helper processes in the instant of a lease's end, calls in"
-    " that mount can hang until another host starts there.",
-    is_race=True,
-)
-def test_a_mount_fails_once_its_host_and_helpers_are_killed_in_a_pause(
-    scene: Scene, cluster: Cluster
-) -> None:
+def fails_after_the_kills(scene: Scene) -> bool:
+    """Returns whether a read that keeps a page locked ends, once no process is left to serve it."""
+    cluster = scene.up("--runtime=runc")
     mount = cluster.resume(cluster.create(cluster.base("head -c 1M /dev/urandom > file")))
     host, file = cluster.pid("host-0"), os.open(mount.path / "file", os.O_RDONLY)
-    reader, trace = Step(scene, file, "os.pread(file, 1, 0)"), Path("trace")
+    reader, trace = Step(scene, file, "os.pread(file, 1, 0)"), scene.directory / "trace"
     os.close(file)
     # This holds the first helper before it starts the second, which sends the notice.
     hold = ["--trace=clone", "--inject=clone:delay_enter=4s"]
@@ -29,15 +37,47 @@ def test_a_mount_fails_once_its_host_and_helpers_are_killed_in_a_pause(
     eventually(lambda: "attached" in trace.read_text())
     cluster.start("pause", mount.lease)
     eventually(lambda: descendants(host))
+    # The signal holds it from here on, however long the next steps take.
+    (helper,) = descendants(host)
+    os.kill(helper, signal.SIGSTOP)
     stop(host)
     reader.begin()
     tracer.kill()
-    within(
-        3, lambda: any(") D " in Path(f"/proc/{it}/stat").read_text() for it in descendants(host))
-    )
+    tracer.wait()
+    os.kill(helper, signal.SIGCONT)
+    eventually(lambda: any(map(is_in_a_wait, descendants(helper))))
     for process in [os.pidfd_open(it) for it in [*descendants(host) * TRIGGER, host]]:
         signal.pidfd_send_signal(process, signal.SIGKILL)
         os.close(process)
     has_failed = within(5 if TRIGGER else PATIENCE, lambda: reader.process.poll() is not None)
     cluster.call("cluster", "restart", "host-0")
-    promise(has_failed)
+    return has_failed
+
+
+def is_in_a_wait(pid: int) -> bool:
+    return ") D " in Path(f"/proc/{pid}/stat").read_text()
+
+
+@pytest.mark.skipif(not CAN_KILL_THE_WAIT, reason="this kernel has the next test's known issue")
+def test_a_mount_fails_once_its_host_and_helpers_are_killed_in_a_pause(scene: Scene) -> None:
+    promise(fails_after_the_kills(scene))
+
+
+@known_issue(
+    harm="crash or hang",
+    text="On an older kernel, such as Linux 6.1, calls in a mount can hang if its host is killed"
+    " with its helper processes in the instant of a lease's end, until another host starts there.",
+)
+def test_an_old_kernels_mount_fails_once_its_host_and_helpers_are_killed_in_a_pause(
+    scene: Scene,
+) -> None:
+    settings = [
+        f"PYTHONPATH={':'.join(sys.path)}",
+        f"FORKLOG_BIN={BINARY}",
+        f"CONTROL={1 - TRIGGER}",
+    ]
+    words = [CLONE / "scripts/on-kernel", KERNEL, "env", *settings, sys.executable, "-c", IN_GUEST]
+    guest = scene.spawn(*words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    console, _ = guest.communicate()
+    assert guest.returncode == 0, console
+    promise("the read has failed: True" in console, console)

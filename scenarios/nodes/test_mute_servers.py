@@ -7,7 +7,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from harness import TRIGGER, Cluster, Scene, eventually, known_issue, promise
+from harness import TRIGGER, Cluster, Scene, eventually, promise
 from nodes.test_partial_splits import GROUPS, in_own_network, roster
 
 # Each client chooses its first server at random, so of this many one chooses each.
@@ -53,12 +53,6 @@ def test_a_server_that_cannot_call_out_delays_no_call_for_long(scene: Scene) -> 
 
 
 @pytest.mark.heavy
-@known_issue(
-    harm="other",
-    text="After a cut that stops only a leader's own calls, a `sync` on a busy machine has taken"
-    " 5.8 s, where 3 are promised.",
-    is_race=True,
-)
 def test_a_leader_that_cannot_call_out_delays_no_sync_for_long(scene: Scene) -> None:
     cluster = in_own_network(scene)
     eventually(lambda: len(roster(cluster)[0]) == 3 and roster(cluster)[1])
