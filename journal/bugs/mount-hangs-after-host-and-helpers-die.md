@@ -18,7 +18,7 @@
 
 **That instant can now be forced.** `strace` holds the watchdog before it starts the sender, the host is stopped, and a read locks a page. The sender then waits for that page, and all are killed. On our Linux 7.3 nothing hung, in five runs: the sender's stack shows `invalidate_inode_pages2_range_killable`, so it dies and the mount is aborted. A run on Linux 6.1 under emulation did not finish in 280 s, on a busy machine, and printed nothing.
 
-**It does hang on Linux 6.1.** The same steps in a QEMU guest left the read waiting in every run, so `scenarios/mounts/test_kills_in_a_pause.py` now has two tests. The one in the guest is a strict expected failure, and the one on a kernel whose wait can be killed is a plain test. Both stop the watchdog with a signal once `strace` has caught it, and wait until the sender is seen to wait, so a slow machine cannot undo the order.
+**It does hang on Linux 6.1.** The same steps in a QEMU guest left the read waiting in every run, so `scenarios/mounts/test_kills_in_a_pause.py` now has two tests. The one in the guest is a strict expected failure, and the one on a kernel whose wait can be killed is a plain test. In both, `strace` holds the watchdog at its own `close_range` until the test lets go, and the test then waits until the sender is seen to wait. A hold of 4 s at `clone`, which the host makes too, was over too soon in a starved guest.
 
 **What was tried.** We had the end of a lease open every file that the kernel knows, and send no notice. With 20,000 known files a pause took 0.59 to 0.84 s, against 0.07, in three runs each of a development build. And a program that held a symlink could still read it after the pause, since only the notice drops a symlink's page. That is stale state for a rare hang, so it was taken out. A lost lease's mount answers no `open` at all.
 

@@ -3,6 +3,8 @@
 import shutil
 from pathlib import Path
 
+import pytest
+
 from harness import Cluster, promise, sh
 from harness.labs import INSPECT, harbor_trial, in_lab, reward_of, verifier, with_programs
 
@@ -38,6 +40,7 @@ def run(work):
 """
 
 
+@pytest.mark.heavy
 def test_the_example_is_scored_on_its_winner(cluster: Cluster) -> None:
     programs = with_programs("bash", "tar", "initdb", "pg_ctl", "postgres", "psql")
     script = f"PATH=$(ls -d /usr/lib/postgresql/*/bin | tail -1):$PATH\n{programs}{POSTGRES}"

@@ -30,21 +30,17 @@ def fails_after_the_kills(scene: Scene) -> bool:
     host, file = cluster.pid("host-0"), os.open(mount.path / "file", os.O_RDONLY)
     reader, trace = Step(scene, file, "os.pread(file, 1, 0)"), scene.directory / "trace"
     os.close(file)
-    # This holds the first helper before it starts the second, which sends the notice.
-    hold = ["--trace=clone", "--inject=clone:delay_enter=4s"]
+    # Until it is killed, this holds the first helper from starting the one that sends the notice.
+    hold = ["--trace=close_range", "--inject=close_range:delay_enter=1000s"]
     with trace.open("w") as output:
         tracer = scene.spawn("strace", "--follow-forks", f"--attach={host}", *hold, stderr=output)
     eventually(lambda: "attached" in trace.read_text())
     cluster.start("pause", mount.lease)
-    eventually(lambda: descendants(host))
-    # The signal holds it from here on, however long the next steps take.
+    eventually(lambda: "close_range(" in trace.read_text())
     (helper,) = descendants(host)
-    os.kill(helper, signal.SIGSTOP)
     stop(host)
     reader.begin()
     tracer.kill()
-    tracer.wait()
-    os.kill(helper, signal.SIGCONT)
     eventually(lambda: any(map(is_in_a_wait, descendants(helper))))
     for process in [os.pidfd_open(it) for it in [*descendants(host) * TRIGGER, host]]:
         signal.pidfd_send_signal(process, signal.SIGKILL)
@@ -63,6 +59,7 @@ def test_a_mount_fails_once_its_host_and_helpers_are_killed_in_a_pause(scene: Sc
     promise(fails_after_the_kills(scene))
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 @known_issue(
     harm="crash or hang",
     text="On an older kernel, such as Linux 6.1, calls in a mount can hang if its host is killed"
