@@ -14,6 +14,6 @@
 
 **A second fix.** Timing every sync showed that each one after the drop took 0.8 to 1.05 s, in all of 20 runs. The dropped server passed the call on, waited 0.25 s, and then tried a greeting for 0.5 s, anew for every call. It now sends a plain ping beside each that asks to be called back, and so can refuse at once. `a_dropped_server_that_can_call_nobody_refuses_at_once` shows it.
 
-**Test.** `a_leader_that_can_be_called_and_can_call_nobody` in `crates/testbed/sim/tests/lost_hosts.rs`. The simulated network can now block calls and pass answers. `test_a_leader_that_cannot_call_out_delays_no_sync_for_long` in `scenarios/nodes/test_mute_servers.py` holds the real program to 3 s. It was an expected failure that could also pass, and is now a plain test, so a return of the slow sync fails the suite and leaves the nodes' logs.
+**Test.** `a_leader_that_can_be_called_and_can_call_nobody` in `crates/testbed/sim/tests/lost_hosts.rs`. The simulated network can now block calls and pass answers. `test_a_leader_that_cannot_call_out_delays_no_sync_for_long` in `scenarios/nodes/test_mute_servers.py` holds the real program to 3 s. It was an expected failure that could also pass, and is now a plain test, so a return of the slow sync fails the suite and leaves the nodes' logs. With a high weight for the cores, the longest sync of each of 30 runs took 1.84 to 2.17 s, under a load of 100 on 32 cores.
 
 **Cost.** A dropped server sends twice as many pings.
