@@ -137,7 +137,9 @@ impl ServerArgs {
         let routes = routes.merge(forklog_web::port_routes(server.router(), net, &credentials));
         let routes = same_store.guard(routes);
         let standing = Standing { same_store, node: server.node().clone() };
-        let routes = standing.guard(routes);
+        let node = server.node().clone();
+        let routes =
+            forklog_net::report_stalls(standing.guard(routes), move || node.longest_silence());
         let vitals = Arc::new(ServerVitals(server.router(), server.node().work.clone(), standing));
         listener.serve_with_membership(monitored(routes, vitals, metrics, credentials));
         signals.next().await;

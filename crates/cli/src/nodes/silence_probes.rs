@@ -95,6 +95,8 @@ async fn probe_link<F: Future<Output = Option<Duration>>>(
             queue.send_replace(Some(measured).filter(|it| *it > QUEUE_MIN));
             if measured > QUEUE_MIN {
                 outages.allow_for_queue(measured * SILENT_ROUND_TRIPS_MAX);
+            } else {
+                outages.note_clear_link();
             }
         })
         .await;

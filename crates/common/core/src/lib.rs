@@ -27,7 +27,7 @@ pub use error::{EndCause, Error, ErrorCode, ErrorKind, Queued, Result};
 pub use ids::{BaseId, Epoch, FamilyId, LeaseId, PackId, Position, SessionId, ShardId, UploadId};
 pub use loopback::is_loopback;
 pub use namespace::{Namespace, NamespaceName};
-pub use outages::{Outages, Service};
+pub use outages::{Outages, STALL_MIN, Service, Silence};
 pub use packs::{ChunkHash, ChunkRef, Freshness, Packs};
 pub use rereads::Rereads;
 pub use state::{Change, Edits, Snapshot};

@@ -23,6 +23,8 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::flow::Progress;
 use crate::{ErrorKind, Result, ShardId};
 
+/// The least time without an answer that stops the clock of a time limit.
+pub const STALL_MIN: Duration = Duration::from_secs(1);
 /// Many times what a commit takes on a slow store.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// This leaves most of [`SILENCE_MAX`] for a probe to be answered.
@@ -47,6 +49,14 @@ pub enum Service {
     CallsFrom(ShardId),
 }
 
+/// A time in which requests have waited for a service that gave no sign of life.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Silence {
+    /// Whether it has lasted for [`STALL_MIN`], and a full link cannot be its cause.
+    pub is_stall: bool,
+    pub age: Duration,
+}
+
 #[derive(Clone)]
 pub struct Outages(Arc<Inner>);
 
@@ -66,6 +76,8 @@ struct State {
     slow_log: (Duration, Instant),
     /// When a transfer was last seen halfway.
     last_traffic: Option<Instant>,
+    /// When the node's link was last found to have no queue.
+    link_was_clear: Option<Instant>,
 }
 
 struct Health {
@@ -74,6 +86,11 @@ struct Health {
     unanswered_since: Instant,
     /// Since when they have also waited with no other sign of life.
     silent_since: Instant,
+    /// The same, but a request that is given up does not outweigh the signs of life, since a program
+    /// that fills the link can bring that about.
+    quiet_since: Instant,
+    /// Whether a request has failed promptly since the last answer, which no program can bring about.
+    was_refused: bool,
     is_failing: bool,
     /// Whether a request has failed since the last answer.
     has_error: bool,
@@ -88,7 +105,7 @@ struct Health {
 
 impl Health {
     fn is_doubted(&self) -> bool {
-        self.requests > 0 && !self.has_error && self.silent_since.elapsed() >= DOUBT_AFTER
+        self.requests > 0 && !self.was_refused && self.quiet_since.elapsed() >= DOUBT_AFTER
     }
 }
 
@@ -106,6 +123,7 @@ impl Outages {
             lost_to_store_errors: Duration::ZERO,
             slow_log: (Duration::ZERO, Instant::now()),
             last_traffic: None,
+            link_was_clear: None,
         });
         let (total, doubts) = (watch::Sender::default(), Notify::new());
         Self(Arc::new(Inner { silence_max, state, total, doubts }))
@@ -138,7 +156,34 @@ impl Outages {
         services.iter().any(|(service, it)| is_chosen(*service) && it.is_failing && is_in_use(it))
     }
 
-    /// Returns once one of the chosen services has been silent for a while, with no request failed.
+    /// The gravest that any of the chosen services has now.
+    ///
+    /// The signs of a full link can take until [`SILENCE_MAX`] to arrive. So a shorter silence is a stall
+    /// only if the link has been found clear meanwhile, or a request has been refused.
+    pub fn silence(&self, is_chosen: impl Fn(Service) -> bool) -> Silence {
+        let (has_traffic, now) = (self.has_traffic(), Instant::now());
+        let State { services, link_was_clear, .. } = &*self.0.state.lock();
+        let of = |it: &Health| {
+            let awaits_retry = it.is_failing && now - it.last_ended < RETRY_GAP_MAX;
+            let until = match it.requests {
+                0 => awaits_retry.then_some(it.last_ended)?,
+                _ => now,
+            };
+            let age = now - it.quiet_since;
+            let is_link_clear = !has_traffic && *link_was_clear > Some(it.quiet_since);
+            let needed = if it.was_refused || is_link_clear { STALL_MIN } else { SILENCE_MAX };
+            Some(Silence { is_stall: until - it.quiet_since >= needed, age })
+        };
+        let chosen = services.iter().filter(|(service, _)| is_chosen(**service));
+        chosen.filter_map(|(_, health)| of(health)).max().unwrap_or_default()
+    }
+
+    /// Says that the node's link has just been found to have no queue.
+    pub fn note_clear_link(&self) {
+        self.0.state.lock().link_was_clear = Some(Instant::now());
+    }
+
+    /// Returns once one of the chosen services has been silent for a while, with no request refused.
     pub async fn doubted(&self, is_chosen: impl Fn(Service) -> bool) {
         let is_found = |(service, it): (&Service, &Health)| is_chosen(*service) && it.is_doubted();
         // A waiting request gives notice again at each tick, so none is missed for long.
@@ -267,6 +312,16 @@ impl Inner {
             health.was_starved = true;
         } else if matches!(event, Event::Failed | Event::FailedLate) {
             (health.has_error, health.silent_since) = (true, health.unanswered_since);
+            health.was_refused |= !is_late;
+        }
+        match event {
+            Event::Answered => (health.quiet_since, health.was_refused) = (now, false),
+            Event::SignOfLife { explains }
+                if !health.was_refused && now - health.unanswered_since < explains =>
+            {
+                health.quiet_since = now;
+            }
+            _ => {}
         }
         health.is_failing |= health.has_error || now - health.silent_since >= self.silence_max;
         if health.is_failing {
@@ -316,6 +371,8 @@ impl<'a> Request<'a> {
             requests: 0,
             unanswered_since: now,
             silent_since: now,
+            quiet_since: now,
+            was_refused: false,
             is_failing: false,
             has_error: false,
             was_starved: false,

@@ -56,6 +56,13 @@ pub enum Verdict {
     ReplaceAll,
 }
 
+impl crate::Node {
+    /// For how long a peer or the store has now been silent, which may be holding up clients' calls.
+    pub fn longest_silence(&self) -> Duration {
+        self.cluster.detector.lock().longest_silence()
+    }
+}
+
 /// How a link has been doing, in ticks.
 #[derive(Clone, Copy, Default)]
 struct PeerState {
@@ -86,6 +93,8 @@ struct Peer {
     refusals: u32,
     /// The last of them found that nothing listens, which is no sign that this server is cut off.
     is_vacant: bool,
+    /// Ticks in a row for which it has said that the log is failing.
+    doubted_log_for: u32,
     report: Option<Report>,
 }
 
@@ -108,6 +117,8 @@ pub struct FailureDetector {
     unprobed_for: u32,
     /// Ticks since this server's own requests for the log were last seen failing.
     log_sound_for: u32,
+    /// Ticks in a row for which they have been.
+    log_failing_for: u32,
     /// The hosts that were last asked.
     hosts: BTreeMap<Address, PeerState>,
     /// The revision with a doubt in it, and for how long it has stood.
@@ -137,6 +148,7 @@ impl FailureDetector {
             hosts,
             unprobed_for: u32::MAX,
             log_sound_for: u32::MAX,
+            log_failing_for: 0,
             doubted,
             shut_out_for: 0,
             hosts_reached: 0,
@@ -210,6 +222,15 @@ impl FailureDetector {
         !self.is_member(roster) && self.peers.values().any(Peer::is_useless)
     }
 
+    /// For how long a peer, the store or any member's log has now been silent, at the least.
+    pub fn longest_silence(&self) -> Duration {
+        // One that has yet to answer leads nothing. The others are due at each tick, and the store at
+        // every second one.
+        let peers = self.peers.values().filter(|peer| peer.report.is_some());
+        let peers = peers.map(|peer| peer.link.silent.saturating_sub(1).max(peer.doubted_log_for));
+        TICK * peers.fold(self.store.silent.saturating_sub(2).max(self.log_failing_for), u32::max)
+    }
+
     /// Whether a peer has stopped answering.
     pub fn misses(&self, name: &str) -> bool {
         self.peers.get(name).is_some_and(|peer| peer.link.silent > WORRYING)
@@ -247,9 +268,13 @@ impl FailureDetector {
             let peer = self.peers.entry(name.clone()).or_insert(new);
             peer.link.tick();
             peer.uncalled_for = peer.uncalled_for.saturating_add(1);
+            peer.doubted_log_for =
+                peer.doubted_log_for.saturating_add(1) * u32::from(peer.doubts_log());
         }
         self.store.tick();
         self.unprobed_for = self.unprobed_for.saturating_add(1);
+        self.log_failing_for =
+            self.log_failing_for.saturating_add(1) * u32::from(self.log_sound_for == 0);
         self.log_sound_for = self.log_sound_for.saturating_add(1);
         self.hosts.values_mut().for_each(PeerState::tick);
         // A doubt ages only while the store answers, or a member could not have cleared it.
