@@ -15,7 +15,7 @@ use crate::bases::Base;
 use crate::families::Family;
 use crate::history::SnapshotRef;
 use crate::layout::{Key, PIN, Parts, USE};
-use crate::mirrors::Proxy;
+use crate::mirrors::{Proxy, is_proxy};
 use crate::uploads::{self, Hold, Upload};
 use crate::{Reader, Row, Writer, families, history, private};
 
@@ -99,7 +99,16 @@ pub async fn pass_on(
     uploads::close(txn, upload).await
 }
 
+/// Every pin is made here, so this is where namespaces are kept from sharing data. A token with no
+/// namespace may name any family, but what it pinned would stay on that team's account for good.
 pub(crate) async fn add(txn: &mut Txn, owner: FamilyId, user: UploadId, hold: Hold) -> Result<()> {
+    // A proxy is in no namespace, and only stands for a base in another shard.
+    if owner.namespace() != user.family.namespace() && !is_proxy(owner) && !is_proxy(user.family) {
+        let message =
+            format!("{owner} is in another namespace, and namespaces share no stored data");
+        return Err(Error::invalid(message)
+            .with_hint("use a token of that namespace, or export the files and import them"));
+    }
     let mut pin =
         txn.row((owner, user)).await?.unwrap_or(Pin { user, holds: Vec::new(), runs: Vec::new() });
     if !pin.holds.contains(&hold) {

@@ -56,6 +56,8 @@ async fn begin_import(leader: Arc<ShardLeader>, call: BeginImport) -> Result<Imp
         }
         None => (leader.shard.begin(NO_FAMILY_LOCK).await?, None),
     };
+    // Namespaces share no data. The files come out the same if the import stores them all.
+    let from = from.filter(|from| Ok(from.id.0.namespace()) == namespace());
     let import = Import { call_key, name: call.name, from: from.as_ref().map(|from| from.id) };
     let upload = bases::begin_import(&mut txn, namespace()?, import, from.as_ref()).await;
     upload.iter().for_each(|upload| leader.workers.touch(*upload));
