@@ -12,8 +12,8 @@ These rows belong to no session, so nothing would ever collect them. They lie am
 
 **What was rejected.** Having clients look the id up and delete by that costs a call, and leaves callers over HTTP exposed.
 
-**What cannot be fixed.** A late copy that has no number is, byte for byte, a new call to delete the new base, which must succeed. No server can answer the two differently. A caller can delete by id, or number its copies. `test_an_unnumbered_delete_spares_the_next_base_of_its_name` stays as an expected failure.
+**Callers that number nothing.** A late copy that has no number is, byte for byte, a new call to delete the new base. We first took that for a limit, since no server can answer the two differently. But a server can refuse both. So a delete by name is now `invalid` unless it has a `key` or an `attempt`, and the answer is kept for a week under the key and the name. The server that receives the call checks this, because it numbers a bare call before passing it to the leader. The clients of 0.7 send an `attempt` and go on working, and so does a bare delete by id.
 
-**Tests.** `a_copy_of_a_delete_by_name_spares_the_next_base_of_that_name` and `an_answer_is_kept_for_a_week` in `crates/control/server/tests/sessions/names.rs`.
+**Tests.** `a_copy_of_a_delete_by_name_spares_the_next_base_of_that_name` and `an_answer_is_kept_for_a_week` in `crates/control/server/tests/sessions/names.rs`, and `test_a_delete_by_name_needs_a_key` and `test_a_repeated_delete_spares_the_next_base_of_its_name` in `scenarios/sessions/test_plain_callers_keys.py`.
 
 **Cost.** About 70 bytes for a week, for each delete by name.

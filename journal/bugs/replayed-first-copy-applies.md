@@ -10,7 +10,17 @@
 
 **What was rejected.** Keeping first refusals with their session has no bound for one that is never deleted, and those of `create` have no session. A table of fixed size would forget a refusal at once in a collision.
 
-**What cannot be fixed.** With no `attempt`, a late copy of a refused call has the same bytes as a new try, and the manual says that a refused key stays free. To refuse the copy would refuse every such try, and break callers that wait for a holder. `test_a_refusal_is_final_for_a_caller_that_numbers_nothing` stays as an expected failure. A numbered copy that comes over a day later can apply too. Requests carry no time, so only a record that grew for ever could stop it.
+**What cannot be fixed.** Take a caller that sends no `attempt`, and whose request R is refused, for example because its base is missing. The base is then imported. In one run the caller tries again, and sends R. In another it has given up, and a proxy delivers an old copy of R at that same instant. The cluster has the same state and receives the same bytes in both, so it does the same in both. It has three choices.
+
+| it | the new try | the late copy |
+|---|---|---|
+| applies R | right | applies after a refusal |
+| refuses R, because its key was once refused | refused for a reason that has passed, although the manual says that a refused key stays free. A program that polls `resume` until the holder is gone would wait for ever | right |
+| refuses every call that has no `attempt` | no program of plain HTTP works | right |
+
+The first harms the fewest, and its harm is bounded: the call is one that the caller did ask for, it applies at most once under its key, and a repeat tells the caller of it. A caller that needs more can send `attempt.last_refusal`, which makes the two requests differ. So this is a [limit](../../docs/limits.md#keys). A [delete by name](repeated-delete-base-takes-new-base.md) takes the third choice, since its late copy destroys something that the caller never meant.
+
+A numbered copy that comes over a day later can apply too, for [the reason that keys end](create-applies-again-after-a-day.md).
 
 **Tests.** `test_a_replayed_first_copy_is_refused_again` in `scenarios/sessions/test_replayed_refusals.py`, and `a_first_copy_that_is_sent_again_is_refused_for_a_day` in `crates/control/server/tests/sessions/attempts.rs`. A test in `crates/testbed/sim/tests/failover.rs` demanded that a first refusal is not recorded, and now demands that it is.
 

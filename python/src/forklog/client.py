@@ -524,9 +524,9 @@ class AsyncClient:
             return False
         return True
 
-    async def delete_base(self, base: str) -> None:
-        """Deletes a base that no session uses."""
-        await self._call("delete-base", {"base": base})
+    async def delete_base(self, base: str, *, key: str | None = None) -> None:
+        """Deletes a base that no session uses. The same `key` again spares the next of its name."""
+        await self._call("delete-base", {"base": base} | ({} if key is None else {"key": key}))
 
     async def label(
         self, session: str, labels: Mapping[str, str | None], *, key: str | None = None

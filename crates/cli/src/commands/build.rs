@@ -126,7 +126,7 @@ impl BuildArgs {
         };
         let built = follow(&client, build).await;
         if let Some(base) = context
-            && let Err(error) = client.call(&DeleteBase { base: base.clone() }).await
+            && let Err(error) = client.call(&DeleteBase::of(&base)).await
         {
             note(format_args!("warning: the context is still stored, as base {base}: {error}"));
         }
@@ -323,7 +323,7 @@ impl CacheArgs {
         }
         let delete = async |step: &CachedStep| {
             let base = step.base.to_string();
-            match client.call(&DeleteBase { base: base.clone() }).await {
+            match client.call(&DeleteBase::of(&base)).await {
                 Err(error) if error.kind == ErrorKind::Held => {
                     note(format_args!("kept a step: {}", error.message));
                     Ok(None)

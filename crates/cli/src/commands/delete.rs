@@ -22,6 +22,9 @@ pub struct DeleteArgs {
     /// End the leases of sessions that are mounted, instead of refusing
     #[arg(long)]
     force: bool,
+    /// The same key again spares a base that has got one of these names since
+    #[arg(long, value_name = "K", conflicts_with = "labels")]
+    key: Option<String>,
 }
 
 /// Each deletion is a commit of its own, in this order. Those that will probably be refused go
@@ -64,8 +67,12 @@ impl DeleteArgs {
         let (mut deleted, mut count) = (vec![String::new(); order.len()], 0);
         for group in order.chunk_by(|a, b| a.0 == b.0) {
             let mut ids = Vec::new();
-            let outcome =
-                delete_each(group, |(_, (_, name))| delete(client, name, force), &mut ids).await;
+            let outcome = delete_each(
+                group,
+                |(_, (_, name))| delete(client, name, force, &self.key),
+                &mut ids,
+            )
+            .await;
             if group[0].0 != Turn::Absent {
                 count += ids.len();
             }
@@ -114,10 +121,10 @@ async fn bases_in_use_without(client: &Client, names: &[String]) -> Result<HashS
     }
 }
 
-async fn delete(client: &Client, name: &str, force: bool) -> Result<String> {
+async fn delete(client: &Client, name: &str, force: bool, key: &Option<String>) -> Result<String> {
     let done = match name.parse() {
         Ok(session) => client.call(&Delete::by_id(session, force)).await?,
-        Err(_) => client.call(&DeleteBase { base: name.to_owned() }).await?,
+        Err(_) => client.call(&DeleteBase { key: key.clone(), ..DeleteBase::of(name) }).await?,
     };
     Ok(done.deleted.concat())
 }

@@ -211,7 +211,7 @@ impl<'a> Builder<'a> {
 
     async fn delete(&self, bases: Vec<BaseId>) {
         for base in bases {
-            if let Err(error) = self.client.call(&DeleteBase { base: base.to_string() }).await {
+            if let Err(error) = self.client.call(&DeleteBase::of(base)).await {
                 tracing::warn!(%error, "a build has left a base behind");
             }
         }

@@ -31,7 +31,7 @@ pub async fn run(common: &Common) -> Result<Report> {
         for round in 0..ROUNDS {
             // A tree that is still stored would be found, and not stored again.
             if round > 0 {
-                rig.client.call(&DeleteBase { base: imported }).await?;
+                rig.client.call(&DeleteBase::of(imported)).await?;
                 rig.client.call_long(&Gc {}).await?;
             }
             let started = Instant::now();

@@ -376,7 +376,7 @@ fn a_refusal_is_recorded_if_a_server_sent_the_call_to_two_leaders() {
         let refusal = async |series, base: &str| {
             let attempt =
                 Some(Attempt { series, number: 0, oldest_awaited: 0, last_refusal: None });
-            let call = Attempted { call: DeleteBase { base: base.into() }, attempt };
+            let call = Attempted { call: DeleteBase::of(base), attempt };
             net.call(&other, &call).await.unwrap_err()
         };
         assert_eq!(refusal(1, "first").await, refusal(1, "second").await);

@@ -30,7 +30,7 @@ fn no_late_copy_takes_a_name_or_deletes_its_next_base() {
             // Every other seed leaves the name free.
             for step in 0..20 + seed % 2 {
                 if let Some(base) = holder.take() {
-                    let delete = DeleteBase { base: "best".into() };
+                    let delete = DeleteBase::of("best");
                     let deleted = servers.call(&delete, FOREVER).await.unwrap().deleted;
                     assert_eq!(deleted, [format!("{base}")], "seed {seed}");
                 } else {

@@ -217,5 +217,15 @@ impl ImageChanges {
 pub struct DeleteBase {
     /// Its id or name.
     pub base: String,
+    /// For a week, the same key with the same name gives the first answer, and spares any base that
+    /// has got the name since. A name needs a `key` or an `attempt`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
 }
 call!(DeleteBase => Deleted, "delete-base", Json, Write);
+
+impl DeleteBase {
+    pub fn of(base: impl ToString) -> Self {
+        Self { base: base.to_string(), key: None }
+    }
+}

@@ -28,9 +28,9 @@ impl Routes {
         C: Call,
         F: Future<Output = Result<C::Reply>> + Send + 'static,
     {
-        let shard_of = move |_: &_, call: &C| match scope_of(call) {
-            Scope::Session(session) => session.shard(),
-            Scope::Shard => BASES_SHARD,
+        let shard_of = move |_: &_, it: &Attempted<C>| match scope_of(&it.call) {
+            Scope::Session(session) => Ok(session.shard()),
+            Scope::Shard => Ok(BASES_SHARD),
         };
         self.on_attempt_in(shard_of, scope_of, handler)
     }
@@ -55,10 +55,11 @@ impl Routes {
         })
     }
 
-    /// As [`Self::on_attempt`], on the leader of the shard that `shard_of` gives.
+    /// As [`Self::on_attempt`], on the leader of the shard that `shard_of` gives. That sees the call
+    /// as its sender wrote it, before a server has numbered it, and may refuse it.
     pub(super) fn on_attempt_in<C, F>(
         &mut self,
-        shard_of: impl Fn(&Node, &C) -> ShardId + Send + Sync + 'static,
+        shard_of: impl Fn(&Node, &Attempted<C>) -> Result<ShardId> + Send + Sync + 'static,
         scope_of: fn(&C) -> Scope,
         handler: impl Fn(Arc<ShardLeader>, C, Attempt) -> F + Send + Sync + 'static,
     ) -> &mut Self
@@ -66,7 +67,6 @@ impl Routes {
         C: Call,
         F: Future<Output = Result<C::Reply>> + Send + 'static,
     {
-        let shard_of = move |node: &_, it: &Attempted<C>| Ok(shard_of(node, &it.call));
         self.on_leader_marking(shard_of, mark, move |leader, Attempted { call, attempt }| {
             let (scope, attempt) =
                 (scope_of(&call), attempt.unwrap_or_else(|| first(&leader.node)));

@@ -131,7 +131,7 @@ async fn a_refused_trim_or_delete_of_a_base_stays_refused() {
     let session = rig.create(&base).await;
     let [trim, delete] = [(); 2].map(|()| SlowWire::new(&rig, &[None]));
     assert_eq!(trim.refused(&Trim { session, before: Position(1) }).await, Some(NotFound));
-    assert_eq!(delete.refused(&DeleteBase { base: base.clone() }).await, Some(Held));
+    assert_eq!(delete.refused(&DeleteBase::of(&base)).await, Some(Held));
 
     rig.write(session, &[("file", 10)]).await;
     assert_eq!(trim.late_copy_is_refused().await, Some(NotFound));
@@ -237,7 +237,7 @@ async fn an_import_that_found_its_name_taken_is_not_applied_once_that_is_free() 
     let finish = rig.upload_base(rig.begin_import(Some("repo"), None), &[]).await;
     rig.import(Some("repo"), &[]).await;
     assert_eq!(rig.refused(finish.clone()).await, Invalid);
-    rig.ok(DeleteBase { base: "repo".into() }).await;
+    rig.ok(DeleteBase { key: Some(rig.key()), ..DeleteBase::of("repo") }).await;
     assert_eq!(rig.refused(finish).await, Fenced);
 }
 

@@ -59,12 +59,15 @@ async fn a_name_moves_only_to_a_base_imported_from_its_holder() {
 
     for _ in 0..2 {
         assert_eq!(
-            rig.ok(DeleteBase { base: "repo".into() }).await.deleted,
+            rig.ok(DeleteBase { key: Some(rig.key()), ..DeleteBase::of("repo") }).await.deleted,
             [new.base.to_string()]
         );
     }
     assert_eq!(rig.refused(ShowBase { base: "repo".into() }).await, NotFound);
-    assert_eq!(rig.refused(DeleteBase { base: "other".into() }).await, NotFound);
+    assert_eq!(
+        rig.refused(DeleteBase { key: Some(rig.key()), ..DeleteBase::of("other") }).await,
+        NotFound
+    );
     rig.import(Some("repo"), &[]).await;
 }
 
@@ -74,7 +77,7 @@ async fn a_base_can_be_deleted_as_soon_as_its_last_session_is() {
     let base = rig.import(None, &[("file", LARGE)]).await;
     let parent = rig.create(base).await;
     let child = rig.child(parent).await;
-    let delete = DeleteBase { base: base.to_string() };
+    let delete = DeleteBase::of(base);
     rig.delete(&[parent]).await;
     assert_eq!(rig.refused(delete.clone()).await, Held);
     rig.delete(&[child]).await;
@@ -106,7 +109,7 @@ async fn a_chain_of_imports_keeps_only_what_its_last_base_shares() {
     for night in 0..6 {
         let finish =
             rig.upload_base(rig.begin_import(None, Some(base)), &[("changed", LARGE)]).await;
-        rig.ok(DeleteBase { base: base.to_string() }).await;
+        rig.ok(DeleteBase::of(base)).await;
         if night % 3 == 0 {
             rig.ok(Gc {}).await;
         }
@@ -116,7 +119,7 @@ async fn a_chain_of_imports_keeps_only_what_its_last_base_shares() {
     assert_eq!(shared(base).await, first);
     assert!(rig.store.pack_bytes().await < 3 * LARGE as u64);
 
-    rig.ok(DeleteBase { base: base.to_string() }).await;
+    rig.ok(DeleteBase::of(base)).await;
     rig.ok(Gc {}).await;
     assert_eq!((rig.store.pack_bytes().await, rig.rows().await), (0, 0));
 }
@@ -156,9 +159,9 @@ async fn every_shard_follows_a_name_as_soon_as_it_moves_or_its_base_is_deleted()
     let moving = rig.upload_base(rig.begin_import(Some("repo"), Some(old)), &[("readme", 9000)]);
     let new = rig.ok(moving.await).await.base;
     rig.delete(&sessions_of(new).await).await;
-    assert_eq!(rig.refused(DeleteBase { base: old.to_string() }).await, Held);
+    assert_eq!(rig.refused(DeleteBase::of(old)).await, Held);
 
-    rig.ok(DeleteBase { base: "repo".into() }).await;
+    rig.ok(DeleteBase { key: Some(rig.key()), ..DeleteBase::of("repo") }).await;
     for _ in 0..12 {
         let create = Create {
             base: "repo".into(),
@@ -172,7 +175,7 @@ async fn every_shard_follows_a_name_as_soon_as_it_moves_or_its_base_is_deleted()
     rig.ok(Gc {}).await;
     assert_eq!(rig.everything().await.len(), of_old.len());
     rig.delete(&of_old).await;
-    rig.ok(DeleteBase { base: old.to_string() }).await;
+    rig.ok(DeleteBase::of(old)).await;
     rig.ok(Gc {}).await;
     assert_eq!((rig.store.pack_bytes().await, rig.rows().await), (0, 0));
     // The delete by name keeps its answer, and so does each `create` and each refusal.
@@ -195,7 +198,7 @@ async fn a_base_that_a_hint_led_to_is_kept_for_as_long_as_the_import_needs_it() 
         let share =
             ShareImport { upload: finish.upload, key: finish.key.clone(), digests, bases_max: 1 };
         assert_eq!(rig.ok(share.clone()).await, [(old.root, true)]);
-        rig.ok(DeleteBase { base: base.to_string() }).await;
+        rig.ok(DeleteBase::of(base)).await;
         assert_eq!(rig.ok(share).await, []);
         rig.ok(Gc {}).await;
         assert!(rig.store.pack_bytes().await > LARGE as u64);
@@ -206,7 +209,7 @@ async fn a_base_that_a_hint_led_to_is_kept_for_as_long_as_the_import_needs_it() 
             let session = rig.create(base).await;
             assert_eq!(rig.contents(session).await.len(), 1);
             rig.delete(&[session]).await;
-            rig.ok(DeleteBase { base: base.to_string() }).await;
+            rig.ok(DeleteBase::of(base)).await;
         }
         sleep(Duration::from_secs(61)).await;
         rig.ok(Gc {}).await;

@@ -170,7 +170,7 @@ async fn families_that_merged_each_other_keep_each_others_data_and_then_all_goes
     assert_eq!(rig.contents(sessions[2]).await, expected);
 
     rig.delete(&sessions[2..]).await;
-    rig.ok(DeleteBase { base: base.to_string() }).await;
+    rig.ok(DeleteBase::of(base)).await;
     rig.ok(Gc {}).await;
     assert_eq!((rig.store.pack_bytes().await, rig.rows().await), (0, 0));
 }

@@ -56,7 +56,7 @@ impl Scene {
         rig.delete(&sessions).await;
         assert_eq!(rig.ok(ListBases::default()).await.bases.len(), self.bases.borrow().len());
         for base in self.bases.into_inner() {
-            rig.ok(DeleteBase { base: base.to_string() }).await;
+            rig.ok(DeleteBase::of(base)).await;
         }
         assert!(rig.ok(ListBases::default()).await.bases.is_empty());
         rig.ok(Gc {}).await;

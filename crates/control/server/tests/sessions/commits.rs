@@ -22,7 +22,7 @@ impl Rig {
     }
 
     async fn delete_base(&self, base: BaseId) {
-        self.ok(DeleteBase { base: base.to_string() }).await;
+        self.ok(DeleteBase::of(base)).await;
     }
 
     async fn create_in(&self, base: BaseId, shard: u16) -> SessionId {

@@ -82,7 +82,7 @@ async fn added_shards_get_families_and_no_key_forgets_its_session() {
         assert_eq!(rig.ok(call).await.session, *session);
     }
     rig.delete(&sessions).await;
-    rig.ok(DeleteBase { base }).await;
+    rig.ok(DeleteBase::of(base)).await;
     rig.ok(Gc {}).await;
     assert_eq!(rig.rows().await, 0);
 }

@@ -370,7 +370,7 @@ async fn a_deposed_server_answers_no_question() {
     ask(&rig, session, ListSessions::default()).await;
     ask(&rig, session, ListBases::default()).await;
     ask(&rig, session, ShowBase { base: base.clone() }).await;
-    ask(&rig, session, DeleteBase { base }).await;
+    ask(&rig, session, DeleteBase::of(base)).await;
 }
 
 #[tokio::test(start_paused = true)]

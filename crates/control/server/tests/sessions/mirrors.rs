@@ -40,7 +40,7 @@ fn spelled(base: BaseId) -> bases::Spelling {
 }
 
 fn delete(base: BaseId) -> DeleteBase {
-    DeleteBase { base: base.to_string() }
+    DeleteBase::of(base)
 }
 
 #[tokio::test(start_paused = true)]

@@ -74,7 +74,7 @@ fn serve_pulls(rig: &Arc<Rig>) -> Tag {
 #[tokio::test(start_paused = true)]
 async fn a_copy_of_a_delete_by_name_spares_the_next_base_of_that_name() {
     let rig = Rig::start().await;
-    let delete = DeleteBase { base: "best".into() };
+    let delete = DeleteBase::of("best");
     rig.import(Some("best"), &[]).await;
     // The second finds the base deleted already.
     let firsts = [rig.ok(copy(&delete, 1, 0)).await, rig.ok(copy(&delete, 2, 1)).await];
@@ -92,7 +92,7 @@ async fn a_late_copy_of_a_pull_leaves_the_name_where_it_is() {
     // The second finds the name as it should be.
     let first = rig.ok(copy(&pull(false), 1, 1)).await;
     assert_eq!(rig.ok(copy(&pull(false), 2, 1)).await, first);
-    rig.ok(DeleteBase { base: "best".into() }).await;
+    rig.ok(DeleteBase { key: Some(rig.key()), ..DeleteBase::of("best") }).await;
     let next = rig.import(Some("best"), &[]).await;
     for series in [1, 2] {
         assert_eq!(rig.ok(copy(&pull(false), series, 0)).await, first);
@@ -108,7 +108,7 @@ async fn a_late_copy_of_a_commit_does_not_make_its_deleted_base_again() {
     // The second finds the key used already.
     let first = rig.ok(copy(&commit, 1, 1)).await.base;
     assert_eq!(rig.ok(copy(&commit, 2, 1)).await.base, first);
-    rig.ok(DeleteBase { base: "best".into() }).await;
+    rig.ok(DeleteBase { key: Some(rig.key()), ..DeleteBase::of("best") }).await;
     rig.write(session, &[("newer", 10)]).await;
     for series in [1, 2] {
         assert_eq!(rig.ok(copy(&commit, series, 0)).await.base, first);
@@ -137,9 +137,9 @@ async fn plain_pulls_give_the_base_that_was_last_stored_afresh() {
     serve_pulls(&rig);
     let (damaged, repaired) = (rig.ok(pull(false)).await.base, rig.ok(pull(true)).await.base);
     assert_eq!(rig.ok(pull(false)).await.base, repaired);
-    rig.ok(DeleteBase { base: damaged.to_string() }).await;
+    rig.ok(DeleteBase::of(damaged)).await;
     assert_eq!((rig.ok(pull(false)).await.base, holder(&rig).await), (repaired, repaired));
-    rig.ok(DeleteBase { base: repaired.to_string() }).await;
+    rig.ok(DeleteBase::of(repaired)).await;
     assert!(![damaged, repaired].contains(&rig.ok(pull(false)).await.base));
 }
 
@@ -147,7 +147,7 @@ async fn plain_pulls_give_the_base_that_was_last_stored_afresh() {
 async fn an_answer_is_kept_for_a_week() {
     let rig = Rig::collecting(Collection::default()).await;
     rig.import(Some("best"), &[]).await;
-    rig.ok(DeleteBase { base: "best".into() }).await;
+    rig.ok(DeleteBase { key: Some(rig.key()), ..DeleteBase::of("best") }).await;
     for (days, answers) in [(6, 1), (2, 0)] {
         tokio::time::advance(days * DAY).await;
         sleep(60 * SECOND).await;

@@ -63,7 +63,7 @@ async fn an_export_of_a_base_that_is_deleted_meanwhile_is_not_found() {
     let rig = Rig::start().await;
     let base = rig.import(None, &[("file", LARGE)]).await.to_string();
     let (_, tree) = rig.client().open_files(Subject::Base(base.clone())).await.unwrap();
-    rig.ok(DeleteBase { base }).await;
+    rig.ok(DeleteBase::of(base)).await;
     rig.ok(Gc {}).await;
     assert_eq!(read(&tree, "file").await.unwrap_err().kind, NotFound);
 }
@@ -172,7 +172,7 @@ async fn an_import_that_was_given_up_does_not_call_its_collected_base_damaged() 
     assert!(timeout(Duration::from_secs(1), &mut import).await.is_err());
     // The client is stopped for longer than a server waits for it.
     sleep(Duration::from_secs(120)).await;
-    rig.ok(DeleteBase { base: base.to_string() }).await;
+    rig.ok(DeleteBase::of(base)).await;
     rig.ok(Gc {}).await;
     assert_eq!(import.await.unwrap_err().kind, Fenced);
 }

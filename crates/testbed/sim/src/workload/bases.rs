@@ -189,7 +189,7 @@ pub async fn race(lab: &Lab) {
 
 pub async fn delete(lab: &Lab, base: BaseId) {
     lab.history.lock().base(base).is_delete_asked = true;
-    match lab.ask(&DeleteBase { base: base.to_string() }).await {
+    match lab.ask(&DeleteBase::of(base)).await {
         Ok(_) => {
             let (now, mut history) = (lab.now(), lab.history.lock());
             history.base(base).deleted.get_or_insert(now);

@@ -2,19 +2,20 @@
 
 use std::sync::Arc;
 
-use forklog_core::{BaseId, Error, ErrorKind, Result, Snapshot};
+use forklog_core::{BaseId, Error, ErrorKind, Result, ShardId, Snapshot};
 use forklog_ledger::answers::Answer;
 use forklog_ledger::bases::{self, Base, Spelling};
-use forklog_ledger::keys::Scope;
+use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_ledger::{Reader, builds, finish, pins};
 use forklog_log::{Txn, View};
 use forklog_protocol::api::{BASES_SHARD, BaseInfo, BasePage, DeleteBase, Deleted, ImageInfo};
 use forklog_protocol::api::{HealthcheckInfo, ListBases, ShowBase};
-use forklog_protocol::{Attempt, Call, namespace};
+use forklog_protocol::{Attempt, Attempted, Call, namespace};
 use forklog_tree::{Healthcheck, ImageConfig, ImageDetails, ImageExtras, ImageSettings, Tree};
 use futures::future::try_join_all;
 
 use super::pins::AskPin;
+use crate::handlers::attempts::unless_key_refused;
 use crate::handlers::limits;
 use crate::handlers::namespaces::{name_to_show, spelling};
 use crate::{Node, Routes, ShardLeader};
@@ -23,7 +24,7 @@ const NANOS: u64 = 1_000_000_000;
 const PINS_ASKED_AT_ONCE: usize = 256;
 
 pub fn register(routes: &mut Routes) {
-    routes.on_attempt(|_| Scope::Shard, delete_base);
+    routes.on_attempt_in(|_, call| check_is_repeatable(call), |_| Scope::Shard, delete_base);
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), list_bases);
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), show_base);
 }
@@ -129,15 +130,45 @@ impl ShardLeader {
     }
 }
 
+/// A late copy of a bare delete by name has the same bytes as a new call for the next base of that
+/// name, so no answer to it could be right for both.
+fn check_is_repeatable(Attempted { call, attempt }: &Attempted<DeleteBase>) -> Result<ShardId> {
+    if call.base.parse::<BaseId>().is_err() && call.key.is_none() && attempt.is_none() {
+        return Err(Error::invalid("a delete by name needs a `key`")
+            .with_hint("give a new key for each base that you mean, or give the base's id"));
+    }
+    Ok(BASES_SHARD)
+}
+
 async fn delete_base(
     leader: Arc<ShardLeader>,
     call: DeleteBase,
     attempt: Attempt,
 ) -> Result<Deleted> {
-    // An id always stands for the same base, but a name may have moved on since an earlier copy.
-    let answer = Answer::of(namespace()?, attempt.series, &[DeleteBase::NAME, &call.base]);
-    let answer = call.base.parse::<BaseId>().is_err().then_some(answer);
-    if let Some(answer) = &answer
+    let namespace = namespace()?;
+    let Some(key) = &call.key else {
+        // An id always stands for the same base, but a name may have moved on since an earlier copy.
+        let answer = Answer::of(namespace, attempt.series, &[DeleteBase::NAME, &call.base]);
+        let answer = call.base.parse::<BaseId>().is_err().then_some(&answer);
+        return delete_once(&leader, &call, answer).await;
+    };
+    let call_key = IdempotencyKey::new(Scope::Shard, key, &call)?.within(namespace);
+    let answer = Answer::of(namespace, 0, &[DeleteBase::NAME, &call.base, key]);
+    // A success outweighs an earlier refusal of the key, which would be repeated below.
+    if let Some(first) = answer.lookup(&leader.shard).await? {
+        return leader.confirmed(Ok(first)).await;
+    }
+    let deletion = Box::pin(delete_once(&leader, &call, Some(&answer)));
+    unless_key_refused(&leader, call_key, attempt, deletion).await
+}
+
+/// The caller sees to it that the calls which share an `answer` take turns.
+async fn delete_once(
+    leader: &Arc<ShardLeader>,
+    call: &DeleteBase,
+    answer: Option<&Answer>,
+) -> Result<Deleted> {
+    if let Some(answer) = answer
         && let Some(first) = answer.lookup(&leader.shard).await?
     {
         return leader.confirmed(Ok(first)).await;
@@ -147,17 +178,19 @@ async fn delete_base(
     leader.repair_mirrors().await?;
     // Asking first spares a base that is in use the loss of its mirrors.
     if leader.shard.row::<Base>(id).await?.is_some() {
-        check_unused(&leader, id).await?;
+        check_unused(leader, id).await?;
     }
     let mut txn = leader.begin_unmirrored(id).await?;
     let outcome = async {
         if let Some(base) = txn.row::<Base>(id).await? {
             // Only now can no `create` succeed, so only this answer stays true.
-            check_unused(&leader, id).await?;
+            check_unused(leader, id).await?;
             bases::delete(&mut txn, &base).await?;
         }
         let deleted = Deleted { deleted: vec![id.to_string()] };
-        answer.inspect(|answer| answer.record(&mut txn, &deleted, leader.node.env.now()));
+        if let Some(answer) = answer {
+            answer.record(&mut txn, &deleted, leader.node.env.now());
+        }
         Ok(deleted)
     }
     .await;

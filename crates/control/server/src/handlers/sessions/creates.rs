@@ -12,7 +12,7 @@ use forklog_ledger::families::{self, ShardCount};
 use forklog_ledger::keys::{Digest, IdempotencyKey, Scope};
 use forklog_ledger::{Reader, Writer, answers, finish, mirrors, sessions};
 use forklog_protocol::api::{BASES_SHARD, Create, Created};
-use forklog_protocol::{Attempt, Call, call, namespace};
+use forklog_protocol::{Attempt, Attempted, Call, call, namespace};
 use serde::{Deserialize, Serialize};
 
 use super::defaults::as_stored;
@@ -28,7 +28,7 @@ struct CreateIn(ShardId, Bytes, Attempt);
 call!(CreateIn => Created, "server/create-in", Binary, Admin);
 
 pub fn register(routes: &mut Routes) {
-    let home = |node: &Node, call: &Create| node.home_shard(call.key.as_bytes());
+    let home = |node: &Node, it: &Attempted<Create>| Ok(node.home_shard(it.call.key.as_bytes()));
     routes.on_attempt_in(home, |_| Scope::Shard, create);
     routes.on_leader_of(|_, call: &CreateIn| Ok(call.0), create_passed_on);
 }
