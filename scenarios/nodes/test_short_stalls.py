@@ -79,12 +79,6 @@ def test_a_delete_by_label_goes_on_after_a_dead_hosts_session(cluster: Cluster) 
     promise(not cluster.call("list", "--label=a=b")["sessions"])
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If several leases show as lapsed and the host of one then wakes, `delete --label` can"
-    " delete the others' sessions before it finds that one mounted. It says how many.",
-    is_race=True,
-)
 def test_a_delete_by_label_spares_a_dead_hosts_session_beside_a_host_that_wakes(
     scene: Scene,
 ) -> None:

@@ -67,14 +67,16 @@ impl Client {
                 ))
                 .with_hint("--force ends the leases first"));
             }
-            // A host that shows as lapsed may yet wake and refuse, so the rest wait for the next turn.
-            if !force && found.iter().any(|it| it.holder.is_some()) {
+            // A host that shows as lapsed may yet wake and refuse, so every such lease is ended before
+            // anything is deleted.
+            let prepare = !force && found.iter().any(|it| it.holder.is_some());
+            if prepare {
                 found.retain(|it| it.holder.is_some());
             }
             let delete = |&SessionInfo { session, .. }| async move {
-                match self.call(&Delete { session, force, labels: labels.clone() }).await {
+                match self.call(&Delete { session, force, labels: labels.clone(), prepare }).await {
                     Err(error) if error.is(ErrorCode::OtherLabels) => Ok(None),
-                    answer => answer.map(|_| Some(session)),
+                    answer => answer.map(|_| (!prepare).then_some(session)),
                 }
             };
             let mut answers = Vec::new();

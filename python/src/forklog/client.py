@@ -503,26 +503,29 @@ class AsyncClient:
                 if info.holder and info.holder.live and not force:
                     message = f"session {info.session} is mounted on {info.holder.host}"
                     raise Held(message, "`force=True` ends the leases first")
-            # A host that shows as lapsed may yet wake, so the rest wait for the next turn.
-            if not force:
-                found = [info for info in found if info.holder] or found
+            # A host that shows as lapsed may yet wake, so its lease is ended before any deletion.
+            lapsed = [info for info in found if info.holder and not force]
+            found = lapsed or found
+            request = {"force": force, "labels": dict(labels)}
+            request |= {"prepare": True} if lapsed else {}
             for start in range(0, len(found), DELETES_AT_ONCE):
                 batch = [info.session for info in found[start : start + DELETES_AT_ONCE]]
-                calls = [self._delete_if_labelled(session, labels, force) for session in batch]
+                calls = [
+                    self._delete_if_labelled({"session": session, **request}) for session in batch
+                ]
                 outcomes = await asyncio.gather(*calls, return_exceptions=True)
                 deleted += [it for it, done in zip(batch, outcomes, strict=True) if done is True]
                 # A deletion whose outcome is unknown outweighs any refusal.
                 if errors := [it for it in outcomes if isinstance(it, BaseException)]:
                     raise max(errors, key=lambda error: isinstance(error, Unavailable))
 
-    async def _delete_if_labelled(self, session: str, labels: Labels, force: bool) -> bool:
+    async def _delete_if_labelled(self, request: dict[str, Any]) -> bool:
         try:
-            await self._call("delete", {"session": session, "force": force, "labels": dict(labels)})
+            return bool((await self._call("delete", request))["deleted"])
         except ForklogError as error:
             if error.code != "other_labels":
                 raise
             return False
-        return True
 
     async def delete_base(self, base: str, *, key: str | None = None) -> None:
         """Deletes a base that no session uses. The same `key` again spares the next of its name."""

@@ -34,11 +34,19 @@ enum Turn {
     /// Only a deletion tells what is already deleted from what never was, and it changes nothing.
     Absent,
     Doubtful,
-    /// Its lease shows as lapsed, but the host may yet wake.
+    /// A session whose lease shows as live is only [prepared](Delete::prepare) in this turn.
+    Mounted,
+    /// So is one whose lease shows as lapsed, since its host may yet wake.
     Lapsed,
     Session,
     /// After the sessions, which may be the last to use it.
     Base(BaseId),
+}
+
+impl Turn {
+    fn only_prepares(self) -> bool {
+        matches!(self, Self::Mounted | Self::Lapsed)
+    }
 }
 
 impl DeleteArgs {
@@ -62,10 +70,18 @@ impl DeleteArgs {
             }
         }
         let mut order: Vec<_> = turns.into_iter().zip(self.names.iter().enumerate()).collect();
+        let held = order.iter().filter(|(turn, _)| turn.only_prepares());
+        order.extend(Vec::from_iter(held.map(|(_, named)| (Turn::Session, *named))));
         order.sort();
 
-        let (mut deleted, mut count) = (vec![String::new(); order.len()], 0);
+        let (mut deleted, mut count) = (vec![String::new(); self.names.len()], 0);
         for group in order.chunk_by(|a, b| a.0 == b.0) {
+            if group[0].0.only_prepares() {
+                delete_each(group, |(_, (_, name))| prepare(client, name), &mut Vec::new())
+                    .await
+                    .map_err(|error| stopped_after(count, error))?;
+                continue;
+            }
             let mut ids = Vec::new();
             let outcome = delete_each(
                 group,
@@ -93,7 +109,7 @@ async fn each<'a, I, T, F: Future<Output = Result<T>>>(
 async fn turn_of(client: &Client, name: &str, force: bool) -> Result<Turn> {
     let turn = match name.parse::<SessionId>() {
         Ok(session) => client.call(&Show { session }).await.map(|info| match info.holder {
-            Some(holder) if holder.live && !force => Turn::Doubtful,
+            Some(holder) if holder.live && !force => Turn::Mounted,
             Some(_) if !force => Turn::Lapsed,
             _ => Turn::Session,
         }),
@@ -119,6 +135,10 @@ async fn bases_in_use_without(client: &Client, names: &[String]) -> Result<HashS
             return Ok(bases);
         }
     }
+}
+
+async fn prepare(client: &Client, name: &str) -> Result<Deleted> {
+    client.call(&Delete { prepare: true, ..Delete::by_id(name.parse()?, false) }).await
 }
 
 async fn delete(client: &Client, name: &str, force: bool, key: &Option<String>) -> Result<String> {

@@ -227,12 +227,16 @@ pub struct Delete {
     /// code `other_labels`.
     #[serde(default, skip_serializing_if = "Labels::is_empty")]
     pub labels: Labels,
+    /// Deletes nothing, but does all that could refuse the deletion: it checks the labels, and ends
+    /// a lease that has lapsed. A caller with many sessions can so find a refusal before it deletes any.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub prepare: bool,
 }
 call!(Delete => Deleted, "delete", Json, Write, |c| [c.session.family]);
 
 impl Delete {
     pub fn by_id(session: SessionId, force: bool) -> Self {
-        Self { session, force, labels: Labels::new() }
+        Self { session, force, labels: Labels::new(), prepare: false }
     }
 }
 

@@ -7,6 +7,7 @@ mod collecting;
 mod collecting_under_faults;
 mod commits;
 mod damaged_replies;
+mod deletes;
 mod endings;
 mod files;
 mod hosts;

@@ -98,7 +98,7 @@ async fn trim(leader: Arc<ShardLeader>, call: Trim) -> Result<Trimmed> {
 
 async fn delete(
     leader: Arc<ShardLeader>,
-    Delete { session: id, force, labels }: Delete,
+    Delete { session: id, force, labels, prepare }: Delete,
 ) -> Result<Deleted> {
     limits::check_labels(&labels)?;
     let mut txn = leader.begin_on(id).await?;
@@ -116,15 +116,22 @@ async fn delete(
             leader.end_lease(&mut txn, &mut session).await?;
             fenced.as_ref().inspect(|(lease, _)| leader.holders.places.note_forced_delete(*lease));
         }
-        leader.delete(&mut txn, session).await.map(|()| fenced)
+        match prepare {
+            true => leader.vacate(&mut txn, &mut session).await?,
+            false => leader.delete(&mut txn, session).await?,
+        }
+        Ok(fenced)
     }
     .await;
     let fenced = finish(txn, outcome).await?;
-    leader.holders.places.give_up(id);
+    let deleted = Vec::from_iter((!prepare).then(|| id.to_string()));
+    if !prepare {
+        leader.holders.places.give_up(id);
+    }
     if let Some((lease, host)) = fenced {
         liveness::revoke(leader, lease, host.address).await;
     }
-    Ok(Deleted { deleted: vec![id.to_string()] })
+    Ok(Deleted { deleted })
 }
 
 impl ShardLeader {
