@@ -10,7 +10,7 @@
 
 **A wrong first try.** Answering `held` at once was safe, but the simulation refused it in two seeds: a fork that merely ran beside a healthy takeover was turned away.
 
-**What cannot be fixed.** A new leader takes a mount that the host has for a resume, even if its caller never heard the path. Take two runs in which the server dies after the host has mounted: in one its answer has just left, and in the other it has not. The store and the host are the same in both. In the first the caller has its mount, and a fork must not be `held`. So it is not in the second either. A commit between the mount and the answer only moves the gap. An unanswered call may have applied, and this one has. `test_an_unanswered_resume_lets_no_fork_skip_lost_writes` stays as an expected failure.
+**What cannot be fixed.** A new leader takes a mount that the host has for a resume, even if its caller never heard the path. Take two runs in which the server dies after the host has mounted: in one its answer has just left, and in the other it has not. The store and the host are the same in both. In the first the caller has its mount, and a fork must not be `held`. So it is not in the second either. A commit between the mount and the answer only moves the gap. An unanswered call may have applied, and this one has. So this is a [limit](../../docs/limits.md#leases) of the bare session. A caller that needs a lease's writes can [name the lease](../forks-of-a-lease.md), which no resume affects, and `test_an_unanswered_resume_lets_no_fork_of_a_lease_skip_its_writes` holds that.
 
 **Tests.** `a_session_that_lost_writes_stays_held_while_a_resume_is_being_tried` and `a_fork_that_a_failing_takeover_overtakes_is_held` in `crates/control/server/tests/sessions/endings.rs`.
 

@@ -87,7 +87,7 @@ async def search(client: forklog.AsyncClient, project: Path) -> None:
 
     async with await client.resume(parent) as workspace:
         print(f"{parent} starts with {await failures(workspace)} failing tests")
-        forks = await client.spawn(parent, len(CANDIDATES), hosts=hosts)  # It saves first.
+        forks = await client.spawn(workspace.lease, len(CANDIDATES), hosts=hosts)  # It saves first.
 
     async with forks, asyncio.TaskGroup() as group:
         attempts = [

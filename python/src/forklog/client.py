@@ -27,7 +27,10 @@ from .models import Point
 from .workspace import AsyncWorkspace, AsyncWorkspaces, Fsync
 
 At = str | Point
-"""`S`, `S@saved`, `S@POSITION` or a `Point`. Where files are only read, also a base."""
+"""`S`, `S@saved`, `S@POSITION` or a `Point`. Where files are only read, also a base.
+
+A workspace's `lease` stands for its session, and raises `Fenced` if that lease has lost any write.
+"""
 Labels = Mapping[str, str]
 
 HELD_POLL = 0.1
@@ -408,7 +411,7 @@ class AsyncClient:
         """Forks and mounts in one call: on `hosts` in turn, or else where the cluster chooses."""
         body = {**_forking(at, count, labels, key), **_mounting(owner, fsync, ttl)}
         body |= {"hosts": as_list(hosts), **_recording(options)}
-        session = str(at).partition("@")[0]
+        session = _session_in(at)
         reply = await in_turn(
             self._servers, lambda it: self._call_saving("spawn", it, at), body, session, wait
         )
@@ -762,7 +765,7 @@ class AsyncClient:
     ) -> Any:
         """Goes on past the timeout for as long as a holder of `saved`, or a merge, advances."""
         series, progress = new_series(), Progress(self, self._servers.timeout)
-        sessions = {str(at).partition("@")[0] for at in saved if at is not None}
+        sessions = {_session_in(at) for at in saved if at is not None}
         tasks = [asyncio.create_task(progress.watch_save(it)) for it in sessions]
         if into is not None:
             tasks.append(asyncio.create_task(progress.watch_merges(into)))
@@ -801,6 +804,11 @@ class AsyncClient:
 
 def _session_of(lease: str) -> str:
     return "s" + lease[1:].rpartition("-")[0]
+
+
+def _session_in(at: At) -> str:
+    name = str(at).partition("@")[0]
+    return _session_of(name) if name.startswith("l-") else name
 
 
 def _forking(at: At, count: int, labels: Labels | None, key: str | None) -> dict[str, Any]:

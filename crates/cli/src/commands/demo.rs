@@ -104,7 +104,7 @@ impl Demo {
         self.step("edit a file and commit", sh(&parent.path, edit)).await?;
 
         let spawn = Spawn {
-            from: latest(parent.session),
+            from: parent.lease.into(),
             count: CHILDREN,
             hosts: cluster.hosts().split_off(1),
             owner: None,

@@ -15,7 +15,7 @@ use crate::report::{EXIT_CONFLICTS, Report, note};
 #[derive(clap::Args)]
 #[command(after_help = "Globs are as in .gitignore, and may be repeated. Conflicts exit with 4.")]
 pub struct MergeArgs {
-    /// The sources, in order. With no position a holder syncs first; S@saved does not wait for that
+    /// The sources, in order. With no position a holder syncs first; S@saved does not wait for that. A lease stands for its session, and is fenced if it lost writes
     #[arg(value_name = "S[@P]", required = true)]
     from: Vec<At>,
     /// The target, which must not be mounted

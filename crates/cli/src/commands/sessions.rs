@@ -53,7 +53,7 @@ pub enum Command {
     Fork(ForkArgs),
     /// Make a base of a session's files, copying nothing
     Commit {
-        /// With no position its holder syncs first; S@saved does not wait for that
+        /// With no position its holder syncs first; S@saved does not wait for that. A lease stands for its session, and is fenced if it lost writes
         #[arg(value_name = "S[@P]")]
         from: At,
         /// A name to use in place of the base's id
@@ -112,7 +112,7 @@ pub struct MountArg {
 #[derive(clap::Args)]
 #[command(mut_arg("ttl", |ttl| ttl.requires("resume")))]
 pub struct ForkArgs {
-    /// The parent. With no position its holder syncs first; S@saved does not wait for that
+    /// The parent. With no position its holder syncs first; S@saved does not wait for that. A lease stands for its session, and is fenced if it lost writes
     #[arg(value_name = "S[@P]")]
     from: At,
     /// How many children

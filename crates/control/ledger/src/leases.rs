@@ -124,16 +124,17 @@ pub async fn last_saved(from: &impl Reader, lease: LeaseId) -> Result<Option<Pos
 
 /// The session and its holder, if `lease` is the current one. `NotFound` if it was never granted.
 pub async fn current(from: &impl Reader, lease: LeaseId) -> Result<(Session, Holder)> {
-    let never = || Error::not_found(format!("there is no lease {lease}"));
     let Some(session) = from.row::<Session>(lease.session).await? else {
         return match crate::sessions::check_deleted(from, lease.session).await {
-            Err(error) if error.kind == forklog_core::ErrorKind::NotFound => Err(never()),
+            Err(error) if error.kind == forklog_core::ErrorKind::NotFound => {
+                Err(never_granted(lease))
+            }
             checked => checked.and(Err(fenced(lease))),
         };
     };
     match session.holder.clone() {
         Some(holder) if session.epoch == lease.epoch => Ok((session, holder)),
-        _ if lease.epoch > session.epoch => Err(never()),
+        _ if lease.epoch > session.epoch => Err(never_granted(lease)),
         _ => Err(fenced(lease)),
     }
 }
@@ -222,6 +223,28 @@ pub async fn may_lack_writes(
         Some(_) => return Ok(false),
     };
     Ok(from.row::<Lost>(last).await?.is_some())
+}
+
+/// Why a call that needs every write of `lease` cannot have them: the lease has ended without its final
+/// save, or was never granted. It is `None` for a deleted session, which that call finds out itself.
+pub async fn refusal_of_writes(from: &impl Reader, lease: LeaseId) -> Result<Option<Error>> {
+    let Some(session) = from.row::<Session>(lease.session).await? else { return Ok(None) };
+    if !(FIRST_EPOCH..=session.epoch).contains(&lease.epoch) {
+        return Ok(Some(never_granted(lease)));
+    }
+    // A release is recorded with the holder's end, so this order of reading cannot miss one.
+    let is_current = session.holder.is_some() && session.epoch == lease.epoch;
+    if is_current || released(from, lease).await?.is_some() {
+        return Ok(None);
+    }
+    let fenced = fenced_at(from, lease).await?;
+    let saved = fenced.position.map_or("saved".into(), |it| it.to_string());
+    let hint = format!("writes may be lost; {}@{saved} has what was saved", lease.session);
+    Ok(Some(fenced.with_hint(hint)))
+}
+
+fn never_granted(lease: LeaseId) -> Error {
+    Error::not_found(format!("there is no lease {lease}"))
 }
 
 /// Ends a lease whose writes are all saved. A repeat gets the same position.

@@ -77,7 +77,7 @@ impl Session {
     pub fn resolve(&self, when: When) -> Result<Point> {
         let Self { id, oldest, head, .. } = *self;
         match when {
-            When::Latest | When::Saved => Ok(self.at_head()),
+            When::Latest | When::Lease(_) | When::Saved => Ok(self.at_head()),
             When::Exactly(position) if position > head => {
                 Err(Error::not_found(format!("session {id} has not reached position {position}"))
                     .with_hint(format!("its newest saved position is {head}")))

@@ -13,6 +13,7 @@ mod files;
 mod hosts;
 mod keys;
 mod late_requests;
+mod lease_sources;
 mod leases;
 mod lifetimes;
 mod limits;

@@ -280,6 +280,7 @@ async fn storm(
     let mut forks = JoinSet::new();
     for parent in parents {
         let spawn = Spawn {
+            from: parent.lease.into(),
             hosts: fleet.names.sample(rng, HOSTS_PER_FORK).cloned().collect(),
             ..plain_spawn(parent.session, FORKS as u32)
         };

@@ -258,7 +258,9 @@ impl Lab {
         let parent = Point { session: from.session, position };
         match from.when {
             When::Exactly(asked) => assert_eq!(asked, position, "a fork of {from} moved"),
-            When::Latest | When::Saved => drop(self.history.lock().saw_head(parent, began)),
+            When::Latest | When::Lease(_) | When::Saved => {
+                self.history.lock().saw_head(parent, began);
+            }
         }
         for child in children {
             let session = Session {

@@ -3,6 +3,7 @@
 //! A plain `S` stands for every finished write. If the holder cannot save them, the call is refused,
 //! because the saved head would look right and be old. For the same reason it is refused after a lease
 //! has ended without its final save, whichever call ended it, until somebody resumes the session.
+//! A caller that names a lease in place of `S` is refused for good if that lease has ended so.
 
 use std::time::Duration;
 
@@ -37,16 +38,30 @@ impl ShardLeader {
         }
     }
 
-    /// For a plain `S`, has the holder save, so that the head then misses no finished write.
+    /// For a plain `S` or a lease, has the holder save, so that the head then misses no finished write.
     /// Call it with no lock held. The transaction that follows shows that this server still leads.
     pub(crate) async fn settle(&self, at: At, then: AfterFlush) -> Result<()> {
-        if at.when != When::Latest {
-            return Ok(());
-        }
         let id = at.session;
-        let Some(refusal) = self.unsaved_writes(id, then).await? else { return Ok(()) };
+        let needed = match at.when {
+            When::Latest => None,
+            When::Lease(epoch) => Some(LeaseId { session: id, epoch }),
+            When::Saved | When::Exactly(_) => return Ok(()),
+        };
+        self.check_has_lost_nothing(needed).await?;
+        let refusal = self.unsaved_writes(id, then).await?;
+        // The lease may have been lost meanwhile, and the save then been that of a later holder.
+        self.check_has_lost_nothing(needed).await?;
+        let Some(refusal) = refusal else { return Ok(()) };
         let hint = format!("{id}@saved takes what was last saved, without the holder");
         self.confirmed(Err(refusal.with_hint(hint))).await
+    }
+
+    async fn check_has_lost_nothing(&self, lease: Option<LeaseId>) -> Result<()> {
+        let Some(lease) = lease else { return Ok(()) };
+        match leases::refusal_of_writes(&self.shard, lease).await? {
+            Some(refusal) => self.confirmed(Err(refusal)).await,
+            None => Ok(()),
+        }
     }
 
     /// Why the head may lack a finished write, even after any holder has been asked to save.
