@@ -27,7 +27,7 @@ episode of all six, and why is not known. This benchmark does not use the adapte
 
 ## 3,000 hosts that start at once
 
-**This is a regression, and it is open.** 0.6 and `f307e266` ran in turn on the same kind of machine, twice each, with no
+**This was a regression, and [has since been explained and fixed](bugs/fleet-start-collapses.md).** 0.6 and `f307e266` ran in turn on the same kind of machine, twice each, with no
 warm-up. A third pair was left out for lack of time.
 
 ```sh

@@ -30,7 +30,7 @@ use tokio_rustls::TlsConnector;
 
 use crate::listener::MEMBERSHIP_MARK;
 use crate::liveness::Liveness;
-use crate::same_store::{PROCESS, SameStore, needs_proof, processes_in};
+use crate::same_store::{PROCESS, Route, SameStore, needs_proof, processes_in};
 use crate::streams::{self, Handshake};
 use crate::{
     CONNECTION_WINDOW_BYTES, Credentials, FRAME_BYTES, Refusal, STREAM_WINDOW_BYTES, Throttle,
@@ -132,6 +132,12 @@ impl Transport for Http {
     }
 }
 
+impl Route for Http {
+    async fn is_known_to(&self, server: &Address) -> bool {
+        matches!(self.exchange(server, Greet::NAME, Bytes::new()).await, Ok(Answer::Reply(_)))
+    }
+}
+
 impl Http {
     async fn ask_for_stream(&self, to: &Address, name: &str, query: &str) -> Result<Handshake> {
         let url = format!("{to}/v{}/{name}?{query}", version_of(name));
@@ -162,11 +168,6 @@ impl Http {
             request = request.header(PROCESS, same_store.introduction(name));
         }
         request
-    }
-
-    /// Whether the server takes this node's calls with no further proof.
-    pub(crate) async fn is_known_to(&self, server: &Address) -> bool {
-        matches!(self.exchange(server, Greet::NAME, Bytes::new()).await, Ok(Answer::Reply(_)))
     }
 
     async fn exchange(&self, to: &Address, name: &str, body: Bytes) -> Result<Answer> {

@@ -46,7 +46,8 @@ pub async fn watch_store<F: Future<Output = Result<()>>>(
         }
         tracing::warn!("this host cannot use the store, and asks for no new sessions");
         host.set_has_lost_store(true);
-        while is_failing() || try_store().await.is_err() || read().await.is_err() {
+        // The read comes first, so that a store that is too slow for it gets no further writes.
+        while is_failing() || read().await.is_err() || try_store().await.is_err() {
             sleep(PAUSE_BEFORE_TRIAL).await;
         }
         tracing::info!("this host can use the store again");

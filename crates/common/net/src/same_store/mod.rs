@@ -13,6 +13,13 @@
 //!
 //! A host's first proof also shows that it may write signs of life. So no host gets a lease that it
 //! could not keep in a split, even if the store was down as it started.
+//!
+//! A fleet's start must not overload the store with all this. [`trials`] paces a host's writes, and a
+//! host goes on with one object until some server has given a verdict on it.
+
+#[cfg(test)]
+mod tests;
+mod trials;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::future::ready;
@@ -24,22 +31,21 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderName};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
 use forklog_core::flow::Budget;
-use forklog_core::retry::{hedge, hedge_within, retry};
-use forklog_core::{Condition, Error, ErrorCode, Result, Store, membership_thread, overdue_after};
+use forklog_core::retry::hedge_within;
+use forklog_core::{Error, ErrorCode, Result, Store, membership_thread, overdue_after};
 use forklog_protocol::node::{Heartbeat, Probe, SignOfLife};
 use forklog_protocol::same_store::{ConfirmStranger, Greet, ListStrangers, Partner, ProveStore};
-use forklog_protocol::{Address, Call, Net, Router};
+use forklog_protocol::{Address, Call, Net, Router, Transport};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, try_join, try_join_all};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use tokio::sync::{OnceCell, RwLock, Semaphore};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use self::trials::{Evidence, TrialObject, Trials, silence};
 use crate::Refusal;
-use crate::transport::Http;
 
 /// Names the caller and then its servers in a request, and the callee in a challenge.
 pub(crate) const PROCESS: HeaderName = HeaderName::from_static("forklog-process");
@@ -62,8 +68,25 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 const STRANGER_LASTS: Duration = Duration::from_secs(10);
 /// Two heartbeats. A host whose servers have stopped says nothing of which store is the cluster's.
 const HEARD_LASTS: Duration = Duration::from_secs(4);
+/// How long a host keeps the object of a proof that has had no verdict.
+const PROOF_LASTS: Duration = Duration::from_secs(120);
 
 type Attempt = Shared<BoxFuture<'static, Result<()>>>;
+
+/// The way from a node to those that challenge it.
+pub(crate) trait Route: Transport + Clone {
+    /// Whether the server takes this node's calls with no further proof.
+    fn is_known_to(&self, server: &Address) -> impl Future<Output = bool> + Send;
+}
+
+/// An object in each of a node's stores, under one name.
+struct Proof {
+    nonce: u128,
+    /// The processes whose challenges came before it was written. It proves nothing to another, whose
+    /// store may be a copy that was taken since.
+    challengers: Vec<u64>,
+    objects: Vec<TrialObject>,
+}
 
 #[derive(Clone)]
 pub struct SameStore(Arc<Inner>);
@@ -90,9 +113,11 @@ struct Inner {
     disowned_at: Mutex<Option<Instant>>,
     /// When a server last answered this host's heartbeat.
     heard_at: Mutex<Option<Instant>>,
-    may_write_signs: OnceCell<()>,
-    /// Shared by the tasks that delete the objects of finished attempts.
-    deleting: Arc<RwLock<()>>,
+    trials: Arc<Trials>,
+    /// A host has this until it has shown that it may write signs of life.
+    trial_sign: Mutex<Option<Arc<TrialObject>>>,
+    /// A host's latest proof, until a server has given a verdict on it.
+    unjudged: Mutex<Option<Arc<Proof>>>,
 }
 
 impl SameStore {
@@ -110,8 +135,10 @@ impl SameStore {
         store: Arc<dyn Store>,
         log_store: Option<Arc<dyn Store>>,
     ) -> Self {
+        let (process, trials) = (rand::random(), Trials::new(is_host));
+        let trial_sign = is_host.then(|| trials.object(&store, SignOfLife::trial_key(process)));
         Self(Arc::new(Inner {
-            process: rand::random(),
+            process,
             title,
             is_host,
             store,
@@ -125,8 +152,9 @@ impl SameStore {
             strangers: Mutex::default(),
             disowned_at: Mutex::default(),
             heard_at: Mutex::default(),
-            may_write_signs: OnceCell::new(),
-            deleting: Arc::default(),
+            trials,
+            trial_sign: trial_sign.map(Arc::new).into(),
+            unjudged: Mutex::default(),
         }))
     }
 
@@ -171,15 +199,18 @@ impl SameStore {
 
     /// Waits until the objects of its proofs are deleted, for a process that is about to exit.
     pub async fn tidy(&self) {
-        drop(self.0.deleting.write().await);
+        self.0.unjudged.lock().take();
+        self.0.trials.tidy().await;
     }
 
     /// Fails unless this node can write to its store.
     pub async fn try_store(&self, patience: Duration) -> Result<()> {
-        let (store, keys) = (&self.0.store, [key_of(rand::random())]);
-        retry(patience, || store.put(&keys[0], Bytes::new(), Condition::Always)).await?;
-        let _ = retry(patience, || store.delete(&keys)).await;
-        Ok(())
+        let object = self.0.trials.object(&self.0.store, key_of(rand::random()));
+        let deadline = Instant::now() + patience;
+        // A save needs an answer too, so a write that the store merely carries out is not enough.
+        timeout_at(deadline, object.write(Evidence::Answer, deadline))
+            .await
+            .map_err(|_| silence())?
     }
 
     pub(crate) fn note_reply(&self, name: &str) {
@@ -198,10 +229,11 @@ impl SameStore {
     }
 
     /// Meets the challenge of the process `callee`. The calls that it has challenged share one attempt.
-    pub(crate) fn prove(&self, http: &Http, to: &Address, callee: u64) -> Attempt {
+    pub(crate) fn prove(&self, route: &impl Route, to: &Address, callee: u64) -> Attempt {
         let callee = (callee, membership_thread::is_current());
         let start = || {
-            let attempt = self.clone().attempt(http.clone(), to.clone()).boxed().shared();
+            let attempt =
+                self.clone().attempt(route.clone(), to.clone(), callee.0).boxed().shared();
             let (this, running) = (self.clone(), attempt.clone());
             // It finishes even if every caller gives up, so that short timeouts cannot starve it.
             tokio::spawn(async move {
@@ -214,38 +246,31 @@ impl SameStore {
         self.0.attempts.lock().entry(callee).or_insert_with(start).clone()
     }
 
-    async fn attempt(self, http: Http, to: Address) -> Result<()> {
+    async fn attempt(self, route: impl Route, to: Address, callee: u64) -> Result<()> {
         let Inner { process, title, is_host, log_store, heard_at, .. } = &*self.0;
         let mut turn = if *is_host { Some(self.0.turn.lock().await) } else { None };
-        if *is_host && keeping_briefly(&mut turn, http.is_known_to(&to)).await {
+        if *is_host && keeping_briefly(&mut turn, route.is_known_to(&to)).await {
             return Ok(());
         }
-        let net = Net(Arc::new(http));
+        let proof = self.write_proof(callee).await.map_err(|cause| match cause.is_retryable() {
+            true => cause,
+            false => Self::failure(format!("{title} cannot use its store: {cause}")),
+        })?;
+        let net = Net(Arc::new(route));
         let call = ProveStore {
-            nonce: rand::random(),
+            nonce: proof.nonce,
             has_log_store: log_store.is_some(),
             caller: *process,
             title: title.clone(),
             is_server: !is_host,
         };
-        let key = &key_of(call.nonce);
-        let writes = self.stores(&call).map(|store| {
-            let put = move || store.put(key, Bytes::new(), Condition::Always);
-            hedge(STORE_TIMEOUT, overdue_after(0), put)
-        });
-        let answer = match try_join(try_join_all(writes), self.try_sign()).await {
-            Ok(_) => keeping_briefly(&mut turn, net.call(&to, &call)).await,
-            Err(cause) if cause.is_retryable() => Err(cause),
-            Err(cause) => Err(Self::failure(format!("{title} cannot use its store: {cause}"))),
-        };
-        if let Ok(Some(partner)) = answer {
+        let verdict = keeping_briefly(&mut turn, net.call(&to, &call)).await?;
+        if let Some(partner) = verdict {
             self.note_partner(partner);
         }
-        drop(turn);
-        for store in self.stores(&call) {
-            self.discard(store, key.clone());
-        }
-        if answer?.is_none() {
+        self.forget_proof(proof.nonce);
+        drop((turn, proof));
+        if verdict.is_none() {
             self.note_stranger(to.to_string());
             let is_host_of_another =
                 *is_host && heard_at.lock().is_some_and(|at| at.elapsed() < HEARD_LASTS);
@@ -256,28 +281,43 @@ impl SameStore {
         Ok(())
     }
 
-    async fn try_sign(&self) -> Result<()> {
-        let Inner { process, is_host, store, may_write_signs, .. } = &*self.0;
-        let trial = || async {
-            let key = SignOfLife::trial_key(*process);
-            let put = || store.put(&key, Bytes::new(), Condition::Always);
-            hedge(STORE_TIMEOUT, overdue_after(0), put).await?;
-            self.discard(store, key);
-            Ok(())
-        };
-        if *is_host {
-            may_write_signs.get_or_try_init(trial).await.map_err(SignOfLife::explain_refusal)?;
-        }
-        Ok(())
+    async fn write_proof(&self, challenger: u64) -> Result<Arc<Proof>> {
+        self.try_sign().await?;
+        let (proof, deadline) = (self.proof_for(challenger), Instant::now() + STORE_TIMEOUT);
+        try_join_all(proof.objects.iter().map(|it| it.write(Evidence::AnswerOrObject, deadline)))
+            .await?;
+        Ok(proof)
     }
 
-    fn discard(&self, store: &Arc<dyn Store>, key: String) {
-        let (store, keys) = (store.clone(), [key]);
-        let busy = self.0.deleting.clone().try_read_owned();
-        tokio::spawn(async move {
-            let _busy = busy;
-            retry(STORE_TIMEOUT, || store.delete(&keys)).await
-        });
+    fn proof_for(&self, challenger: u64) -> Arc<Proof> {
+        let Inner { is_host, trials, attempts, unjudged, .. } = &*self.0;
+        let kept = unjudged.lock().clone();
+        if let Some(kept) = kept.as_ref().filter(|it| it.challengers.contains(&challenger)) {
+            return kept.clone();
+        }
+        let mut challengers = Vec::from_iter(attempts.lock().keys().map(|(process, _)| *process));
+        challengers.extend(kept.iter().flat_map(|it| &it.challengers).take(SERVERS_NAMED_MAX));
+        let nonce = rand::random();
+        let objects = self.stores(true).map(|store| trials.object(store, key_of(nonce))).collect();
+        let proof = Arc::new(Proof { nonce, challengers, objects });
+        if *is_host {
+            *unjudged.lock() = Some(proof.clone());
+            let this = self.clone();
+            tokio::spawn(sleep(PROOF_LASTS).map(move |()| this.forget_proof(nonce)));
+        }
+        proof
+    }
+
+    fn forget_proof(&self, nonce: u128) {
+        self.0.unjudged.lock().take_if(|proof| proof.nonce == nonce);
+    }
+
+    async fn try_sign(&self) -> Result<()> {
+        let Some(sign) = self.0.trial_sign.lock().clone() else { return Ok(()) };
+        let written = sign.write(Evidence::AnswerOrObject, Instant::now() + STORE_TIMEOUT).await;
+        written.map_err(SignOfLife::explain_refusal)?;
+        self.0.trial_sign.lock().take();
+        Ok(())
     }
 
     async fn examine(self, call: ProveStore) -> Result<Option<Partner>> {
@@ -291,7 +331,7 @@ impl SameStore {
                 })?)
             }
         };
-        let reads = self.stores(&call).map(|store| {
+        let reads = self.stores(call.has_log_store).map(|store| {
             let get = move || store.get_confirmed(key);
             hedge_within(Some(&self.0.hedges), STORE_TIMEOUT, overdue_after(0), get)
         });
@@ -317,9 +357,8 @@ impl SameStore {
         }
     }
 
-    /// Those that both sides of `call` have.
-    fn stores(&self, call: &ProveStore) -> impl Iterator<Item = &Arc<dyn Store>> {
-        let log_store = self.0.log_store.as_ref().filter(|_| call.has_log_store);
+    fn stores(&self, with_log_store: bool) -> impl Iterator<Item = &Arc<dyn Store>> {
+        let log_store = self.0.log_store.as_ref().filter(|_| with_log_store);
         [&self.0.store].into_iter().chain(log_store)
     }
 
