@@ -217,7 +217,7 @@ fn without_unreadable_entry(xml: &str) -> &str {
 }
 
 /// The text of the first element with this name, and empty if there is none.
-fn element<'a>(xml: &'a str, name: &str) -> &'a str {
+pub fn element<'a>(xml: &'a str, name: &str) -> &'a str {
     let after = xml.split_once(&format!("<{name}>")).map_or("", |(_, after)| after);
     after.split_once('<').map_or("", |(text, _)| text)
 }

@@ -24,6 +24,7 @@ use object_store::{
 use parking_lot::Mutex;
 
 use crate::http::{Http, KEEPS_DAMAGE, Refusal, WOULD_EXPIRE, causes};
+use crate::identity::NoKeys;
 use crate::{Location, StoreArgs, identity};
 
 /// Fifty times the p99 of a small request.
@@ -59,14 +60,16 @@ impl S3Store {
     pub fn new(location: Location, args: &StoreArgs) -> Result<Self> {
         let region = args.region()?;
         let bucket = location.bucket_url(region, args.store_virtual_hosted)?;
-        let builder = identity::builder(args, |name| std::env::var(name).ok())?
+        let http = Http::new(&bucket, args)?;
+        let builder = AmazonS3Builder::new()
+            .with_credentials(identity::credentials(args, &http, |name| std::env::var(name).ok())?)
             .with_region(region)
             .with_bucket_name(&location.bucket)
             // With this setting the library takes the endpoint for the bucket's whole URL.
             .with_virtual_hosted_style_request(true)
             .with_endpoint(bucket.as_str().trim_end_matches('/'))
             .with_s3_express(location.express_zone().is_some())
-            .with_http_connector(Http::new(&bucket, args)?)
+            .with_http_connector(http)
             // A retried create would find its own first copy, and report that it had lost.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             // The signature then covers the body's SHA-256, so the store refuses a damaged body.
@@ -75,7 +78,6 @@ impl S3Store {
             // could name a live object. A single one has its key in the signed path.
             .with_disable_bulk_delete(true);
         let client = build(builder.clone())?;
-        let builder = builder.with_credentials(client.credentials().clone());
         tracing::info!(%bucket, prefix = location.prefix, "using the store");
         Ok(Self {
             client,
@@ -198,6 +200,10 @@ impl S3Store {
     }
 
     fn explain(&self, verb: &str, key: &str, error: &object_store::Error) -> Error {
+        if let Some(NoKeys(cause)) = causes(error).find_map(|cause| cause.downcast_ref()) {
+            self.log_now_and_then(&cause.message, "the store is out of reach for want of keys");
+            return cause.clone();
+        }
         let cause = causes(error).last().expect("the error itself is the first");
         let message = format!("cannot {verb} {key} in bucket {}: {cause}", self.location.bucket);
         match Refusal::behind(error).map(|no| (no.status, no.code.as_str())) {
