@@ -20,7 +20,7 @@ def test_a_restart_leaves_no_old_cluster_without_a_server(scene: Scene) -> None:
     drop(cluster.directory / "cluster.json", "is_address_recorded")
     for record in cluster.directory.glob("nodes/*/process.json"):
         drop(record, "node_version")
-    for words in (["restart", "server-0"], ["restart", "host-0"], ["up", "--servers=2"]):
+    for words in (["restart", "server-0"], ["restart", "host-0"], ["up", "--servers=2"], ["up"]):
         refused = cluster.run("cluster", *words)
         promise(refused.code == 2 and "another release" in refused.err, refused)
         promise(cluster.run("sync", mount.lease).code == 0)

@@ -71,20 +71,17 @@ impl LocalCluster {
         serde_json::from_slice(&std::fs::read(self.home_of(node).join(IDENTITY)).ok()?).ok()
     }
 
-    /// Nodes of two releases do not work together, and a new server would leave old hosts unable to save.
-    pub(crate) fn check_may_start(&self, node: Node) -> Result<()> {
-        let is_in_the_way = |other: &Node| {
-            let old = self.identity_of(*other).filter(|it| it.node_version != Some(NODE_VERSION));
-            ![node, Node::Store].contains(other)
+    /// Fails if a node other than `restarted` runs another release. Nodes of two releases do not work
+    /// together, and a new server would leave old hosts unable to save. Any stand-in serves them all.
+    pub(crate) fn check_release(&self, restarted: Option<Node>) -> Result<()> {
+        let is_in_the_way = |node: &Node| {
+            let old = self.identity_of(*node).filter(|it| it.node_version != Some(NODE_VERSION));
+            ![restarted, Some(Node::Store)].contains(&Some(*node))
                 && old.is_some_and(|it| Process::find(&it).is_some())
         };
-        match self.layout.nodes().into_iter().find(is_in_the_way).filter(|_| node != Node::Store) {
-            Some(other) => {
-                let message =
-                    format!("{node} cannot start beside {other}, which runs another release");
-                Err(Error::invalid(message)
-                    .with_hint("run `forklog cluster down`, which keeps the data, and then `up`"))
-            }
+        match self.layout.nodes().into_iter().find(is_in_the_way) {
+            Some(node) => Err(Error::invalid(format!("{node} runs another release"))
+                .with_hint("run `forklog cluster down`, which keeps the data, and then `up`")),
             None => Ok(()),
         }
     }

@@ -69,9 +69,7 @@ impl LocalCluster {
 
     /// A node reads its flags only as it starts, and a host's restart would end its leases.
     fn check_running_nodes(&self, before: &Self) -> Result<()> {
-        let mut stopped =
-            self.layout.nodes().into_iter().filter(|it| before.process(*it).is_none());
-        stopped.try_for_each(|node| before.check_may_start(node))?;
+        before.check_release(None)?;
         let is_outdated = |node: &Node| {
             !self.layout.starts_alike(&before.layout, *node) && before.process(*node).is_some()
         };
@@ -182,7 +180,9 @@ impl LocalCluster {
         }
         self.check_own_store(false)?;
         let lock = Lock::take(self.dir()).await?;
-        self.check_may_start(node)?;
+        if node != Node::Store {
+            self.check_release(Some(node))?;
+        }
         let is_running_host = matches!(node, Node::Host(_)) && self.process(node).is_some();
         self.stop_all(&[node], self.timeout).await?;
         let failure = self.failure_of(node).filter(|_| is_running_host);
