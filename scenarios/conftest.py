@@ -1,3 +1,4 @@
+import os
 import signal
 from collections.abc import Generator, Iterator
 from pathlib import Path
@@ -28,7 +29,7 @@ def pytest_configure(config: pytest.Config) -> None:
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
     # The list of known issues keeps the order of the files.
     if not config.option.collectonly:
-        order.put_slowest_first(items)
+        order.put_slowest_first(items, int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 0)))
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)
