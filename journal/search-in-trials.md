@@ -10,7 +10,7 @@
 | When is a fork deleted? | At `stop`; or with the trial. | With the trial. A search frees its hosts early but returns to old checkpoints late, and a checkpoint is a position of its session. |
 | Does a lost fork take the score away? | Only that fork fails; or the trial does. | The trial does. The lost fork might have been the winner, and the lower score would be forklog's doing. All branches add to one count of outages, so a wide search reaches its bound sooner. |
 | What of an entrypoint? | Always run it again; never; or ask. | Ask. Many seed a database, which would overwrite the agent's work, and many start the service that the task is about. Neither default is safe. |
-| What if it then fails? | No score, as at the first start; or carry on. | Carry on. The agent has had the files, so it could otherwise void its own 0. |
+| What if it then fails? | No score, as at the first start; or carry on. | Carry on. The agent has had the files, so it could otherwise void its own 0. Later [the call came to refuse](whose-doing-an-end-was.md#process-1-in-forks). |
 | May `restore` take any position? | Yes; or only this trial's checkpoints. | Only those. `not_found` for a made-up position cannot be told from a session that somebody deleted, which is a disturbance. |
 
 Running processes are not forked. A checkpoint counts them, at the price of one command, so that their loss is not silent.

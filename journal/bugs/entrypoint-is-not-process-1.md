@@ -30,3 +30,5 @@ A Compose file's `init: true` had been ignored, and now decides who is process 1
 **Tests.** `scenarios/commands/test_first_process.py`, which also compares a command's capabilities and masks before, during and after, and `test_a_signal_to_the_idle_command_hangs_up_no_service`.
 
 **Cost.** Under an entrypoint, `cpu_seconds` leaves out orphans, and those that it never reaps count towards the limit on processes. The adapters run one more command at a start, and after each 137 or 126.
+
+**Later** it [became process 1 in forks and under gVisor too](../whose-doing-an-end-was.md), and the adapters' guesses were deleted.

@@ -12,4 +12,4 @@
 
 **Test.** `test_a_signal_to_the_idle_command_hangs_up_no_service` and `test_an_idle_command_is_the_one_that_the_task_names`.
 
-**Later** the entrypoint [became process 1](entrypoint-is-not-process-1.md), and this now matters only where it is not, as under gVisor.
+**Later** the entrypoint [became process 1](entrypoint-is-not-process-1.md), and then [in forks and under gVisor too](../whose-doing-an-end-was.md).

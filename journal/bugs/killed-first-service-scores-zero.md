@@ -14,4 +14,4 @@
 
 **Cost.** An agent that kills that service has no score. One more command at some starts.
 
-**Later** the entrypoint [became process 1](entrypoint-is-not-process-1.md), and this now matters only where it is not, as under gVisor.
+**Later** the entrypoint [became process 1](entrypoint-is-not-process-1.md), and then [in forks and under gVisor too](../whose-doing-an-end-was.md). This guess is deleted.

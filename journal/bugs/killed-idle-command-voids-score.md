@@ -12,4 +12,4 @@
 
 **Cost.** If the first command is a server, it stays dead, where Docker's would have ignored a signal that it does not handle.
 
-**Later** the entrypoint [became process 1](entrypoint-is-not-process-1.md), and this now matters only where it is not, as under gVisor.
+**Later** the entrypoint [became process 1](entrypoint-is-not-process-1.md), and then [in forks and under gVisor too](../whose-doing-an-end-was.md). This guess is deleted.

@@ -14,4 +14,4 @@
 
 **Cost.** A task whose first command is a service runs one more command before each of its own, at most once a second.
 
-**Later** the entrypoint [became process 1](entrypoint-is-not-process-1.md), and this now matters only where it is not, as under gVisor.
+**Later** the entrypoint [became process 1](entrypoint-is-not-process-1.md), and then [in forks and under gVisor too](../whose-doing-an-end-was.md). This guess is deleted.

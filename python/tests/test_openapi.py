@@ -84,6 +84,7 @@ def test_every_call_answers_as_described(pulling, tree):
     call("exec/control", {**command, "id": "1", "signal": 18})
     call("exec/kill", command)
     call("services", lease)
+    call("processes", lease)
     call("forward", {**lease, "port": 80})
     call("put", {**lease, "key": "p", "files": [{"path": "new", "data_base64": "YQ=="}]})
     call("get", {**lease, "path": "new"})

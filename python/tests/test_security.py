@@ -20,7 +20,7 @@ WRITES = """label leave-queue create resume sync pause fork spawn merge delete d
     import import/begin import/write import/touch import/finish import/finish-local import/files
     merge-many import/share import/index pull commit renew renew-many
     build build/plan
-    exec exec/read exec/write exec/control exec/kill services forward put"""
+    exec exec/read exec/write exec/control exec/kill services processes forward put"""
 BETWEEN_NODES = ("server/", "host/", "mount/", "cache/")
 
 
@@ -126,6 +126,7 @@ def calls_on(session, lease, base):
         "exec/control": {"lease": lease, "key": "k", "id": "1"},
         "exec/kill": {"lease": lease, "key": "k"},
         "services": {"lease": lease},
+        "processes": {"lease": lease},
         "forward": {"lease": lease, "port": 80},
         "put": {"lease": lease, "key": "k", "files": [{"path": "file"}]},
         "get": {"lease": lease, "path": "file"},

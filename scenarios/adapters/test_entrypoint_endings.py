@@ -1,22 +1,29 @@
 """What an entrypoint's being process 1 does to a task's commands."""
 
 from pathlib import Path
+from uuid import uuid4
 
 import pytest
 
-from adapters.test_harbor_scores import agent
+from adapters.test_harbor_scores import add_task, agent
 from adapters.test_harbor_zeroes import SEPARATE, TASK, TOOLS
 from adapters.test_inspect_as_under_docker import SCORING
 from adapters.test_tasks_as_under_docker import under_inspect
-from harness import TRIGGER, Cluster, Scene, known_issue, promise, sh
+from commands.test_command_kills import CONFINED
+from harness import TRIGGER, Cluster, Scene, promise, sh
 from harness.labs import INSPECT, harbor_trial, in_lab, reward_of, verifier, with_programs
 
 UNTIL_TOLD = "echo $$ > /tmp/pid; until [ -e /tmp/end ]; do usleep 50000; done; exit 1"
-IS_NOT_PROCESS_1 = known_issue(
-    harm="wrong answer",
-    text="In a fork of a trial, or under gVisor, the entrypoint is not process 1, so an agent's"
-    " stray signal can end a service that Docker would spare.",
-)
+# In a lab, this kills a process of the container whose entrypoint has `mark` as an argument.
+KILLING = """
+        import os, signal, subprocess
+        def kill(mark, victim):
+            words = "pgrep", "--oldest", "-f", f"^sh -c .* {mark}( |$)"
+            pid = int(subprocess.check_output(words))
+            # Its parent is its supervisor, whose parent is the container's init.
+            for _ in range(2 * (victim == "the init")):
+                pid = int(open(f"/proc/{pid}/stat").read().rpartition(")")[2].split()[1])
+            os.kill(pid, signal.SIGKILL)"""
 
 
 def test_no_command_is_scored_that_the_entrypoints_end_has_killed(cluster: Cluster) -> None:
@@ -25,12 +32,19 @@ def test_no_command_is_scored_that_the_entrypoints_end_has_killed(cluster: Clust
     promise("its first command" in str(answer), answer)
 
 
-@pytest.mark.usefixtures("ahead_of_others")
-def test_gvisors_idle_command_may_be_killed(scene: Scene) -> None:
+@pytest.mark.parametrize(
+    ("script", "is_scored"),
+    [("kill -9 -1; sleep 1; grep -qx 1 /tmp/pid", True), ("killall sleep; sleep 999", False)],
+)
+def test_gvisors_entrypoint_is_process_1_as_under_plain_runsc(
+    scene: Scene, script: str, is_scored: bool
+) -> None:
+    """`test_gvisor_spares_its_first_process_no_signal` shows what plain `runsc` does."""
     cluster = scene.up("--runtime=runsc")
-    cluster.image("", "--name=task", Cmd=["sh", "-c", "exec /bin/sleep infinity"])
-    answer = under_inspect(cluster, "tty: false", "sleep 2", "killall sleep && sleep 3", ":")
-    promise(answer is True, answer)
+    cluster.image("", "--name=task", Cmd=["sh", "-c", "echo $$ > /tmp/pid; exec /bin/sleep 999"])
+    wait = "until pidof sleep; do usleep 50000; done"
+    answer = under_inspect(cluster, "tty: false", wait, f"{CONFINED}; {script}")
+    promise(answer is True if is_scored else "exited with 143" in str(answer), answer)
 
 
 @pytest.mark.parametrize("idle", ["infinity", "999"])
@@ -44,35 +58,89 @@ def test_orphans_do_not_use_up_the_processes(scene: Scene, idle: str) -> None:
     promise(answer)
 
 
-@pytest.mark.parametrize(
-    "script",
-    [
-        "touch /tmp/end; while kill -0 $(cat /tmp/pid); do sleep 1; done",
-        pytest.param(
-            f"kill -{9 * TRIGGER} $(cat /tmp/pid); sleep 5; kill -0 $(cat /tmp/pid)",
-            marks=IS_NOT_PROCESS_1,
-        ),
-    ],
-    ids=["it ends", "it is signalled"],
-)
-@pytest.mark.usefixtures("ahead_of_others")
-def test_a_command_succeeds_beside_a_forks_entrypoint(cluster: Cluster, script: str) -> None:
+def in_a_fork(cluster: Cluster, script: str, *, is_restored: bool) -> list:
+    """The exit code or the error of `script` in a fork, and then the sample's own error."""
     cluster.image("", "--name=task", Cmd=["sh", "-c", UNTIL_TOLD])
     Path("compose.yaml").write_text("services: {default: {image: task, network_mode: none}}")
     wait = "until [ -s /tmp/pid ]; do usleep 50000; done;"
     program = f"""
-        from forklog.inspect_ai import ForklogSandbox
+        answer = []
         async def work(state):
-            global answer
-            box = sandbox().as_type(ForklogSandbox)
+            fork = box = sandbox().as_type(forklog.inspect_ai.ForklogSandbox)
             await box.exec(["sh", "-c", "{wait} rm /tmp/pid"])
-            await box.restore(await box.checkpoint(), entrypoint=True)
-            answer = (await box.exec(["sh", "-c", {wait + script!r}])).returncode
-        assert not evaluate("compose.yaml", work).error"""
-    promise(in_lab(cluster, INSPECT, program) == 0)
+            if {is_restored}:
+                await box.restore(await box.checkpoint(), entrypoint=True)
+            else:
+                (fork,) = await box.fork(1, entrypoint=True)
+            try:
+                answer.append((await fork.exec(["sh", "-c", {wait + script!r}])).returncode)
+            except BaseException as failure:
+                answer.append(type(failure).__name__)
+            await box.exec(["true"])
+        error = evaluate("compose.yaml", work).samples[0].error
+        answer.append(error and "EntrypointEnded" in error.traceback)"""
+    return in_lab(cluster, INSPECT, program)
 
 
-@pytest.mark.parametrize("late", ["start_services", "DisposableSession.hear_of_losses"])
+def test_a_command_succeeds_beside_a_forks_entrypoint(cluster: Cluster) -> None:
+    script = "kill -9 $(cat /tmp/pid); sleep 5; kill -0 $(cat /tmp/pid)"
+    promise((answer := in_a_fork(cluster, script, is_restored=True)) == [0, None], answer)
+
+
+def test_an_entrypoints_end_in_a_fork_ends_only_that_fork(cluster: Cluster) -> None:
+    answer = in_a_fork(cluster, "touch /tmp/end; sleep 999", is_restored=False)
+    promise(answer == ["EntrypointEnded", None], answer)
+
+
+def test_an_entrypoints_end_after_a_restore_ends_the_trial(cluster: Cluster) -> None:
+    code, is_entrypoints = in_a_fork(cluster, "touch /tmp/end; sleep 999", is_restored=True)
+    promise(is_entrypoints and not isinstance(code, int), (code, is_entrypoints))
+
+
+@pytest.mark.parametrize("victim", ["process 1", "the init"])
+@pytest.mark.parametrize("is_last", [False, True])
+def test_inspect_does_not_blame_the_agent_for_a_kill_from_outside(
+    cluster: Cluster, victim: str, is_last: bool
+) -> None:
+    mark = uuid4().hex
+    cluster.image("", "--name=task", Cmd=["sh", "-c", UNTIL_TOLD, mark])
+    Path("compose.yaml").write_text("services: {default: {image: task, network_mode: none}}")
+    program = f"""
+        async def judge(state):
+            kill({mark!r}, {victim!r})
+            if {is_last}:
+                # The one command that a host stops for a loss is not the adapter's.
+                mount = sandbox().as_type(ForklogSandbox).workspace
+                await asyncio.gather(mount.exec("sleep", "999"), return_exceptions=True)
+            else:
+                await sandbox().exec(["sleep", "999"])
+            return Score(value=1)
+        (sample,) = evaluate("compose.yaml", rest, scorer=scoring(judge)).samples
+        answer = sample.error.traceback"""
+    answer = in_lab(cluster, INSPECT, SCORING, KILLING, program)
+    promise("errors.Interrupted" in answer and "EntrypointEnded:" not in answer, answer)
+
+
+@pytest.mark.parametrize("victim", ["process 1", "the init"])
+@pytest.mark.parametrize("is_last", [False, True])
+def test_harbor_does_not_blame_the_agent_for_a_kill_from_outside(
+    cluster: Cluster, victim: str, is_last: bool
+) -> None:
+    mark = uuid4().hex
+    add_task(cluster, "true", Entrypoint=["sh", "-c", f'"$@" & {UNTIL_TOLD}', mark])
+    body = f"""{KILLING}
+        kill({mark!r}, {victim!r})
+        if {is_last}:
+            command = environment.workspace.exec("sleep", "999")
+        else:
+            command = environment.exec("sleep 999")
+        await asyncio.gather(command, return_exceptions=True)"""
+    trial = harbor_trial(cluster, TASK, "", agent(body))
+    error = trial["exception_info"] and trial["exception_info"]["exception_type"]
+    promise((trial["reward_valid"], error) == (False, "RuntimeRequestError"), trial)
+
+
+@pytest.mark.parametrize("late", ["start_services", "DisposableSession._note_services"])
 def test_no_command_is_scored_that_ran_after_the_entrypoints_end(
     cluster: Cluster, late: str
 ) -> None:
@@ -115,11 +183,6 @@ def test_a_shell_that_talks_does_not_pass_for_the_entrypoints_end(cluster: Clust
     promise((answer := under_inspect(cluster, "tty: false", script)) is False, answer)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="An entrypoint that insists on being process 1 exits in a fork of a trial, which is then"
-    " scored without its services.",
-)
 def test_a_forks_entrypoint_is_process_1(cluster: Cluster) -> None:
     cluster.image("", "--name=task", Cmd=["sh", "-c", "echo $$ > /dev/shm/pid; exec sleep 999"])
     Path("compose.yaml").write_text("services: {default: {image: task, network_mode: none}}")

@@ -122,7 +122,7 @@ def test_inspects_own_tools_work_in_a_fork_and_after_a_restore(cluster: Cluster)
             checkpoint = await own.checkpoint()
             await shell(action="type_submit", input="true")
             await sandbox().exec_remote(["true"], stream=False)
-            await own.restore(checkpoint)
+            await own.restore(checkpoint, drop_processes=True)
             for it in sandbox(), *await own.fork(1):
                 answer.append((await it.exec_remote(["echo", "42"], stream=False)).stdout)
             answer.append(await shell(action="restart"))

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from adapters.test_harbor_scores import agent
 from harness import Cluster, promise, sh
 from harness.labs import INSPECT, harbor_trial, in_lab, reward_of, verifier, with_programs
 
@@ -63,13 +64,13 @@ def test_forks_are_apart_and_their_checkpoints_outlast_them(cluster: Cluster) ->
             answer.append((await own().checkpoint()).processes)
             await sh(own(), "sleep 999 > /dev/null 2>&1 &")
             start = await own().checkpoint()
-            one, other = await own().fork(2)
+            one, other = await own().fork(2, drop_processes=True)
             await sh(one, "echo $WORD > file")
             best = await one.checkpoint()
             await one.stop()
             answer.extend([start.processes, best.processes, await sh(other, "cat file")])
             for checkpoint in (best, start):
-                await own().restore(checkpoint)
+                await own().restore(checkpoint, drop_processes=True)
                 answer.append(await sh(own(), "cat file"))
         run(work)"""
     promise(in_lab(cluster, INSPECT, HELPERS, program) == [0, 1, 0, "start", "hi", "start", None])
@@ -90,7 +91,8 @@ def test_the_searchs_own_mistakes_take_no_score_away(cluster: Cluster) -> None:
             await fail(own().fork(1))
             await fail(own().fork(0, entrypoint=False))
             await fail(own().restore(dataclasses.replace(await own().checkpoint(), at=None)))
-            (fork,) = await own().fork(1, entrypoint=True)
+            await fail(own().fork(1, entrypoint=True))
+            (fork,) = await own().fork(1, entrypoint=False)
             running = asyncio.create_task(sh(fork, "touch /begun; sleep 999"))
             await sh(fork, "until [ -e /begun ]; do sleep 0.1; done")
             await fork.stop()
@@ -98,8 +100,35 @@ def test_the_searchs_own_mistakes_take_no_score_away(cluster: Cluster) -> None:
             await fail(sh(fork, "true"))
         run(work)"""
     answer = in_lab(cluster, INSPECT, HELPERS, program)
-    promise(answer == ["Invalid", "Invalid", "Invalid", "Ended", "Ended", None], answer)
+    promise(answer == [*["Invalid"] * 4, "Ended", "Ended", None], answer)
     promise(not cluster.call("list")["sessions"])
+
+
+def test_the_agents_processes_are_dropped_only_if_it_says_so(cluster: Cluster) -> None:
+    entrypoint = ["sh", "-c", 'sleep 999 & exec "$@"', "sh"]
+    cluster.image(with_programs("bash", "tar"), "--name=task", Entrypoint=entrypoint)
+    sh(f"mkdir task; cd task; {verifier('test -e /restored')}", Path())
+    body = """
+        from forklog import Invalid
+        async def is_refused(call):
+            try:
+                await call
+            except Invalid as refusal:
+                assert "'tail'" in str(refusal) and "sleep" not in str(refusal), refusal
+                return True
+        idle = await environment.checkpoint()
+        assert not await is_refused(environment.fork(1, entrypoint=True))
+        await environment.exec("tail -f /dev/null > /dev/null 2>&1 & until pidof tail; do :; done")
+        busy = await environment.checkpoint()
+        assert await is_refused(environment.fork(1, entrypoint=True))
+        assert await is_refused(environment.restore(idle, entrypoint=True))
+        assert (await environment.exec("pidof tail")).return_code == 0
+        await environment.restore(idle, entrypoint=True, drop_processes=True)
+        assert await is_refused(environment.restore(busy, entrypoint=True))
+        await environment.restore(busy, entrypoint=True, drop_processes=True)
+        await environment.exec("touch /restored")"""
+    trial = harbor_trial(cluster, TASK, "", agent(body))
+    promise(trial["reward_valid"] and reward_of(trial) == 1, trial["exception_info"])
 
 
 def test_a_fork_of_a_broken_system_takes_no_score_away(cluster: Cluster) -> None:

@@ -89,3 +89,21 @@ def test_a_failed_service_is_an_error_only_before_anything_has_acted(cluster: Cl
         with client.resume(client.create(image, services={"db": fragile})) as other:
             other.exec("touch", "/tmp/poison")
             promise(settled(other).exit == 4 and other.exec("true").returncode == 0)
+
+
+def test_a_mount_that_replaces_another_gives_its_services_the_same_secrets(
+    cluster: Cluster,
+) -> None:
+    look = "sh", "-c", "until grep key /dev/shm/seen; do sleep 0.1; done"
+    with cluster.client() as client:
+        api = "echo key=$KEY > /dev/shm/seen; exec sleep 999"
+        with client.spawn(client.create(cluster.image(), services={"api": api}), 1) as forks:
+            client.services(forks[0].lease, env={"KEY": "hush"})
+            checkpoint = forks[0].sync()
+            # Neither this mount nor the next starts anything until it is used.
+            promise(forks.roll_back(0, checkpoint).processes() == [])
+            promise(forks.roll_back(0, checkpoint).exec(*look).stdout == b"key=hush\n")
+            promise(forks.take_over(0).exec(*look).stdout == b"key=hush\n")
+            forks.roll_back(0, checkpoint).services(env={"KEY": "renewed"})
+            promise(forks[0].exec(*look).stdout == b"key=renewed\n")
+            promise("hush" not in json.dumps(cluster.call("show", forks[0].session)))

@@ -8,11 +8,10 @@ import asyncio
 import contextlib
 import dataclasses
 import os
-import re
 import time
 from collections.abc import Coroutine, Iterator, Mapping, Sequence
 from pathlib import PurePosixPath
-from signal import SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGKILL, SIGSEGV, SIGSYS, SIGTRAP
+from signal import SIGKILL
 from typing import Any, Self, Unpack, cast
 
 import anyio
@@ -30,7 +29,7 @@ from ._startup import StartupOptions, start_services
 from ._task_startup import ENTRYPOINT, recordable
 from .client import AsyncClient, LimitOptions
 from .errors import Fenced, Interrupted, Invalid, NotFound, TimedOut, Usage
-from .models import BaseInfo, Healthcheck, ImageInfo, Point, Service
+from .models import BaseInfo, Healthcheck, ImageInfo, Point, ProcessInfo, Service, ServiceList
 from .workspace import AsyncWorkspace, Fsync
 
 # Both frameworks may block their event loop for a while, and with it the renewals.
@@ -38,27 +37,15 @@ TTL = 600.0
 LABEL_BYTES_MAX = 128
 READY = "forklog-entrypoint-has-finished"
 # A script that begins so shows that the entrypoint has reached its idle command. That then ignores
-# the usual signals, since it is not always process 1.
+# the usual signals, which would reach it under an init or under gVisor.
 BEFORE_IDLING = f"echo {READY};trap '' HUP INT QUIT USR1 USR2 ALRM TERM;"
-# Any of these only keeps a container up, if it is what the first command has become.
-IDLE_PROGRAMS = {"(sleep)", "(tail)", "(cat)"}
-# Each command leads a session, so this names the first among others.
-LIST_LEADERS = """for it in /proc/[0-9]*/stat; do
-    read -r pid name state parent group session rest < "$it" && [ "$pid" = "$session" ] &&
-    echo "$pid $name"; done; :"""
-LIST_OTHERS = """for it in /proc/[0-9]*/stat; do
-    [ "$it" != /proc/$$/stat ] && read -r line < "$it" && printf '%s\\n' "$line"; done; :"""
 # With its input open, a shell waits for ever.
 SHELLS = ("sh", "bash", "/bin/sh", "/bin/bash")
 # Docker waits for no entrypoint, but its own start takes a second or so, and tasks rely on that.
 # One that never runs its command, as a supervisor does not, costs the whole of the first wait.
 ENTRYPOINT_WAIT, COMMAND_WAIT = 10.0, 1.0
-# The signals with which a program crashes, even as process 1.
-FAULTS = (SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP)
 # `docker run`, unlike Compose, waits for no health check.
 NO_HEALTHCHECK = {"test": ["NONE"]}
-# A command is killed with process 1, or cannot start just then.
-CODES_OF_A_DYING_CONTAINER = (128 + SIGKILL, 126)
 HEALTH_POLL_INTERVAL = 0.5
 MESSAGE_BYTES_MAX = 4096
 HOSTS_BYTES_MAX = 1 << 20
@@ -146,10 +133,8 @@ class DisposableSession:
         self.has_ended, self._is_over = False, asyncio.Event()
         self._is_running = False
         self._is_fork = False
-        self._is_main_process_1 = self._has_main_exited = False
-        self._is_main_idle = False
-        self._main_pid: int | None = None
-        self._next_look = 0.0
+        self._is_scored = True
+        self._entrypoints_end: EntrypointEnded | None = None
 
     @classmethod
     async def start(
@@ -214,8 +199,9 @@ class DisposableSession:
     ) -> "list[DisposableSession]":
         """Forks of `at` that have this session's limits, labels and disturbance."""
         own, forks = self.workspace, list[DisposableSession]()
-        services = _recorded(self._wanted, self.image)["services"] if entrypoint else None
-        changes = StartupOptions(services=services or {ENTRYPOINT: None})
+        recorded = _recorded(self._wanted, self.image) if entrypoint else StartupOptions()
+        services = recorded.get("services") or {ENTRYPOINT: None}
+        changes = StartupOptions(services=services, first=recorded.get("first"))
         wait, given_up = trial_wait(for_running_trial=True), asyncio.Event()
 
         async def mount() -> None:
@@ -249,15 +235,15 @@ class DisposableSession:
                 raise
         return forks
 
-    async def count_processes(self) -> int | None:
-        with contextlib.suppress(Invalid, TimedOut):
-            options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT)
-            done = await self.exec("/bin/sh", "-c", LIST_OTHERS, **options)
-            names = dict(re.findall(rb"(?m)^(\d+) (\(.*\)) [^Z] ", done.stdout))
-            # The init and its supervisors, which have its name, are forklog's own.
-            if done.returncode == 0:
-                return sum(it != b"(init)" for it in names.values())
-        return None
+    def become_scored(self) -> None:
+        """A fork that takes the place of the trial's own session answers for the trial from now."""
+        self._is_scored = True
+        if self._entrypoints_end is not None:
+            self._record(self._entrypoints_end)
+
+    async def list_processes(self) -> list[ProcessInfo]:
+        with self.watching():
+            return await self.workspace.processes()
 
     async def read_hosts(self) -> bytes | None:
         """Agents add names to `/etc/hosts`, which belongs to the container and so is not saved."""
@@ -322,11 +308,7 @@ class DisposableSession:
         """
         async with self._turns:
             with self.disturbance.clock.running_command():
-                done = await self._exec_within(patience, words, options, ending_signal)
-            if self._has_main_exited or done.returncode in CODES_OF_A_DYING_CONTAINER:
-                with self.watching():
-                    await self.hear_of_mains_end()
-            return done
+                return await self._exec_within(patience, words, options, ending_signal)
 
     async def _exec_within(
         self,
@@ -336,7 +318,7 @@ class DisposableSession:
         ending_signal: int = SIGKILL,
     ) -> CompletedCommand:
         with self.watching():
-            await self._look_at_main_again()
+            self._check_entrypoint()
             options["key"] = key = key_or_fresh(None)
             running = asyncio.create_task(self._exec(words, options))
             held_up = self.disturbance.held_up
@@ -365,10 +347,19 @@ class DisposableSession:
         return done.stdout
 
     async def hear_of_losses(self) -> None:
-        """A host tells only the next command of damaged data, or of a service that it failed."""
-        with contextlib.suppress(Invalid, TimedOut):
-            options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT, no_services=True)
-            await self.workspace.exec("/bin/sh", "-c", ":", **options)
+        """Raises if forklog or the machine has ever failed this session's processes."""
+        if (cause := (await self.workspace.services(defer=True)).interrupted) is not None:
+            raise Interrupted(cause, "do not score it")
+
+    async def catch_up_with_main(self) -> None:
+        """Call it before a score is final, since any result can overtake the news of an end."""
+        if self._main is not None and self.disturbance.failure is None:
+            await self._note_services(await self.workspace.services())
+
+    def _check_entrypoint(self) -> None:
+        """Under Docker its end is the container's, so nothing more can run here."""
+        if self._entrypoints_end is not None:
+            raise self._entrypoints_end
 
     def _record(self, failure: Exception) -> None:
         if not self.has_ended:
@@ -376,6 +367,12 @@ class DisposableSession:
 
     def _note_delay(self, seconds: float) -> None:
         self.disturbance.held_up += seconds
+
+    async def _note_outcome(self, usage: Usage) -> None:
+        await self._note_waits(usage)
+        if usage.first_ended:
+            await self.catch_up_with_main()
+        self._check_entrypoint()
 
     async def _note_waits(self, usage: Usage) -> None:
         self.save_seconds += usage.save_seconds or 0
@@ -390,14 +387,14 @@ class DisposableSession:
             try:
                 done = await self.workspace.exec(*words, **options)
             except TimedOut as timeout:
-                await self._note_waits(timeout)
+                await self._note_outcome(timeout)
                 raise
             except Invalid as refusal:
                 # Docker has no such limit, so this must not pass for the command's own failure.
                 if refusal.code == "too_many_commands":
                     raise Interrupted(refusal.message, "do not score it") from refusal
                 raise
-            await self._note_waits(done)
+            await self._note_outcome(done)
             return done
 
     async def _cut_short(
@@ -442,15 +439,24 @@ class DisposableSession:
 
     async def _boot_fork(self, entrypoint: bool, hosts: bytes | None) -> None:
         """The agent has had these files, so a service that now fails is no reason not to score."""
-        self._is_fork = self._is_running = True
+        self._is_fork, self._is_running, self._is_scored = True, True, False
         self._probing = asyncio.create_task(self.probe.run())
         if hosts is not None:
-            options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT, no_services=True)
+            # The agent may have written this shell. A process that it left could kill process 1.
+            options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT, stdin=hosts)
+            options |= {"no_services": True, "kills_daemons": True}
             with contextlib.suppress(Invalid, TimedOut):
-                await self.exec("/bin/sh", "-c", "cat > /etc/hosts", **options | {"stdin": hosts})
-        if entrypoint:
-            with contextlib.suppress(CannotStart, Invalid):
-                await self._start_services(self._wanted)
+                await self.exec("/bin/sh", "-c", "cat > /etc/hosts", **options)
+        if not entrypoint:
+            return
+        with contextlib.suppress(CannotStart, EntrypointEnded, Invalid):
+            await self._start_services(self._wanted)
+            await self.catch_up_with_main()
+        if self._entrypoints_end is not None:
+            raise Invalid(
+                f"the task's entrypoint has ended at once in a fork: {self._entrypoints_end}",
+                "give `entrypoint=False` to go without it",
+            )
 
     async def _start_services(self, wanted: Container) -> None:
         if self._entrypoint is not None:
@@ -469,96 +475,46 @@ class DisposableSession:
         with contextlib.suppress(TimeoutError):
             async with self._clock.limit(ENTRYPOINT_WAIT if is_idle else COMMAND_WAIT):
                 await ready.wait()
-        self._is_main_process_1 = not self._is_fork and await self._parent_of_command() == b"0"
-        # Where signals can reach it, as under gVisor, the end of an idle one is passed over.
-        if not (ready.is_set() or self._is_fork or self._is_main_process_1):
-            leaders = _leaders(await self.require("/bin/sh", "-c", LIST_LEADERS, user=0, cwd="/"))
-            self._is_main_idle = not IDLE_PROGRAMS.isdisjoint(leaders.values())
-            # Only process 1 and its supervisors, which have its name, are older.
-            others = (pid for pid, name in leaders.items() if name != leaders.get(1, "(init)"))
-            self._main_pid = min(others, default=None)
-
-    async def _look_at_main_again(self) -> None:
-        """Its setup may end at any time, and any command of the task may then kill it."""
-        if self._is_main_idle or self._main_pid is None or time.monotonic() < self._next_look:
-            return
-        self._next_look = time.monotonic() + COMMAND_WAIT
-        # The task may have broken its own shell by now.
-        with contextlib.suppress(Invalid, TimedOut):
-            options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT)
-            done = await self._exec_within(None, ["/bin/sh", "-c", LIST_LEADERS], options)
-            self._is_main_idle |= _leaders(done.stdout).get(self._main_pid) in IDLE_PROGRAMS
-
-    async def _parent_of_command(self) -> bytes:
-        """It is 0 just while the entrypoint is process 1, and empty if the shell is broken."""
-        with contextlib.suppress(Invalid, TimedOut):
-            options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT, no_services=True)
-            done = await self.workspace.exec("/bin/sh", "-c", "echo $PPID", **options)
-            if (said := done.stdout.strip()).isdigit():
-                return said
-        return b""
-
-    async def hear_of_mains_end(self) -> None:
-        """A command that the end of process 1 killed, or that ran after it, is reported first."""
-        if self._main is None or not self._is_main_process_1 or self.disturbance.failure:
-            return
-        if self._has_main_exited or await self._parent_of_command() not in (b"0", b""):
-            await asyncio.wait([self._main], timeout=DEATH_WAIT)
-            if not self._main.done():
-                # The agent may have written that shell, so only the host's word counts.
-                await self.probe.ask_host()
-                if await self._has_host_seen_mains_end():
-                    self._record(EntrypointEnded("its first command has ended"))
-
-    async def catch_up_with_main(self) -> None:
-        """Call it before a score is final, since any result can overtake the news of an end."""
-        if self._main is None or self._is_fork:
-            return
-        await self.hear_of_mains_end()
-        if not self.disturbance.failure and await self._has_host_seen_mains_end():
-            # Each call that it has left to make has a time limit.
-            await asyncio.wait([self._main])
-
-    async def _has_host_seen_mains_end(self) -> bool:
-        servers, lease = self.client._servers, self.workspace.lease
-        found = await start_services(servers, lease, None, StartupOptions(), None)
-        return any(it.name == ENTRYPOINT and it.exit is not None for it in found.services)
 
     async def _run_main(self, service: Service, begun: asyncio.Event, ready: asyncio.Event) -> None:
-        """Under Docker its end is the container's, so the task then has no score."""
+        """Starts the entrypoint, and follows it until it has ended."""
         wanted, revision = self._wanted, None
         servers, lease = self.client._servers, self.workspace.lease
-        # In a fork it may fail of the agent's files, and must not take the commands with it.
-        first = None if wanted.has_init or self._is_fork else ENTRYPOINT
         # These add what the session does not record.
         whole = StartupOptions(env=wanted.env, user=wanted.user, services={ENTRYPOINT: service})
+        whole["first"] = None if wanted.has_init else ENTRYPOINT
         try:
-            while True:
-                found = await start_services(servers, lease, revision, whole, first)
+            while self._entrypoints_end is None and self.disturbance.failure is None:
+                found = await start_services(servers, lease, revision, whole)
+                await self._note_services(found)
                 begun.set()
-                done = next(it for it in found.services if it.name == ENTRYPOINT)
                 # A script that traces its commands prints the word too, but no line break.
-                if f"{READY}\n" in done.output.replace("\r", ""):
+                if any(f"{READY}\n" in it.output.replace("\r", "") for it in found.services):
                     ready.set()
-                if done.exit is not None:
-                    self._has_main_exited = True
-                    break
                 revision = found.revision
-            # Docker's process 1 would have ignored the agent's signal. An idle one is not missed.
-            has_failed = done.out_of_memory or done.signal in FAULTS
-            is_agents_doing = self._is_main_idle and not has_failed
-            if done.signal and not self._is_main_process_1 and (ready.is_set() or is_agents_doing):
-                return
-            how = f"exited with {done.exit}: {done.output[-MESSAGE_BYTES_MAX:].strip()}"
-            message = f"its first command, {service.command}, {how}"
-            if self._is_fork or not self._is_running:
-                raise CannotStart(message)
-            await self.hear_of_losses()
-            await self.probe.ask_host()
-            raise EntrypointEnded(message)
         except Exception as failure:
-            if not (self._is_fork and isinstance(failure, CannotStart | Invalid)):
+            if self._is_fork and isinstance(failure, Invalid):
+                self._note_entrypoints_end(f"it cannot start: {failure}")
+            else:
                 self._record(failure)
+
+    async def _note_services(self, found: ServiceList) -> None:
+        """The host says whose doing an end was, and says the same to every call."""
+        if found.interrupted is not None:
+            self._record(Interrupted(found.interrupted, "do not score it"))
+            return
+        for main in found.services:
+            if main.name == ENTRYPOINT and main.exit is not None and self._entrypoint:
+                # It may have given up in an outage, which is then recorded first.
+                await self.probe.ask_host()
+                how = f"exited with {main.exit}: {main.output[-MESSAGE_BYTES_MAX:].strip()}"
+                self._note_entrypoints_end(f"its first command, {self._entrypoint.command}, {how}")
+
+    def _note_entrypoints_end(self, message: str) -> None:
+        """Only the session that is to be scored takes the trial's score with it."""
+        self._entrypoints_end = self._entrypoints_end or EntrypointEnded(message)
+        if self._is_scored:
+            self._record(self._entrypoints_end if self._is_running else CannotStart(message))
 
     async def _stop_tasks(self) -> None:
         for task in filter(None, (self._probing, self._main)):
@@ -623,7 +579,9 @@ def _recorded(wanted: Container, image: ImageInfo) -> StartupOptions:
         [wanted.written, *(image.entrypoint or ()), *(image.cmd or ()), *IDLE, *own]
     )
     workdir = wanted.commands_workdir or wanted.workdir
-    return recordable(written, wanted.env, workdir, wanted.user, service)
+    return recordable(
+        written, wanted.env, workdir, wanted.user, service, is_first=not wanted.has_init
+    )
 
 
 def _default_fsync() -> Fsync:
@@ -675,10 +633,6 @@ async def _find_or_make(client: AsyncClient, wanted: Container) -> BaseInfo:
         limits = with_host_addresses(LimitOptions(network="out"))
     built = await _recipes.build(client, wanted.recipe, wanted.architecture, limits)
     return await client.show_base(built)
-
-
-def _leaders(listing: bytes) -> dict[int, str]:
-    return {int(pid): name for pid, name in re.findall(r"(?m)^(\d+) (.*)$", os.fsdecode(listing))}
 
 
 def _describe(done: CompletedCommand) -> str:

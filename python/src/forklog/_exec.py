@@ -45,6 +45,8 @@ class StartOptions(TypedDict, total=False):
     """For up to so many seconds, the time limit leaves out even the store's ordinary latency."""
     spares_daemons: bool
     """Whether the time limit kills only its process group."""
+    kills_daemons: bool
+    """Whether its other processes are killed when its first exits."""
     no_services: bool
     """Whether it leaves the session's services for a later command to start."""
     output_limit: int
@@ -382,6 +384,8 @@ def _request(
         request["grace"] = grace
     if options.get("spares_daemons"):
         request["spares_daemons"] = True
+    if options.get("kills_daemons"):
+        request["kills_daemons"] = True
     if options.get("no_services"):
         request["no_services"] = True
     if tty := options.get("tty"):

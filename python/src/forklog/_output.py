@@ -99,4 +99,5 @@ def _measured(ending: U, outcome: Mapping[str, Any]) -> U:
     ending.save_seconds = outcome.get("save_seconds")
     ending.peak_memory_bytes = outcome.get("peak_memory_bytes")
     ending.memory_kills = outcome.get("memory_kills", 0)
+    ending.first_ended = outcome.get("first_ended", False)
     return ending

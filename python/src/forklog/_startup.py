@@ -20,6 +20,8 @@ class StartupOptions(TypedDict, total=False):
     """`USER` or `USER:GROUP`, by name or number."""
     services: Mapping[str, str | Service | None] | None
     """Shell commands by name, which each lease starts. `None` removes one that is inherited."""
+    first: str | None
+    """The service that is process 1, as an entrypoint is under Docker. `""` stands for none."""
 
 
 def startup_field(options: StartupOptions) -> dict[str, Any]:
@@ -29,6 +31,7 @@ def startup_field(options: StartupOptions) -> dict[str, Any]:
         "workdir": None if workdir is None else os.fspath(workdir),
         "user": None if user is None else str(user),
         "services": {name: _described(it) for name, it in (options.get("services") or {}).items()},
+        "first": options.get("first"),
     }
     given = {name: value for name, value in fields.items() if value not in (None, {})}
     return {"startup": given} if given else {}
@@ -45,12 +48,13 @@ async def start_services(
     lease: str,
     after: int | None,
     changes: StartupOptions,
-    first: str | None = None,
+    *,
+    defer: bool = False,
 ) -> ServiceList:
     check_keywords(changes, StartupOptions)
     body = {"lease": lease, "after": after, **startup_field(changes)}
-    if first is not None:
-        body["first"] = first
+    if defer:
+        body["defer"] = True
     while True:
-        if (found := ServiceList(**await servers.call("services", body))).revision:
+        if (found := ServiceList(**await servers.call("services", body))).revision or defer:
             return found

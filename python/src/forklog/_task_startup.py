@@ -21,16 +21,19 @@ def recordable(
     workdir: str | None,
     user: str | None,
     entrypoint: Service | None,
+    *,
+    is_first: bool,
 ) -> StartupOptions:
     """Whatever is left out still goes with each of the adapter's own calls."""
     literal = {name: value for name, value in env.items() if name in written and value in written}
     words = entrypoint.command if entrypoint else []
-    is_literal = all(it in written for it in words) and _fits(words)
+    is_literal = bool(words) and all(it in written for it in words) and _fits(words)
     return StartupOptions(
         env=literal if _fits(literal) else {},
         workdir=workdir if workdir and workdir.startswith("/") and workdir in written else None,
         user=user if user and user in written else None,
-        services={ENTRYPOINT: entrypoint} if words and is_literal else {},
+        services={ENTRYPOINT: entrypoint} if is_literal else {},
+        first=ENTRYPOINT if is_literal and is_first else None,
     )
 
 

@@ -3,12 +3,14 @@
 import asyncio
 import base64
 import contextlib
+import copy
 import io
 import json
 import os
 import socket
 import tempfile
 import time
+import weakref
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import IO, Any, Literal, Self, TypedDict, Unpack
@@ -83,6 +85,7 @@ class AsyncClient:
         self._servers = Servers(find_endpoint(url, token, ca, cluster), timeout)
         self._call = self._servers.call
         self._renewals = Renewals(self._servers)
+        self._workspaces = weakref.WeakValueDictionary[str, AsyncWorkspace]()
         self._background_pauses = dict[str, asyncio.Task[None]]()
 
     async def close(self) -> None:
@@ -326,10 +329,22 @@ class AsyncClient:
         return await _exec.start(self._servers, lease, words, options)
 
     async def services(
-        self, lease: str, *, after: int | None = None, **changes: Unpack[StartupOptions]
+        self,
+        lease: str,
+        *,
+        after: int | None = None,
+        defer: bool = False,
+        **changes: Unpack[StartupOptions],
     ) -> models.ServiceList:
         """As `AsyncWorkspace.services`."""
-        return await start_services(self._servers, lease, after, changes)
+        found = await start_services(self._servers, lease, after, changes, defer=defer)
+        if startup_field(changes) and (workspace := self._workspaces.get(lease)):
+            workspace._service_changes = copy.deepcopy(changes)
+        return found
+
+    async def processes(self, lease: str) -> list[models.ProcessInfo]:
+        """As `AsyncWorkspace.processes`."""
+        return models.ProcessList(**await self._call("processes", {"lease": lease})).processes
 
     async def forward(
         self, lease: str, port: int, *, listen: tuple[str, int] = ("127.0.0.1", 0)

@@ -113,6 +113,8 @@ class Usage:
     """The most that the lease's container has used so far, with its cached files."""
     memory_kills: int = 0
     """How many processes of its lease were killed for memory while it ran, its own included."""
+    first_ended: bool = False
+    """Whether the service that was its lease's process 1 had ended by the time that it did."""
 
 
 class TimedOut(TimeoutError, Usage):

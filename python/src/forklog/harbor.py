@@ -144,22 +144,34 @@ class ForklogEnvironment(BaseEnvironment):
         with self._reporting():
             return await self._branch.checkpoint()
 
-    async def fork(self, count: int, *, entrypoint: bool | None = None) -> list[Self]:
+    async def fork(
+        self, count: int, *, entrypoint: bool | None = None, drop_processes: bool = False
+    ) -> list[Self]:
         """Environments with these files and no processes, which end with the trial or at `stop`.
 
-        If the task has an entrypoint, `entrypoint` must say whether it runs again in each.
+        If the task has an entrypoint, `entrypoint` must say whether it runs again in each. If the
+        agent has live processes it raises `Invalid`, unless given `drop_processes`.
         """
         with self._reporting():
-            branches = await self._branch.fork(count, entrypoint)
+            branches = await self._branch.fork(count, entrypoint, drop_processes=drop_processes)
         forks = [copy.copy(self) for _ in branches]
         for fork, branch in zip(forks, branches, strict=True):
             fork._started, fork._mirrors = branch, {}
         return forks
 
-    async def restore(self, checkpoint: Checkpoint, *, entrypoint: bool | None = None) -> None:
-        """Ends every process and takes the checkpoint's files, which a verifier then scores."""
+    async def restore(
+        self,
+        checkpoint: Checkpoint,
+        *,
+        entrypoint: bool | None = None,
+        drop_processes: bool = False,
+    ) -> None:
+        """Ends every process and takes the checkpoint's files, which a verifier then scores.
+
+        If the agent has live processes, or had any then, it needs `drop_processes`.
+        """
         with self._reporting():
-            await self._branch.restore(checkpoint, entrypoint)
+            await self._branch.restore(checkpoint, entrypoint, drop_processes=drop_processes)
 
     def _container(self, *, force_build: bool) -> Container:
         # Harbor gives every environment of a trial the same options. It turns this upload off only
@@ -246,7 +258,7 @@ class ForklogEnvironment(BaseEnvironment):
                     await self._started.end(keep=not delete)
 
     async def _confirm_reward(self) -> None:
-        """Raises if the entrypoint has ended. A host tells of a loss once, so that raises too."""
+        """Raises if the entrypoint has ended, whoever's doing that was."""
         with self._reporting(), self._running.watching():
             await self._running.catch_up_with_main()
 

@@ -154,17 +154,29 @@ class ForklogSandbox(SandboxEnvironment):
         """Saves the files, for `restore` here or in any fork of this sample."""
         return await self._branch.checkpoint()
 
-    async def fork(self, count: int, *, entrypoint: bool | None = None) -> list[Self]:
+    async def fork(
+        self, count: int, *, entrypoint: bool | None = None, drop_processes: bool = False
+    ) -> list[Self]:
         """Sandboxes with these files and no processes, which end with the sample or at `stop`.
 
-        If the task has an entrypoint, `entrypoint` must say whether it runs again in each.
+        If the task has an entrypoint, `entrypoint` must say whether it runs again in each. If the
+        agent has live processes it raises `Invalid`, unless given `drop_processes`.
         """
-        branches = await self._branch.fork(count, entrypoint)
+        branches = await self._branch.fork(count, entrypoint, drop_processes=drop_processes)
         return [type(self)(branch, self._container, self._limits) for branch in branches]
 
-    async def restore(self, checkpoint: Checkpoint, *, entrypoint: bool | None = None) -> None:
-        """Ends every process and takes the checkpoint's files, which a scorer then sees."""
-        await self._branch.restore(checkpoint, entrypoint)
+    async def restore(
+        self,
+        checkpoint: Checkpoint,
+        *,
+        entrypoint: bool | None = None,
+        drop_processes: bool = False,
+    ) -> None:
+        """Ends every process and takes the checkpoint's files, which a scorer then sees.
+
+        If the agent has live processes, or had any then, it needs `drop_processes`.
+        """
+        await self._branch.restore(checkpoint, entrypoint, drop_processes=drop_processes)
         # The checkpoint may be older than Inspect's tools.
         self._tools_injected = False
         if self._branch.is_first:

@@ -133,6 +133,8 @@ class Startup(Model):
     workdir: str | None
     user: str | None
     services: dict[str, Service]
+    first: str | None = None
+    """The service that is process 1."""
 
 
 class ServiceInfo(Model):
@@ -141,6 +143,8 @@ class ServiceInfo(Model):
     """The status of its first process, once that has ended."""
     signal: int | None
     out_of_memory: bool
+    interrupted: str | None = None
+    """The list's `interrupted` when it ended. Without one, its end was the lease's own doing."""
     output: str
     """The last 16 KiB of both its streams."""
 
@@ -148,6 +152,18 @@ class ServiceInfo(Model):
 class ServiceList(Model):
     revision: int
     services: list[ServiceInfo]
+    interrupted: str | None = None
+    """The first failure of forklog's or of the machine's that the lease's processes have met."""
+
+
+class ProcessInfo(Model):
+    name: str
+    service: str | None
+    """The service that started it, directly or not. Any other is a command's."""
+
+
+class ProcessList(Model):
+    processes: list[ProcessInfo]
 
 
 class SessionInfo(Model):
@@ -178,6 +194,8 @@ class ExecOutcome(Model):
     timed_out: bool = False
     killed: bool = False
     out_of_memory: bool = False
+    memory_kills: int = 0
+    first_ended: bool = False
     output_open: bool = False
     waited_seconds: float = 0.0
     outage_seconds: float = 0.0

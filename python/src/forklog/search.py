@@ -1,12 +1,16 @@
 """Checkpoints and forks inside one trial of Harbor or one sample of Inspect."""
 
 import asyncio
+import collections
 import dataclasses
+from collections.abc import Iterable
 
 from . import _shared_client
 from ._disposable import DisposableSession, clean_up
 from .errors import Invalid
-from .models import Point
+from .models import Point, ProcessInfo
+
+NAMES_MAX = 10
 
 
 @dataclasses.dataclass(frozen=True)
@@ -14,10 +18,12 @@ class Checkpoint:
     """The files of a trial or of one of its forks. It lasts until the trial ends."""
 
     at: Point
-    processes: int | None
-    """How many were running, none of which is saved. `None` if the task has broken its shell."""
+    processes: int
+    """How many were running, none of which is saved."""
     hosts: bytes | None = dataclasses.field(default=None, repr=False)
     """Its `/etc/hosts`, which no session saves."""
+    agents_processes: tuple[str, ...] = ()
+    """The names of the processes that commands had started, and not the entrypoint."""
 
 
 class Branch:
@@ -33,22 +39,37 @@ class Branch:
 
     async def checkpoint(self) -> Checkpoint:
         session = self.session
-        processes, hosts = await session.count_processes(), await session.read_hosts()
+        processes, hosts = await session.list_processes(), await session.read_hosts()
         with session.watching():
-            checkpoint = Checkpoint(await session.workspace.sync(), processes, hosts)
+            at = await session.workspace.sync()
+        checkpoint = Checkpoint(at, len(processes), hosts, _of_agent(processes))
         self._checkpoints.add(checkpoint)
         return checkpoint
 
-    async def fork(self, count: int, entrypoint: bool | None) -> "list[Branch]":
-        sessions = await self._spawn(await self.checkpoint(), count, entrypoint)
+    async def fork(
+        self, count: int, entrypoint: bool | None, *, drop_processes: bool
+    ) -> "list[Branch]":
+        runs_entrypoint = self._decide(entrypoint)
+        checkpoint = await self.checkpoint()
+        if not drop_processes:
+            _refuse_to_drop(checkpoint.agents_processes, "a fork would lack")
+        sessions = await self._spawn(checkpoint, count, runs_entrypoint)
         return [Branch(session, self._first) for session in sessions]
 
-    async def restore(self, checkpoint: Checkpoint, entrypoint: bool | None) -> None:
+    async def restore(
+        self, checkpoint: Checkpoint, entrypoint: bool | None, *, drop_processes: bool
+    ) -> None:
         # A position that is not there would otherwise pass for a failure of forklog's.
         if checkpoint not in self._checkpoints:
             raise Invalid(f"{checkpoint} is not a checkpoint of this trial")
-        (new,) = await self._spawn(checkpoint, 1, entrypoint)
+        runs_entrypoint = self._decide(entrypoint)
+        if not drop_processes:
+            _refuse_to_drop(_of_agent(await self.session.list_processes()), "a restore would end")
+            _refuse_to_drop(checkpoint.agents_processes, "the checkpoint has not saved")
+        (new,) = await self._spawn(checkpoint, 1, runs_entrypoint)
         old, self.session = self.session, new
+        if self.is_first:
+            new.become_scored()
         await _set_aside(old)
 
     async def end(self, *, keep: bool = False) -> None:
@@ -67,22 +88,41 @@ class Branch:
             if failure is not None:
                 raise failure
 
-    async def _spawn(
-        self, checkpoint: Checkpoint, count: int, entrypoint: bool | None
-    ) -> list[DisposableSession]:
+    def _decide(self, entrypoint: bool | None) -> bool:
         if entrypoint is None and self.session.has_entrypoint:
             raise Invalid(
                 "the task has an entrypoint, which may overwrite the agent's work if it runs again",
                 "give `entrypoint=True` to run it again, or `False` to go without its services",
             )
+        return bool(entrypoint)
+
+    async def _spawn(
+        self, checkpoint: Checkpoint, count: int, entrypoint: bool
+    ) -> list[DisposableSession]:
         sessions = await self.session.spawn(
-            checkpoint.at, count, entrypoint=bool(entrypoint), hosts=checkpoint.hosts
+            checkpoint.at, count, entrypoint=entrypoint, hosts=checkpoint.hosts
         )
         if self._first._has_ended:
             await asyncio.gather(*(it.end() for it in sessions))
             raise Invalid("the trial has ended")
         self._sessions += sessions
         return sessions
+
+
+def _of_agent(processes: Iterable[ProcessInfo]) -> tuple[str, ...]:
+    """The caller decides about the entrypoint's processes by an argument of their own."""
+    return tuple(it.name for it in processes if it.service is None)
+
+
+def _refuse_to_drop(names: tuple[str, ...], what_happens: str) -> None:
+    """An agent that went on without its shell or its server would fail, and be scored for that."""
+    if counts := collections.Counter(names):
+        listed = [f"{name!r}{f' ({n})' * (n > 1)}" for name, n in counts.most_common(NAMES_MAX)]
+        more = " and others" * (len(counts) > NAMES_MAX)
+        raise Invalid(
+            f"{what_happens} the agent's live processes: {', '.join(listed)}{more}",
+            "end them first, or give `drop_processes=True` to go on without them",
+        )
 
 
 async def _set_aside(session: DisposableSession) -> None:

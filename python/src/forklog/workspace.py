@@ -22,7 +22,7 @@ from ._queue import GIVEN_UP, ON_QUEUED, Wait
 from ._replays import Replays
 from ._startup import StartupOptions
 from .errors import Fenced, ForklogError, Invalid, NotFound, Unavailable
-from .models import Point, Resumed, ServiceList
+from .models import Point, ProcessInfo, Resumed, ServiceList
 
 if TYPE_CHECKING:
     from .client import AsyncClient, SessionOptions
@@ -142,6 +142,9 @@ class AsyncWorkspace(Mount, _Pausing):
         self.fsync = fsync
         self.ttl = ttl
         self._client = client
+        # Nothing records these, so a mount that takes this one's place has to be given them again.
+        self._service_changes = StartupOptions()
+        client._workspaces[self.lease] = self
 
     async def run(
         self,
@@ -186,14 +189,20 @@ class AsyncWorkspace(Mount, _Pausing):
         return await self._client.start(self.lease, *words, **options)
 
     async def services(
-        self, *, after: int | None = None, **changes: Unpack[StartupOptions]
+        self, *, after: int | None = None, defer: bool = False, **changes: Unpack[StartupOptions]
     ) -> ServiceList:
         """Starts the session's services, unless a command has, and says how they are doing.
 
         Nothing records the `changes`, so they may have secrets. They hold only for this lease's
-        services. Given an answer's `revision` as `after`, it waits up to 10 s for news.
+        services, and for those of a `roll_back` or a `take_over` of it. With `defer` it starts
+        nothing, and keeps them for the command that does. Given an answer's `revision` as `after`,
+        it waits up to 10 s for news.
         """
-        return await self._client.services(self.lease, after=after, **changes)
+        return await self._client.services(self.lease, after=after, defer=defer, **changes)
+
+    async def processes(self) -> list[ProcessInfo]:
+        """What is running in this lease's container, apart from forklog's own processes."""
+        return await self._client.processes(self.lease)
 
     async def forward(
         self, port: int, *, listen: tuple[str, int] = ("127.0.0.1", 0)
@@ -369,7 +378,7 @@ class AsyncWorkspaces(_Pausing):
         key: str | None = None,
         takeover: bool = False,
     ) -> AsyncWorkspace:
-        return await self._client.resume(
+        mounted = await self._client.resume(
             session,
             host=host,
             takeover=takeover,
@@ -379,6 +388,9 @@ class AsyncWorkspaces(_Pausing):
             ttl=like.ttl,
             key=key,
         )
+        if like._service_changes:
+            await mounted.services(defer=True, **like._service_changes)
+        return mounted
 
     async def _release(self, lost: AsyncWorkspace) -> None:
         """Nothing depends on what it saves. If this fails, `pause` tries again."""

@@ -1,14 +1,16 @@
-//! What runs beside a lease's commands: the flags that record it, `services` and `forward`.
+//! What runs beside a lease's commands: the flags that record it, `services`, `processes` and `forward`.
 
 use std::net::SocketAddr;
 
 use forklog_core::{Error, LeaseId, Result};
-use forklog_protocol::api::{ForwardPort, Service, ServiceInfo, StartServices, Startup};
+use forklog_protocol::api::{
+    ForwardPort, ListProcesses, ProcessInfo, Service, ServiceInfo, StartServices, Startup,
+};
 use serde_json::json;
 
 use super::flags::pair;
 use crate::context::Context;
-use crate::report::{Report, escape, exit_code, note_error, say};
+use crate::report::{Report, escape, exit_code, note, note_error, say};
 use crate::signals::Signals;
 
 #[derive(clap::Args)]
@@ -28,13 +30,16 @@ pub struct StartupFlags {
     /// A shell command that each lease starts; may be repeated. NAME= removes the parent's
     #[arg(long, value_name = "NAME=COMMAND", value_parser = pair)]
     service: Vec<(String, String)>,
+    /// The service that is process 1, as an entrypoint is under Docker. '' stands for none
+    #[arg(long, value_name = "NAME")]
+    first: Option<String>,
 }
 
 impl StartupFlags {
     pub fn into_startup(self) -> Result<Startup> {
-        let Self { env, workdir, user, service } = self;
+        let Self { env, workdir, user, service, first } = self;
         let mut startup =
-            Startup { env: env.into_iter().collect(), workdir, user, ..Startup::default() };
+            Startup { env: env.into_iter().collect(), workdir, user, first, ..Startup::default() };
         for (name, script) in service {
             if startup.services.insert(name.clone(), Service::of_script(&script)).is_some() {
                 return Err(Error::invalid(format!("the service {name:?} is given twice")));
@@ -46,7 +51,7 @@ impl StartupFlags {
 
 /// The names and values that `show` prints.
 pub fn fields_of(startup: &Startup) -> impl Iterator<Item = (&'static str, String)> {
-    let Startup { env, workdir, user, services } = startup.clone();
+    let Startup { env, workdir, user, services, first } = startup.clone();
     let service = |(name, Service { command, .. }): (String, Service)| match &command[..] {
         [_, _, script] if command == Service::of_script(script).command => {
             format!("{name}={script}")
@@ -57,6 +62,7 @@ pub fn fields_of(startup: &Startup) -> impl Iterator<Item = (&'static str, Strin
         .chain(workdir.map(|it| ("workdir", it)))
         .chain(user.map(|it| ("user", it)))
         .chain(services.into_iter().map(move |it| ("service", service(it))))
+        .chain(first.map(|it| ("first", it)))
         .map(|(name, value)| (name, escape(&value)))
 }
 
@@ -69,6 +75,14 @@ pub enum Command {
         /// A variable for this lease's services alone, such as a secret; may be repeated
         #[arg(long, value_name = "K=V", value_parser = pair)]
         env: Vec<(String, String)>,
+        /// Start nothing, and keep the variables for the command that starts the services
+        #[arg(long)]
+        defer: bool,
+    },
+    /// List the processes that are running in a lease's container, each with its service
+    Processes {
+        /// The lease
+        lease: LeaseId,
     },
     /// Carry TCP from this machine's loopback to a container's, until stopped or the lease ends
     Forward {
@@ -86,9 +100,18 @@ pub enum Command {
 impl Command {
     pub async fn run(self, cx: &Context) -> Result<Report> {
         match self {
-            Self::Services { lease, env } => {
+            Self::Services { lease, env, defer } => {
                 let startup = Startup { env: env.into_iter().collect(), ..Startup::default() };
-                services(cx, StartServices { lease, startup, first: None, after: None }).await
+                services(cx, StartServices { lease, startup, first: None, defer, after: None })
+                    .await
+            }
+            Self::Processes { lease } => {
+                let list = cx.client()?.call(&ListProcesses { lease }).await?;
+                let describe = |ProcessInfo { name, service }: &ProcessInfo| match service {
+                    Some(service) => format!("{} (service {service})", escape(name)),
+                    None => escape(name),
+                };
+                Ok(Report::lines(&list, list.processes.iter().map(describe)))
             }
             Self::Forward { lease, port, listen } => {
                 forward(cx, ForwardPort { lease, port }, listen).await
@@ -98,15 +121,22 @@ impl Command {
 }
 
 async fn services(cx: &Context, call: StartServices) -> Result<Report> {
-    let describe = |ServiceInfo { name, exit, output, .. }: &ServiceInfo| {
-        let state = exit.map_or("running".into(), |status| format!("exited with {status}"));
+    let describe = |ServiceInfo { name, exit, interrupted, output, .. }: &ServiceInfo| {
+        let state = match (interrupted, exit) {
+            (Some(cause), _) => format!("interrupted: {cause}"),
+            (None, Some(status)) => format!("exited with {status}"),
+            (None, None) => "running".into(),
+        };
         let lines = output.lines().map(|line| format!("\n  {line}"));
         format!("{name}: {state}{}", String::from_iter(lines))
     };
     let client = cx.client()?;
     loop {
         let list = client.call(&call).await?;
-        if list.revision > 0 {
+        if list.revision > 0 || call.defer {
+            if let Some(cause) = list.interrupted.as_ref().filter(|_| !cx.json) {
+                note(format!("note: the lease's processes have been interrupted: {cause}"));
+            }
             return Ok(Report::lines(&list, list.services.iter().map(describe)));
         }
     }

@@ -11,7 +11,13 @@ use crate::stored::Stored;
 use crate::{Reader, Writer};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct RecordedStartup(#[serde(with = "crate::stored")] Startup);
+pub(crate) struct RecordedStartup {
+    /// Its stored form leaves out `first`, which is newer.
+    #[serde(with = "crate::stored")]
+    startup: Startup,
+    #[serde(with = "crate::stored::added")]
+    first: Option<String>,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct StoredStartup {
@@ -34,7 +40,7 @@ impl Stored for Startup {
     type Form = StoredStartup;
 
     fn store(&self) -> StoredStartup {
-        let Self { env, workdir, user, services } = self.clone();
+        let Self { env, workdir, user, services, first: _ } = self.clone();
         let store = |(name, Service { command, workdir, tty, stdin_open })| StoredService {
             name,
             command,
@@ -49,18 +55,20 @@ impl Stored for Startup {
         let load = |StoredService { name, command, workdir, tty, stdin_open }| {
             (name, Service { command, workdir, tty, stdin_open })
         };
-        Self { env, workdir, user, services: services.into_iter().map(load).collect() }
+        let services = services.into_iter().map(load).collect();
+        Self { env, workdir, user, services, first: None }
     }
 }
 
 pub async fn of(from: &impl Reader, session: SessionId) -> Result<Startup> {
-    Ok(from.row(session).await?.map(|RecordedStartup(startup)| startup).unwrap_or_default())
+    let whole = |RecordedStartup { startup, first }| Startup { first, ..startup };
+    Ok(from.row(session).await?.map(whole).unwrap_or_default())
 }
 
 /// Records it for new sessions. It never changes afterwards.
 pub fn record(txn: &mut Txn, sessions: impl IntoIterator<Item = SessionId>, startup: Startup) {
     if !startup.is_empty() {
-        let row = RecordedStartup(startup);
+        let row = RecordedStartup { first: startup.first.clone(), startup };
         for session in sessions {
             txn.set(session, &row);
         }

@@ -15,9 +15,9 @@ use forklog_core::{Error, Result};
 use forklog_net::Refusal;
 use forklog_protocol::Call;
 use forklog_protocol::api::{
-    Build, DiffFiles, Exec, Get, Graph, ListBases, ListBuildCache, ListFiles, ListSessions, Log,
-    PlanBuild, Put, ReadChunks, ReadFile, ReadOutput, ReadPack, RenewMany, StartServices, Walk,
-    WriteInput, WritePack,
+    Build, DiffFiles, Exec, Get, Graph, ListBases, ListBuildCache, ListFiles, ListProcesses,
+    ListSessions, Log, PlanBuild, Put, ReadChunks, ReadFile, ReadOutput, ReadPack, RenewMany,
+    StartServices, Walk, WriteInput, WritePack,
 };
 use forklog_protocol::node::ToShim;
 use futures::{StreamExt, stream};
@@ -45,11 +45,12 @@ const BYTES_PER_SECOND_MIN: u32 = 32 << 10;
 /// A reply is copied out in parts of this size, and one that is no larger is not counted.
 const PART_BYTES: usize = 64 << 10;
 
-const READS: [&str; 17] = [
+const READS: [&str; 18] = [
     Build::NAME,
     PlanBuild::NAME,
     ListBuildCache::NAME,
     StartServices::NAME,
+    ListProcesses::NAME,
     ListSessions::NAME,
     ListBases::NAME,
     Log::NAME,

@@ -38,7 +38,7 @@ fn document() -> Value {
     api.call::<ControlCommand>();
     api.call::<PlanBuild>().call::<Build>().call::<ListBuildCache>();
     api.call::<Put>().call::<Get>().call::<Walk>();
-    api.call::<StartServices>().forward();
+    api.call::<StartServices>().call::<ListProcesses>().forward();
     api.call::<Label>().call::<ShowQuota>().call::<SetQuota>().call::<LeaveQueue>();
     api.call::<ShowOverview>().call::<ShowTop>();
     api.archives();

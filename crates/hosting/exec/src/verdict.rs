@@ -19,6 +19,8 @@ pub struct Evidence {
     /// Whether a kill that was not confirmed has been made certain, by ending all its surroundings.
     pub is_kill_certain: bool,
     pub memory_kills: MemoryKills,
+    /// Whether the service that was its lease's process 1 had ended by the time that it did.
+    pub first_ended: bool,
     /// Whether its lease was live after its end.
     pub lease: Result<()>,
     /// Whether the mount, and any image, vouched for the files after its end.
@@ -42,6 +44,7 @@ impl Evidence {
             surroundings: Ok(()),
             is_kill_certain: false,
             memory_kills: MemoryKills::default(),
+            first_ended: false,
             lease: Ok(()),
             files: Ok(()),
         }
@@ -71,7 +74,8 @@ impl Evidence {
                 ExecOutcome { out_of_memory: has_own, ..ExecOutcome::of_signal(KILLED) }
             }
         };
-        let outcome = ExecOutcome { memory_kills: Some(in_lease).filter(|it| *it > 0), ..outcome };
+        let memory_kills = Some(in_lease).filter(|it| *it > 0);
+        let outcome = ExecOutcome { memory_kills, first_ended: self.first_ended, ..outcome };
         match &self.lease {
             Ok(()) => self.files.clone().map(|()| outcome),
             // The clock has heard from the host up to the limit.

@@ -22,7 +22,7 @@ mod main_static;
 
 pub use program::process_tree::{Found, Killer};
 pub use program::sandbox::{COMMON_MOUNTS, GREETING_BYTES_MAX, NAME as SANDBOX_INIT_NAME};
-pub use program::wire::{Order, Rank, Report, Size, Step, VERSION};
+pub use program::wire::{FIRST_HAS_ENDED, Order, Rank, Report, Size, Step, VERSION};
 pub use program::{egress, first_process, helper};
 pub use request::{Ids, Request};
 

@@ -44,7 +44,17 @@ impl Request {
     /// For [`Killer::kill_marked`](crate::Killer::kill_marked). As a limit it is too large to matter,
     /// and a shell that reads it in kibibytes and sets it again keeps it.
     pub fn mark(&self) -> Option<u64> {
-        self.number.map(|number| (1 << 62) + (number << 10))
+        self.number.map(Self::mark_of)
+    }
+
+    /// That of a request with this number.
+    pub fn mark_of(number: u64) -> u64 {
+        (1 << 62) + (number << 10)
+    }
+
+    /// Whether a limit could be some request's mark.
+    pub fn is_mark(limit: u64) -> bool {
+        limit >> 62 == 1
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -140,6 +140,10 @@ pub struct ExecOutcome {
     /// its own, another command's or a service's.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub memory_kills: Option<u64>,
+    /// The service that was the lease's process 1 had ended by the time that it did, and may have taken
+    /// it along. `services` says how.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub first_ended: bool,
     /// A background process still had its streams 2 s after its exit. Later output is dropped.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub output_open: bool,

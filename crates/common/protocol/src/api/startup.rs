@@ -6,7 +6,6 @@ use forklog_core::{Error, LeaseId, Result};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::ExecOutcome;
 use crate::{Wire, call};
 
 /// A startup is copied into each child of a fork, and travels with each call to a host.
@@ -28,6 +27,10 @@ pub struct Startup {
     pub user: Option<String>,
     /// By name. Each lease starts them once, just before its first command or connection.
     pub services: BTreeMap<String, Service>,
+    /// The service that is process 1 to the others and to commands, as an entrypoint is under Docker.
+    /// Its end kills them. An empty name makes the inherited one an ordinary service.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first: Option<String>,
 }
 
 /// A program that runs beside a lease's commands, with their variables and their user.
@@ -63,11 +66,13 @@ impl Startup {
 
     #[must_use]
     pub fn changed_by(mut self, changes: &Self) -> Self {
-        let Self { env, workdir, user, services } = changes.clone();
+        let Self { env, workdir, user, services, first } = changes.clone();
         self.env.extend(env);
         self.services.extend(services);
         self.services.retain(|_, service| !service.command.is_empty());
-        Self { workdir: workdir.or(self.workdir), user: user.or(self.user), ..self }
+        let inherited = self.first.filter(|name| self.services.contains_key(name));
+        let first = first.or(inherited).filter(|name| !name.is_empty());
+        Self { workdir: workdir.or(self.workdir), user: user.or(self.user), first, ..self }
     }
 
     /// About what it takes in a session's row.
@@ -75,7 +80,7 @@ impl Startup {
         if self.is_empty() { 0 } else { Wire::Binary.encode(self).len() }
     }
 
-    /// As [`Self::check`], for one that a session is to record.
+    /// As [`Self::check_whole`], for one that a session is to record.
     pub fn check_to_record(&self) -> Result<()> {
         if self.bytes() > STARTUP_BYTES_MAX {
             return Err(Error::invalid(format!(
@@ -83,11 +88,19 @@ impl Startup {
             ))
             .with_hint("put long values and scripts in files of the workspace"));
         }
-        self.check()
+        self.check_whole()
+    }
+
+    /// As [`Self::check`], for one that has all that it inherits.
+    pub fn check_whole(&self) -> Result<()> {
+        match self.first.as_ref().filter(|name| !self.services.contains_key(*name)) {
+            Some(name) => Err(Error::invalid(format!("there is no service {name:?} to be first"))),
+            None => self.check(),
+        }
     }
 
     pub fn check(&self) -> Result<()> {
-        let Self { env, workdir, user, services } = self;
+        let Self { env, workdir, user, services, .. } = self;
         let dirs = || workdir.iter().chain(services.values().flat_map(|it| &it.workdir));
         let words = services.values().flat_map(|it| &it.command);
         let mut texts = env.keys().chain(env.values()).chain(user).chain(dirs()).chain(words);
@@ -123,10 +136,13 @@ pub struct StartServices {
     /// refused if the services have been started with others, or with none.
     #[serde(default)]
     pub startup: Startup,
-    /// The service that is to be process 1 to the others and to later commands, as an entrypoint is
-    /// under Docker. Its end kills them. It counts only in the call that starts them, and not under gVisor.
+    /// As `startup.first`, but it is ignored if the services have been started.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first: Option<String>,
+    /// Starts nothing, and keeps `startup` for the command or the call that does. A later call's own
+    /// changes take its place.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub defer: bool,
     /// The `revision` of an earlier answer. The call then waits up to 10 s for a later one.
     pub after: Option<u64>,
 }
@@ -134,9 +150,13 @@ call!(StartServices => ServiceList, "services", Json, Write, |c| [c.lease.sessio
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ServiceList {
-    /// It grows whenever a service prints or ends. At 0 the container is still starting: ask again.
+    /// It grows whenever a service prints or ends. It is 0 while they have not started, or the end of
+    /// process 1 is being judged: ask again.
     pub revision: u64,
     pub services: Vec<ServiceInfo>,
+    /// The first failure of forklog's or of the machine's that the lease's processes have met, such as
+    /// a kill of their container. Every later answer has it too. Do not score them.
+    pub interrupted: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -148,13 +168,30 @@ pub struct ServiceInfo {
     pub signal: Option<u8>,
     /// It failed, and one of its processes was killed for memory.
     pub out_of_memory: bool,
+    /// What the list's `interrupted` was when it ended. Without one, its end was the lease's own doing.
+    pub interrupted: Option<String>,
     /// The last 16 KiB of both its streams, as text.
     pub output: String,
 }
 
-impl ServiceInfo {
-    pub fn new(name: String, outcome: Option<ExecOutcome>, output: &[u8]) -> Self {
-        let ExecOutcome { exit, signal, out_of_memory, .. } = outcome.unwrap_or_default();
-        Self { name, exit, signal, out_of_memory, output: String::from_utf8_lossy(output).into() }
-    }
+/// Lists the processes that are running in a lease's container, apart from forklog's own. It starts
+/// nothing.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ListProcesses {
+    pub lease: LeaseId,
+}
+call!(ListProcesses => ProcessList, "processes", Json, Write, |c| [c.lease.session.family]);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProcessList {
+    pub processes: Vec<ProcessInfo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProcessInfo {
+    /// As the kernel has it, in up to 15 bytes. A process can choose its own.
+    pub name: String,
+    /// The service that started it, directly or not. Any other is a command's.
+    pub service: Option<String>,
 }

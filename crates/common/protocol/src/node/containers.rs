@@ -19,9 +19,25 @@ call!(StartContainers => (), "mount/start-containers", Binary, Host);
 /// How a session's commands start.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SessionStart {
+    #[serde(with = "as_json")]
     pub startup: Startup,
     /// Whether its files are still its base's, so that no agent can have broken a service.
     pub is_first: bool,
+}
+
+/// A startup leaves some fields out when they are empty, which only an encoding with names can bear.
+mod as_json {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+    use crate::api::Startup;
+
+    pub fn serialize<S: Serializer>(startup: &Startup, to: S) -> Result<S::Ok, S::Error> {
+        serde_json::to_string(startup).map_err(ser::Error::custom)?.serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Startup, D::Error> {
+        serde_json::from_str(&String::deserialize(from)?).map_err(de::Error::custom)
+    }
 }
 
 /// Gives the address of a lease's host. It is not confirmed, so it is only a hint.

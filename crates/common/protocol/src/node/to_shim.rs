@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{RefuseExec, RefusePut, SessionStart};
 use crate::api::{
-    ControlCommand, Exec, ExecProgress, ForwardPort, Get, KillCommand, Limits, Put, ReadOutput,
-    StartServices, Walk, WriteInput,
+    ControlCommand, Exec, ExecProgress, ForwardPort, Get, KillCommand, Limits, ListProcesses, Put,
+    ReadOutput, StartServices, Walk, WriteInput,
 };
 use crate::{Attempted, Call, Wire, call};
 
@@ -105,6 +105,7 @@ shim_calls! {
     Get(Get) => into_decoded,
     Walk(Walk) => into_decoded,
     StartServices(StartServices) => into_decoded,
+    ListProcesses(ListProcesses) => into_decoded,
     ForwardPort(ForwardPort) => into_decoded,
 }
 

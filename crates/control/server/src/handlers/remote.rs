@@ -6,8 +6,8 @@ use std::time::Duration;
 use forklog_core::{Error, ErrorKind, LeaseId, Result, Snapshot};
 use forklog_ledger::{finish, leases, limits, mirrors};
 use forklog_protocol::api::{
-    ControlCommand, Done, Exec, ExecProgress, ForwardPort, Get, KillCommand, Put, ReadOutput,
-    StartServices, Walk, WriteInput,
+    ControlCommand, Done, Exec, ExecProgress, ForwardPort, Get, KillCommand, ListProcesses, Put,
+    ReadOutput, StartServices, Walk, WriteInput,
 };
 use forklog_protocol::node::{
     AfterFlush, FindHolder, ForShim, Refusal, RefuseExec, RefusePut, ShimCall, ShimReply, ToShim,
@@ -39,6 +39,7 @@ pub fn register(routes: &mut Routes) {
     routes.on_leader(|leader, call: Get| pass_on(leader, call.lease, call));
     routes.on_leader(|leader, call: Walk| pass_on(leader, call.lease, call));
     routes.on_leader(|leader, call: StartServices| pass_on(leader, call.lease, call));
+    routes.on_leader(|leader, call: ListProcesses| pass_on(leader, call.lease, call));
     routes.on_leader(|leader, call: ForwardPort| pass_on(leader, call.lease, call));
     routes.on_leader(|leader, FindHolder { lease }| async move {
         leases::current(&leader.shard, lease).await.map(|(_, holder)| holder.host.address)

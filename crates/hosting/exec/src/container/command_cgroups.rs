@@ -74,6 +74,13 @@ pub struct Stay {
 }
 
 impl Stay {
+    /// The ids of the processes that its command still has.
+    pub fn members(&self) -> io::Result<Vec<i32>> {
+        let cell = self.cell.upgrade().filter(|it| it.tenants.load(Relaxed) == self.tenants);
+        let members = cell.map(|it| it.members()).transpose()?.unwrap_or_default();
+        Ok(members.lines().flat_map(str::parse).collect())
+    }
+
     /// As [`Tenant::kill_all`]. A cell goes to another command only once it is empty.
     pub fn kill_rest(&self) -> bool {
         self.cell

@@ -10,8 +10,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use forklog_core::{Error, ErrorKind, Result};
@@ -96,6 +96,8 @@ type Image = (Arc<ImageConfig>, Arc<BTreeSet<String>>);
 pub struct Containers {
     pub record: Arc<Record>,
     pub losses: Losses,
+    /// Whether the service that was to be process 1 has ended. Each container has a share in it.
+    pub first_ended: Arc<AtomicBool>,
     settings: Settings,
     registry: Arc<File>,
     children: Children,
@@ -129,6 +131,7 @@ impl Containers {
             current,
             told_damage: Arc::default(),
             losses: Losses::default(),
+            first_ended: Arc::default(),
             has_workdir: Mutex::default(),
             has_volumes: Mutex::default(),
         }))
@@ -257,7 +260,7 @@ impl Containers {
             variables: env.into_iter().map(|(name, value)| (name.into(), value.into())).collect(),
             directory: cwd.components().collect(),
             makes_directory: cwd.starts_with(IN_MEMORY) && (call.is_service || cwd == usual),
-            // gVisor has no `setns`, and spares its process 1 no signal.
+            // gVisor has no `setns`, so there the init itself makes a service process 1.
             rank: if self.runtime()?.is_gvisor() { Rank::Ordinary } else { call.rank },
             ids: Some(Ids { uid: user.uid, gid: user.gid, groups: user.groups }),
             terminal: call.terminal.map(terminal_size),
@@ -390,7 +393,25 @@ impl Containers {
 
     /// Whether the machine has ever failed the lease's processes.
     pub async fn has_lost(&self) -> Result<bool> {
-        self.running().await.map(|_| self.losses.has_any())
+        self.running().await.map(|_| self.losses.first().is_some())
+    }
+
+    /// The first failure of the machine's that the lease's processes have met up to now. It starts no
+    /// container, and leaves the next command to be told all the same.
+    pub async fn interruption(&self) -> Option<Error> {
+        if let Some(container) = self.last().await
+            && let Some(loss) = container.loss_so_far().await
+        {
+            self.losses.note(&loss);
+        }
+        if let Some(first) = self.losses.first() {
+            return Some(first.clone());
+        } else if self.record.is_successor {
+            return Some(Error::interrupted(
+                "the lease's shim was killed, and its commands with it",
+            ));
+        }
+        blocking(|| check_all_told(WORKSPACE.as_ref(), Instant::now(), |_| true)).await.err()
     }
 
     pub async fn stop(&self) {
@@ -469,8 +490,10 @@ impl Containers {
             }
             let gofer = is_gvisor.then(|| children::find(GOFER)).flatten();
             let gofers_exit = gofer.map(|gofer| follow(exits, gofer));
+            let first_ended = self.first_ended.clone();
             let container =
-                Arc::new(Container::new(id, started, gofers_exit, channel, network, is_gvisor)?);
+                Container::new(id, started, gofers_exit, channel, network, is_gvisor, first_ended)?;
+            let container = Arc::new(container);
             tokio::spawn(container.clone().watch_signals());
             container.depend_on_network().map(|()| container)
         };

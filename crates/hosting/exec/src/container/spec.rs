@@ -75,7 +75,7 @@ pub struct Plan<'a> {
     pub binds: Vec<Mount>,
     pub limits: &'a ContainerLimits,
     pub processes: u32,
-    /// Commands can reach the init there, so it gets no more capabilities than they have.
+    /// The init joins no namespace there, and so need trace nothing.
     pub is_gvisor: bool,
     /// The network namespace to join. Without one it gets a new one, with only a loopback.
     pub network: Option<&'a Path>,
@@ -133,7 +133,9 @@ impl Plan<'_> {
     }
 
     fn process(&self) -> Result<Process> {
-        let more = INITS_CAPABILITIES.into_iter().filter(|_| !self.is_gvisor);
+        let more = INITS_CAPABILITIES
+            .into_iter()
+            .filter(|it| !self.is_gvisor || *it == Capability::SysAdmin);
         let all = Capabilities::from_iter(CAPABILITIES.into_iter().chain(more));
         let capabilities = LinuxCapabilitiesBuilder::default()
             .bounding(all.clone())

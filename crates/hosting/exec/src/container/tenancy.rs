@@ -1,15 +1,16 @@
 //! A running container, and what it adds to the outcomes of its commands.
 
+use std::collections::HashSet;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
-use forklog_init::Request;
+use forklog_init::{FIRST_HAS_ENDED, Request};
 use forklog_protocol::api::ExecOutcome;
 use futures::future::{BoxFuture, Shared, join};
 use parking_lot::Mutex;
@@ -17,12 +18,16 @@ use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::process::{Pid, Signal, WaitStatus, kill_process};
 use serde::Serialize;
 use tokio::io::AsyncReadExt;
+use tokio::net::unix::pipe;
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::cgroups::limit_helper;
 use super::command_cgroups::{Stay, Tenant};
 use super::counters::{Counters, Counts};
+use super::first_process::{Fate, FirstProcess};
 use super::losses::{Loss, Subject};
+use super::processes::{self, Stat};
 use super::termination::{OwnSigterms, Sender, sender_of_sigterm};
 use crate::greeting;
 use crate::network::ContainerNetwork;
@@ -34,6 +39,8 @@ use crate::verdict::{Evidence, MemoryKills};
 const DEATH_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds the tracing that a command can cause by signalling the init again and again.
 const TRACING_PAUSE: Duration = Duration::from_millis(20);
+/// Enough for tens of thousands of processes.
+const LISTING_BYTES_MAX: u64 = 16 << 20;
 const KILLED: u8 = Signal::KILL.as_raw() as u8;
 
 pub type Exit = Shared<BoxFuture<'static, WaitStatus>>;
@@ -105,8 +112,13 @@ pub struct Container {
     /// Whether its death has been put down to a command.
     is_self_inflicted: AtomicBool,
     network: Option<ContainerNetwork>,
-    /// Whether it was found to have been sent SIGTERM from outside.
-    is_terminated: AtomicBool,
+    /// What was found to have been done to it from outside, if its init had outlived that.
+    outside_stop: OnceLock<&'static str>,
+    /// Whether a service has been started in it as process 1.
+    has_first: AtomicBool,
+    /// That process, if it is one of this kernel's.
+    first: OnceLock<Arc<FirstProcess>>,
+    first_ended: Arc<AtomicBool>,
     shims_sigterms: OwnSigterms,
     /// Held while that is found out. Under gVisor no signal of the machine's reaches a command.
     tracing: Option<tokio::sync::Mutex<()>>,
@@ -120,6 +132,7 @@ impl Container {
         channel: Channel,
         network: Option<ContainerNetwork>,
         is_gvisor: bool,
+        first_ended: Arc<AtomicBool>,
     ) -> io::Result<Self> {
         static MADE: AtomicU64 = AtomicU64::new(0);
         let counters = Arc::new(Counters::of(process, id, !is_gvisor)?);
@@ -141,7 +154,10 @@ impl Container {
             channel,
             started: AtomicU64::new(0),
             network,
-            is_terminated: AtomicBool::new(false),
+            outside_stop: OnceLock::new(),
+            has_first: AtomicBool::new(false),
+            first: OnceLock::new(),
+            first_ended,
             shims_sigterms: OwnSigterms::from_now()?,
             tracing: (!is_gvisor).then(Default::default),
         })
@@ -160,12 +176,13 @@ impl Container {
 
     /// Whether the machine has failed it, although its init may still be running.
     fn is_cut_off(&self) -> bool {
-        self.is_terminated.load(Relaxed) || self.network.as_ref().is_some_and(|it| !it.is_alive())
+        self.outside_stop.get().is_some() || self.network.as_ref().is_some_and(|it| !it.is_alive())
     }
 
     /// Its processes may have handled that in any way, long before the host hears of a stop.
     async fn end_if_terminated(&self) {
         let Some(tracing) = &self.tracing else { return };
+        self.look_at_first(false).await;
         let _turn = tracing.lock().await;
         if !self.is_alive() {
             return;
@@ -175,14 +192,65 @@ impl Container {
             false => sender_of_sigterm(self.process).await,
         };
         match sender {
-            Some(Sender::Outside) => {
-                self.is_terminated.store(true, Relaxed);
-                self.kill();
-            }
+            Some(Sender::Outside) => self.end_as_stopped("was sent SIGTERM from outside"),
             // The kernel would drop a later one for as long as this one is pending.
             Some(Sender::Inside) => _ = greeting::send(&self.channel.0, &(), &[]),
             None => {}
         }
+    }
+
+    fn end_as_stopped(&self, what: &'static str) {
+        self.outside_stop.get_or_init(|| what);
+        self.kill();
+    }
+
+    /// Call it just before starting the service that is to be process 1.
+    pub fn expect_first(&self) -> io::Result<()> {
+        self.has_first.store(true, Relaxed);
+        match self.tracing {
+            Some(_) => Ok(()),
+            None => greeting::send(&self.channel.0, &"Nest", &[]),
+        }
+    }
+
+    /// A kill of process 1 from outside counts as one of the container, as it does under Docker.
+    async fn look_at_first(&self, was_killed: bool) {
+        let Some(first) = self.first.get() else { return };
+        let fate = first.fate(was_killed).await;
+        self.first_ended.fetch_or(fate != Fate::Running, Relaxed);
+        // The death of the init kills it too, and is judged by itself.
+        if fate == Fate::KilledFromOutside && self.is_alive() {
+            self.end_as_stopped("had its process 1 killed from outside");
+        }
+    }
+
+    /// Call it when the end of process 1 has been reported, before its supervisor is dropped.
+    pub async fn note_firsts_end(&self, signal: Option<u8>) {
+        self.look_at_first(signal == Some(KILLED)).await;
+        if self.tracing.is_none() && self.has_first.load(Relaxed) {
+            // Under gVisor the init follows it, and no command should be sent there meanwhile.
+            let _ = timeout(DEATH_TIMEOUT, self.exit.clone()).await;
+        }
+    }
+
+    /// Its live processes, apart from forklog's own.
+    pub async fn processes(&self) -> io::Result<Vec<Stat>> {
+        if self.tracing.is_some() {
+            let all = spawn_blocking(processes::all).await??;
+            return Ok(all.into_iter().map(|it| it.stat).collect());
+        }
+        let (listing, inits_end) = io::pipe()?;
+        greeting::send(&self.channel.0, &"List", &[inits_end.as_fd()])?;
+        drop(inits_end);
+        // A command can open the init's end through `/proc`, so this bounds both the bytes and the wait.
+        let mut listing = pipe::Receiver::from_owned_fd(listing.into())?.take(LISTING_BYTES_MAX);
+        let mut text = Vec::new();
+        timeout(DEATH_TIMEOUT, listing.read_to_end(&mut text)).await??;
+        Ok(text
+            .split(|byte| *byte == 0)
+            .filter_map(Stat::parse)
+            .filter(|it| !it.is_zombie)
+            .collect())
     }
 
     pub fn kill(&self) {
@@ -230,9 +298,25 @@ impl Container {
     /// Whether it is alive, and what it has lost since its last command that was not its own doing.
     pub async fn untold_loss(&self) -> (bool, Option<Loss>) {
         self.end_if_terminated().await;
-        let (is_alive, now) = (self.is_alive(), self.counters.counts());
-        let before = std::mem::replace(&mut *self.judged.lock(), now);
-        let loss = if self.started.load(Relaxed) == 0 || self.is_self_inflicted.load(Relaxed) {
+        let (is_alive, now, before) =
+            (self.is_alive(), self.counters.counts(), *self.judged.lock());
+        // The counts that explain a death must stay, for whoever asks about it next.
+        if is_alive {
+            *self.judged.lock() = now;
+        }
+        (is_alive, self.loss_between(before, now, is_alive).await)
+    }
+
+    /// As [`Self::untold_loss`], but it leaves all the evidence for the next command.
+    pub async fn loss_so_far(&self) -> Option<Loss> {
+        self.end_if_terminated().await;
+        let (is_alive, now, before) =
+            (self.is_alive(), self.counters.counts(), *self.judged.lock());
+        self.loss_between(before, now, is_alive).await
+    }
+
+    async fn loss_between(&self, before: Counts, now: Counts, is_alive: bool) -> Option<Loss> {
+        if self.started.load(Relaxed) == 0 || self.is_self_inflicted.load(Relaxed) {
             None
         } else if now.has_foreign_kill(before) {
             Some(self.loss(host_out_of_memory(), is_alive.then_some(now)))
@@ -240,8 +324,18 @@ impl Container {
             Some(self.death("since its last command"))
         } else {
             None
-        };
-        (is_alive, loss)
+        }
+    }
+
+    /// For a service whose supervisor has gone with no word, which only the container's death explains.
+    /// Gives the service's outcome, and the loss if that death was not the lease's own doing.
+    pub async fn judge_death(&self) -> (ExecOutcome, Option<Loss>) {
+        let (now, before) = (self.counters.counts(), *self.judged.lock());
+        let loss = self.loss_between(before, now, false).await;
+        let own = self.own_death(before).await.filter(|_| loss.is_none());
+        self.is_self_inflicted.fetch_or(own.is_some(), Relaxed);
+        self.kill();
+        (own.unwrap_or(ExecOutcome::of_signal(KILLED)), loss)
     }
 
     /// What the commands in it should report, if it has died of their doing.
@@ -268,7 +362,8 @@ impl Container {
         let exits = timeout(DEATH_TIMEOUT, join(self.exit.clone(), gofers)).await;
         let was_refused = now.refused_forks > self.survived_refusals.load(Relaxed);
         exits.is_ok_and(|(own, gofers)| {
-            (own.exit_status(), gofers.exit_status()) == (Some((128 + KILLED).into()), Some(0))
+            let is_own = |status| own.exit_status() == Some(i32::from(status));
+            (is_own(128 + KILLED) || is_own(FIRST_HAS_ENDED)) && gofers.exit_status() == Some(0)
                 || was_refused && [own, gofers].into_iter().any(is_go_crash)
         })
     }
@@ -280,8 +375,8 @@ impl Container {
     }
 
     fn death(&self, when: &str) -> Loss {
-        let what = match (self.is_terminated.load(Relaxed), self.is_cut_off()) {
-            (true, _) => "was sent SIGTERM from outside",
+        let what = match (self.outside_stop.get(), self.is_cut_off()) {
+            (Some(what), _) => what,
             (_, true) => "has lost its network",
             _ => "was killed",
         };
@@ -319,7 +414,7 @@ impl Container {
     fn start_helper(&self, socket: &UnixStream) -> io::Result<()> {
         let (unused, _) = io::pipe()?;
         let fds = [socket.as_fd(), unused.as_fd(), unused.as_fd(), unused.as_fd()];
-        greeting::send(&self.channel.0, &InputKind::Pipe, &fds)
+        greeting::send(&self.channel.0, &"Help", &fds)
     }
 }
 
@@ -331,6 +426,18 @@ pub struct Remains {
 }
 
 impl Remains {
+    /// Gives a test of whether one of `container`'s processes is among them.
+    pub fn among(&self, container: &Arc<Container>) -> io::Result<impl Fn(&Stat) -> bool + use<>> {
+        let is_here = self.container.ptr_eq(&Arc::downgrade(container));
+        // A process can shed its mark only where it has a cell.
+        let members = self.cell.as_ref().map(Stay::members).transpose()?;
+        let (members, mark) =
+            (members.map(HashSet::<i32>::from_iter), Request::mark_of(self.number));
+        Ok(move |process: &Stat| {
+            is_here && members.as_ref().map_or(process.mark == mark, |it| it.contains(&process.id))
+        })
+    }
+
     /// Returns whether none of them can run again.
     pub async fn kill(&self) -> bool {
         let Some(container) = self.container.upgrade().filter(|it| it.is_alive()) else {
@@ -365,6 +472,17 @@ impl Tenancy {
     pub fn remains(&self) -> Remains {
         let (container, cell) = (Arc::downgrade(&self.container), self.cell.as_ref());
         Remains { container, number: self.number, cell: cell.map(Tenant::stay) }
+    }
+
+    /// Call it once the service that is process 1 has entered its namespaces.
+    pub async fn watch_as_first(&self) {
+        let Container { process, counters, tracing, first, .. } = &*self.container;
+        let (mark, kills) = (Request::mark_of(self.number), self.counts.kills);
+        if tracing.is_some()
+            && let Some(found) = FirstProcess::find(*process, mark, counters.clone(), kills).await
+        {
+            first.get_or_init(|| found);
+        }
     }
 
     /// Whether one of the command's processes has been killed for memory.
@@ -420,8 +538,14 @@ impl Tenancy {
             false if matches!(ending, Ok(Ending::Unknown)) => container.kill(),
             false => {}
         }
-        let evidence =
-            Evidence { surroundings, is_kill_certain: true, memory_kills, ..Evidence::of(ending) };
+        container.first_ended.fetch_or(!lives_on && container.has_first.load(Relaxed), Relaxed);
+        let evidence = Evidence {
+            surroundings,
+            is_kill_certain: true,
+            memory_kills,
+            first_ended: container.first_ended.load(Relaxed),
+            ..Evidence::of(ending)
+        };
         (evidence, Some(counters.peak_bytes()).filter(|bytes| *bytes > 0))
     }
 }

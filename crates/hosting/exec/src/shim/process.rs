@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use forklog_core::{LeaseId, Result};
-use forklog_protocol::api::{Base64, ForwardPort, Limits};
+use forklog_protocol::api::{Base64, ForwardPort, Limits, ListProcesses};
 use forklog_protocol::node::SessionStart;
 use forklog_protocol::version::NODE_VERSION;
 use forklog_protocol::{Caller, Incoming, Router};
@@ -160,6 +160,8 @@ impl Shim {
         let services = Services::new(containers.clone());
         Commands::new(containers.clone(), services.clone()).register(&mut router);
         let ports = Arc::new(Ports { containers: containers.clone(), services: services.clone() });
+        let lister = services.clone();
+        router.on(move |_: ListProcesses| lister.clone().list_processes());
         router.on(move |call| services.clone().answer(call));
         let checker = ports.clone();
         router.on(move |call| checker.clone().confirm(call));

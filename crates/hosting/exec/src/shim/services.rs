@@ -1,20 +1,23 @@
 //! A lease's services, which start once, just before its first command or connection.
 //!
 //! To the verdicts of commands, a service is like a process that an earlier command has left behind. So
-//! its own end consumes no evidence: if the machine has failed it, the next command is told.
+//! its own end consumes no evidence: if the machine has failed it, the next command is told. Each end is
+//! recorded with whose doing it was, and every caller of `services` gets that record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use forklog_core::{Error, Result};
 use forklog_init::{Rank, Request};
 use forklog_protocol::api::{
-    EXEC_TIMEOUT, ExecOutcome, ServiceInfo, ServiceList, StartServices, Startup, TerminalSize,
+    EXEC_TIMEOUT, ExecOutcome, ProcessInfo, ProcessList, ServiceInfo, ServiceList, StartServices,
+    Startup, TerminalSize,
 };
-use rustix::process::Signal;
-use tokio::sync::{Mutex, watch};
+use futures::future::maybe_done;
+use tokio::sync::{Mutex, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -26,7 +29,8 @@ use crate::clock::{Limits, Streams};
 use crate::container::bundle::WORKSPACE;
 use crate::container::lifecycle::{Containers, Launch};
 use crate::container::losses::{Loss, Subject};
-use crate::container::tenancy::{Container, InputKind, Tenancy};
+use crate::container::processes::Stat;
+use crate::container::tenancy::{Container, InputKind, Remains, Tenancy};
 use crate::mount::take_in_stores;
 use crate::supervisor::{Ending, Supervisor};
 
@@ -39,6 +43,8 @@ const TRIAL_TIME: Duration = Duration::from_secs(1);
 const LISTEN_TIME: Duration = Duration::from_secs(30);
 /// Bounds how often a service that keeps printing has its watcher call.
 const GATHER_TIME: Duration = Duration::from_millis(10);
+/// For how long a call waits for news. It then still has time to look for a loss.
+const NEWS_TIME: Duration = WAIT_MAX.saturating_sub(Duration::from_secs(1));
 const TERMINAL: TerminalSize = TerminalSize { rows: 24, columns: 80 };
 
 pub struct Services {
@@ -46,6 +52,8 @@ pub struct Services {
     phase: Mutex<Phase>,
     /// When they were started, and with which changes.
     start: OnceLock<(Instant, Startup)>,
+    /// The changes for a start that brings none of its own.
+    deferred: parking_lot::Mutex<Startup>,
     states: watch::Sender<States>,
 }
 
@@ -68,10 +76,21 @@ struct States {
 #[derive(Default)]
 struct State {
     output: Vec<u8>,
+    is_first: bool,
+    processes: Option<Remains>,
     outcome: Option<ExecOutcome>,
+    /// The failure of the machine's that the lease had met when the service ended.
+    interruption: Option<Error>,
 }
 
 impl State {
+    fn describe(&self, name: &str) -> ServiceInfo {
+        let ExecOutcome { exit, signal, out_of_memory, .. } = self.outcome.unwrap_or_default();
+        let interrupted = self.interruption.as_ref().map(|it| it.message.clone());
+        let output = String::from_utf8_lossy(&self.output).into();
+        ServiceInfo { name: name.to_owned(), exit, signal, out_of_memory, interrupted, output }
+    }
+
     fn print(&mut self, data: &[u8]) {
         self.output.extend_from_slice(data);
         self.output.drain(..self.output.len().saturating_sub(OUTPUT_BYTES_MAX));
@@ -101,6 +120,7 @@ impl Services {
             containers,
             phase: Mutex::new(if are_lost { Phase::Lost } else { Phase::NotStarted }),
             start: OnceLock::new(),
+            deferred: parking_lot::Mutex::default(),
             states: watch::Sender::default(),
         })
     }
@@ -142,7 +162,8 @@ impl Services {
     }
 
     pub async fn answer(self: Arc<Self>, call: StartServices) -> Result<ServiceList> {
-        let (StartServices { startup: changes, first, after, .. }, this) = (call, self.clone());
+        let (StartServices { startup: changes, first, defer, after, .. }, this) =
+            (call, self.clone());
         // A container's start must not be dropped halfway.
         let starting = tokio::spawn(async move {
             let phase = &mut *this.phase.lock().await;
@@ -152,6 +173,10 @@ impl Services {
                     return Err(
                         Error::interrupted(lost).with_hint("pause and resume to start them")
                     );
+                }
+                None if defer && changes.is_empty() && first.is_none() => {}
+                None if defer => {
+                    this.defer(Startup { first: first.or(changes.first), ..changes })?
                 }
                 None => *phase = this.start_all(changes, first).await?,
                 Some((_, first)) if changes.is_empty() || changes == *first => {}
@@ -165,27 +190,76 @@ impl Services {
         let news = async {
             starting.await.map_err(|panic| Error::internal(panic.to_string()))??;
             if after.is_some() {
-                let _ = self.states.subscribe().wait_for(|it| Some(it.revision) != after).await;
+                let mut states = self.states.subscribe();
+                let _ = timeout(NEWS_TIME, states.wait_for(|it| Some(it.revision) != after)).await;
                 sleep(GATHER_TIME).await;
             }
-            Result::<()>::Ok(())
+            let interruption = self.containers.interruption().await;
+            // A command may have died with process 1, and its caller must find that end here.
+            if self.containers.first_ended.load(Relaxed) {
+                let is_recorded = |it: &State| !it.is_first || it.outcome.is_some();
+                let mut states = self.states.subscribe();
+                let _ = states.wait_for(|it| it.by_name.values().all(is_recorded)).await;
+            }
+            Result::Ok(interruption)
         };
-        timeout(WAIT_MAX, news).await.unwrap_or(Ok(()))?;
+        let Ok(interruption) = timeout(WAIT_MAX, news).await else {
+            return Ok(ServiceList::default());
+        };
+        let interruption = self.containers.losses.first().cloned().or(interruption?);
         let States { revision, by_name } = &*self.states.borrow();
-        let services =
-            by_name.iter().map(|(name, it)| ServiceInfo::new(name.clone(), it.outcome, &it.output));
-        Ok(ServiceList { revision: *revision, services: services.collect() })
+        Ok(ServiceList {
+            revision: *revision,
+            services: by_name.iter().map(|(name, state)| state.describe(name)).collect(),
+            interrupted: interruption.map(|it| it.message),
+        })
+    }
+
+    pub async fn list_processes(self: Arc<Self>) -> Result<ProcessList> {
+        let Some(container) = self.containers.last().await.filter(|it| it.is_alive()) else {
+            return Ok(ProcessList::default());
+        };
+        let failed = |cause| Error::unavailable(format!("cannot list the processes: {cause}"));
+        // The owners are known only of processes that live both before and after they are looked up.
+        let mut listed = container.processes().await.map_err(failed)?;
+        let owners = self.owners(&container).map_err(failed)?;
+        let again = container.processes().await.map_err(failed)?;
+        let again = HashSet::<i32>::from_iter(again.iter().map(|it| it.id));
+        listed.retain(|it| again.contains(&it.id));
+        let describe = |process: Stat| {
+            let owner = owners.iter().find(|(_, has)| has(&process));
+            ProcessInfo { service: owner.map(|(name, _)| name.clone()), name: process.name }
+        };
+        Ok(ProcessList { processes: listed.into_iter().map(describe).collect() })
+    }
+
+    /// Each service's name, with a test of whether a process is one of its own.
+    fn owners(
+        &self,
+        container: &Arc<Container>,
+    ) -> io::Result<Vec<(String, impl Fn(&Stat) -> bool + use<>)>> {
+        let states = self.states.borrow();
+        let started =
+            states.by_name.iter().filter_map(|(name, it)| Some((name, it.processes.as_ref()?)));
+        started.map(|(name, processes)| Ok((name.clone(), processes.among(container)?))).collect()
+    }
+
+    fn defer(&self, changes: Startup) -> Result<()> {
+        self.containers.session_start().startup.clone().changed_by(&changes).check_whole()?;
+        // A shim that takes this one's place must not start them without the changes.
+        self.containers.record.note(&Fact::ServicesStarted)?;
+        *self.deferred.lock() = changes;
+        Ok(())
     }
 
     /// None has started if it fails.
     async fn start_all(self: &Arc<Self>, changes: Startup, first: Option<String>) -> Result<Phase> {
         let (containers, mut planned) = (&self.containers, Vec::new());
+        let changes = if changes.is_empty() { self.deferred.lock().clone() } else { changes };
         let startup = containers.session_start().startup.clone().changed_by(&changes);
-        startup.check()?;
-        if let Some(first) = first.as_ref().filter(|it| !startup.services.contains_key(*it)) {
-            return Err(Error::invalid(format!("the lease has no service {first:?}")));
-        }
-        let is_first = |name: &String| first.as_ref() == Some(name);
+        let startup = startup.changed_by(&Startup { first, ..Startup::default() });
+        startup.check_whole()?;
+        let is_first = |name: &String| startup.first.as_ref() == Some(name);
         let mut services = Vec::from_iter(&startup.services);
         services.sort_by_key(|(name, _)| !is_first(name));
         for (name, service) in services {
@@ -205,29 +279,33 @@ impl Services {
             containers.record.note(&Fact::ServicesStarted)?;
         }
         for (name, (container, request), service) in planned {
-            self.update(name, |_| {});
+            self.update(name, |state| state.is_first = is_first(name));
             let keeps_input = service.stdin_open || service.tty;
             let running = request.and_then(|request| {
-                Running::start(&container, request, keeps_input)
+                Running::start(&container, request, keeps_input, is_first(name))
                     .map_err(|cause| Error::unavailable(format!("cannot start it: {cause}")))
             });
             match running {
                 Ok(running) => {
-                    let entered = running.supervisor.entered.clone();
-                    tokio::spawn(self.clone().follow(name.clone(), running));
+                    self.update(name, |state| state.processes = Some(running.tenancy.remains()));
+                    let (tell, is_up) = oneshot::channel();
+                    let tell = is_first(name).then_some(tell);
+                    tokio::spawn(self.clone().follow(
+                        name.clone(),
+                        container.clone(),
+                        running,
+                        tell,
+                    ));
                     if is_first(name) {
                         containers.expect_zombies(&container);
                         // Nothing else may start before there are namespaces to join.
-                        let mut states = self.states.subscribe();
-                        tokio::select! {
-                            () = async { entered.wait().await; } => {}
-                            _ = states.wait_for(|it| it.by_name[name].outcome.is_some()) => {}
-                        }
+                        let _ = is_up.await;
                     }
                 }
                 Err(error) => {
-                    self.blame_machine(name, &error);
-                    self.note_end(name, Err(error), false);
+                    let ending =
+                        if container.is_alive() { Err(error) } else { Ok(Ending::Unknown) };
+                    self.record_end(name, &container, ending, false).await;
                 }
             }
         }
@@ -261,22 +339,34 @@ impl Services {
         }
     }
 
-    async fn follow(self: Arc<Self>, name: String, running: Running) {
+    /// Process 1 has `is_up`, and drops it once later commands can join it.
+    async fn follow(
+        self: Arc<Self>,
+        name: String,
+        container: Arc<Container>,
+        running: Running,
+        is_up: Option<oneshot::Sender<()>>,
+    ) {
         let Running { tenancy, supervisor, mut output, input } = running;
         let ending = {
-            let mut ended = std::pin::pin!(supervisor.ended());
-            tokio::select! {
-                ending = &mut ended => ending,
-                () = self.keep_output(&name, &mut output) => ended.await,
+            let mut ended = std::pin::pin!(maybe_done(supervisor.ended()));
+            if let Some(_is_up) = is_up {
+                tokio::select! {
+                    _ = supervisor.entered.wait() => {}
+                    () = &mut ended => {}
+                }
+                tenancy.watch_as_first().await;
             }
+            tokio::select! {
+                () = &mut ended => {}
+                () = self.keep_output(&name, &mut output) => ended.as_mut().await,
+            }
+            ended.take_output().expect("it has ended")
         };
         let (rest, _) = output.drain().await;
         self.update(&name, |state| state.print(&rest));
-        if let Err(error) = &ending {
-            self.blame_machine(&name, error);
-        }
-        self.note_end(&name, ending, tenancy.has_memory_kill());
-        drop((tenancy, supervisor, input));
+        self.record_end(&name, &container, ending, tenancy.has_memory_kill()).await;
+        drop((container, tenancy, supervisor, input));
         // A daemon that it has left would be killed by its next write if the pipe closed.
         self.keep_output(&name, &mut output).await;
     }
@@ -287,19 +377,41 @@ impl Services {
         }
     }
 
-    fn note_end(&self, name: &str, ending: Result<Ending>, has_memory_kill: bool) {
+    /// Any failure of the machine's up to now may have ended the service, and no later one has.
+    async fn record_end(
+        &self,
+        name: &str,
+        container: &Container,
+        ending: Result<Ending>,
+        has_memory_kill: bool,
+    ) {
         const CANNOT_RUN: u8 = 126;
+        let is_first = self.states.borrow().by_name[name].is_first;
+        self.containers.first_ended.fetch_or(is_first, Relaxed);
         let (outcome, complaint) = match ending {
             Ok(Ending::Exited(outcome)) => (outcome, String::new()),
             Ok(Ending::NotStarted(outcome, complaint)) => (outcome, complaint),
-            // Its container has died, and the next command finds out whose doing that was.
-            Ok(_) => (ExecOutcome::of_signal(Signal::KILL.as_raw() as u8), String::new()),
-            Err(error) => (ExecOutcome::of_exit(CANNOT_RUN), format!("error: {error}\n")),
+            Ok(_) => {
+                let (outcome, loss) = container.judge_death().await;
+                if let Some(loss) = loss {
+                    self.containers.losses.note(&loss);
+                }
+                (outcome, String::new())
+            }
+            Err(error) => {
+                self.blame_machine(name, &error);
+                (ExecOutcome::of_exit(CANNOT_RUN), format!("error: {error}\n"))
+            }
         };
-        let out_of_memory = has_memory_kill && outcome.exit != Some(0);
+        if is_first {
+            container.note_firsts_end(outcome.signal).await;
+        }
+        let interruption = self.containers.interruption().await;
+        let out_of_memory = outcome.out_of_memory || has_memory_kill && outcome.exit != Some(0);
         self.update(name, |state| {
             state.print(complaint.as_bytes());
             state.outcome = Some(ExecOutcome { out_of_memory, ..outcome });
+            state.interruption = interruption;
         });
     }
 
@@ -319,7 +431,12 @@ struct Running {
 }
 
 impl Running {
-    fn start(container: &Arc<Container>, request: Request, keeps_input: bool) -> io::Result<Self> {
+    fn start(
+        container: &Arc<Container>,
+        request: Request,
+        keeps_input: bool,
+        is_first: bool,
+    ) -> io::Result<Self> {
         let ((stdin, input), (output, stdout)) = (io::pipe()?, io::pipe()?);
         let theirs = [stdin.into(), stdout.try_clone()?.into(), stdout.into()];
         give_streams(&request, &theirs)?;
@@ -327,6 +444,9 @@ impl Running {
         let output = Reader::new(output.into())?;
         let (number, kind) = (Some(container.next_number()), InputKind::of(&request, keeps_input));
         let (supervisor, socket) = Supervisor::new(Request { number, ..request })?;
+        if is_first {
+            container.expect_first()?;
+        }
         let tenancy = container.start(socket, theirs, kind)?;
         Ok(Self { tenancy, supervisor, output, input })
     }

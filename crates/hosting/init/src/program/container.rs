@@ -4,16 +4,21 @@
 //! A command can kill its supervisor, as `kill -9 -1` does, but not this process. The command then
 //! becomes this one's child, and this one takes the supervisor's place. So the outcome is the same
 //! as under Docker, where a command's parent is out of its reach.
+//!
+//! Under gVisor, once a command is process 1 of a namespace of its own, every later child of this process
+//! is in there with it. A supervisor would be within the commands' reach, and its command would be left
+//! to that process 1, which reports nothing. So such commands are this one's children from the start.
 
 use core::ffi::CStr;
 use core::sync::atomic::AtomicI32;
 use core::sync::atomic::Ordering::SeqCst;
 
-use super::process_tree::{Found, Killer};
-use super::supervisor::{Attachment, Will, obey, stop_tracing, supervise};
+use super::first_process::mount_proc;
+use super::process_tree::{Found, Killer, each_process, forget_proc, keep_proc};
+use super::supervisor::{Attachment, Will, obey, run_directly, stop_tracing, supervise};
 use super::sys::{self, Change, Child, ChildSignals, Fd, Pages, Pid, Polled, Result};
 use super::terminal::{QUIET_MS, Relay, Terminal};
-use super::wire::{Report, Step, VERSION};
+use super::wire::{FIRST_HAS_ENDED, Report, Step, VERSION};
 
 const CHANNEL: Fd = 0;
 /// The container's own `/dev/null`, which was opened before any command could replace it.
@@ -31,7 +36,7 @@ enum Slot {
         caller: Fd,
         supervisor: Pid,
     },
-    /// Its supervisor was killed.
+    /// Its supervisor was killed, or it has never had one.
     Adopted {
         caller: Fd,
     },
@@ -52,7 +57,19 @@ impl Slot {
     }
 }
 
+/// Which PID namespace this process's next child is in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Nesting {
+    Own,
+    /// A new one, of which that child will be process 1.
+    Empty,
+    Below {
+        first: Pid,
+    },
+}
+
 struct Init {
+    nesting: Nesting,
     slots: [Slot; SLOTS],
     /// Each slot's supervisor shares one.
     wills: Pages<Will>,
@@ -85,8 +102,10 @@ pub fn serve(kept_open: Option<&CStr>) -> Result {
         sys::open(sys::AT_FDCWD, dir, sys::O_RDONLY)?;
         // gVisor lets any process stop this one, which would then start no command and keep no limit.
         sys::repeat_signal(sys::SIGCONT, WAKE_INTERVAL_MS)?;
+        keep_proc()?;
     }
     let mut init = Init {
+        nesting: Nesting::Own,
         slots: [Slot::Free; SLOTS],
         // SAFETY: zeroes are valid numbers.
         wills: unsafe { Pages::new(SLOTS, true) }?,
@@ -115,8 +134,10 @@ impl Init {
             *pair = relay.awaited().unwrap_or(*pair);
             pause = pause.or(relay.is_timed().then_some(QUIET_MS / 4));
         }
-        for (at, slot) in (first_caller..).zip(&self.slots) {
+        for ((at, slot), will) in (first_caller..).zip(&self.slots).zip(&*self.wills.0) {
             match slot {
+                // The command has yet to read its request, which must not be taken for orders.
+                Slot::Adopted { .. } if will.mark.load(SeqCst) == 0 => pause = Some(KILL_PAUSE_MS),
                 Slot::Adopted { caller } => {
                     (polled[at], used) = (Polled::readable(*caller), at + 1)
                 }
@@ -149,6 +170,14 @@ impl Init {
                     sys::discard_signal(sys::SIGTERM);
                     self.is_sigterm_reported = false;
                 }
+                Ok((len, _)) if text[..len] == *b"\"Nest\"" => {
+                    sys::unshare(sys::CLONE_NEWPID)?;
+                    self.nesting = Nesting::Empty;
+                }
+                Ok((len, [output, ..])) if text[..len] == *b"\"List\"" => {
+                    self.list_processes(output);
+                    sys::close(output);
+                }
                 Ok((len, [caller, input, output, errors, cell, ..])) => {
                     self.start(caller, [input, output, errors], cell, &text[..len]);
                     sys::close(cell);
@@ -158,6 +187,29 @@ impl Init {
             }
         }
         Ok(true)
+    }
+
+    /// The shim reads it all at once, so this holds no command up.
+    fn list_processes(&self, output: Fd) {
+        let is_own = |id| {
+            let supervises = |slot: &Slot| matches!(slot, Slot::Supervised { supervisor, .. } if *supervisor == id);
+            id == 1 || self.slots.iter().any(supervises)
+        };
+        let _ = each_process(|process, stat| {
+            if !is_own(process.id) {
+                let _ = sys::write(output, stat).and_then(|_| sys::write(output, &[0]));
+            }
+        });
+    }
+
+    /// Whether a command that is process 1 has begun to end. The kernel then refuses new processes, and
+    /// only afterwards kills the others. Those go unreported, since the container is about to end.
+    fn is_first_ending(&self) -> bool {
+        matches!(self.nesting, Nesting::Below { .. })
+            && match sys::fork(&AtomicI32::new(0)) {
+                Ok(0) => sys::exit(0),
+                probe => probe == Err(sys::ENOMEM),
+            }
     }
 
     fn relays(&mut self) -> &mut [Relay] {
@@ -189,30 +241,51 @@ impl Init {
                 self.relays_used = self.relays_used.max(free + 1);
             }
             self.wills.0[index].has_only_mark.store(cell < 0, SeqCst);
+            let is_direct = self.nesting != Nesting::Own && input_kind != b"\"Help\"";
             match sys::fork(&AtomicI32::new(0)).inspect_err(|_| self.free(index, None))? {
                 0 => {
+                    if self.nesting != Nesting::Own {
+                        forget_proc();
+                    }
                     // Outside its cgroup, its processes could outlive its time limit.
-                    if cell >= 0
-                        && let Err(errno) = sys::write(cell, b"0")
-                    {
+                    let joined = if cell >= 0 { sys::write(cell, b"0").map(drop) } else { Ok(()) };
+                    let mounted =
+                        if self.nesting == Nesting::Empty { mount_proc() } else { Ok(()) };
+                    if let Err(errno) = joined.and(mounted) {
                         Report::NotStarted { step: Step::Fork, errno }.send(caller);
                         sys::exit(1);
                     }
                     sys::close(cell);
-                    self.become_supervisor(index, caller, streams)
+                    self.take_streams(index, streams);
+                    let (will, terminal) = (&self.wills.0[index], self.terminal_of(index));
+                    if is_direct {
+                        run_directly(caller, will, terminal)
+                    }
+                    let let_go = |_| (0..3).for_each(sys::close);
+                    supervise(caller, Attachment::Detached, (will, terminal), self.wills.0, let_go)
+                }
+                command if is_direct => {
+                    self.wills.0[index].command.store(command, SeqCst);
+                    self.slots[index] = Slot::Adopted { caller };
+                    if self.nesting == Nesting::Empty {
+                        self.nesting = Nesting::Below { first: command };
+                    }
                 }
                 supervisor => self.slots[index] = Slot::Supervised { caller, supervisor },
             }
             Ok(())
         };
-        if let Err(errno) = start() {
+        if let Err(errno) = start()
+            && !self.is_first_ending()
+        {
             Report::NotStarted { step: Step::Fork, errno }.send(caller);
             sys::close(caller);
         }
         streams.into_iter().for_each(sys::close);
     }
 
-    fn become_supervisor(&mut self, index: usize, caller: Fd, streams: [Fd; 3]) -> ! {
+    /// Leaves a new child with its command's standard streams, and with nothing of any other's.
+    fn take_streams(&mut self, index: usize, streams: [Fd; 3]) {
         let terminal = self.terminal_of(index);
         let is_own = |fd| terminal.is_some_and(|it| [it.master, it.replica].contains(&fd));
         let relayed = self.relays().iter().flat_map(Relay::descriptors);
@@ -227,18 +300,15 @@ impl Init {
             }
             sys::close(stream);
         }
-        supervise(
-            caller,
-            Attachment::Detached,
-            (&self.wills.0[index], terminal),
-            self.wills.0,
-            |_| {
-                (0..3).for_each(sys::close);
-            },
-        )
     }
 
     fn note(&mut self, child: &Child) {
+        let is_first = self.nesting == Nesting::Below { first: child.id };
+        let is_killed =
+            matches!(child.change, Change::Signalled(it) if i32::from(it) == sys::SIGKILL);
+        if is_killed && !is_first && self.is_first_ending() {
+            return;
+        }
         for index in 0..SLOTS {
             let (slot, command) = (self.slots[index], self.wills.0[index].command.load(SeqCst));
             match (slot, child.change) {
@@ -260,6 +330,9 @@ impl Init {
                 _ => {}
             }
         }
+        if is_first && !matches!(child.change, Change::Stopped(_)) {
+            sys::exit(FIRST_HAS_ENDED);
+        }
     }
 
     /// Does what a slot's supervisor would, if that was killed. What the command has orphaned since
@@ -273,7 +346,7 @@ impl Init {
             self.slots[index] = Slot::Dying { caller };
         }
         if matches!(self.slots[index], Slot::Dying { .. })
-            && Killer::default().kill_trees(|process| will.covers(process)) == Found::Nothing
+            && Killer::default().kill_trees(|it| !it.is_zombie && will.covers(it)) == Found::Nothing
         {
             self.free(index, Some(Report::Killed { cpu_microseconds: 0 }));
         }

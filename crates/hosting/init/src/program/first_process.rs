@@ -2,6 +2,9 @@
 //!
 //! It gets a PID namespace below the container's, and a mount namespace with a `/proc` to match. The init
 //! and the supervisors stay outside. They have two capabilities for this, which no command keeps.
+//!
+//! gVisor has no `setns`, so there the container's init makes the namespace itself. All its later children
+//! are then inside, and it has to [supervise them itself](super::container).
 
 use core::ffi::CStr;
 use core::sync::atomic::Ordering::SeqCst;
@@ -82,11 +85,16 @@ impl Namespaces {
     }
 }
 
+/// Covers `/proc` with that of this process's PID namespace.
+pub(super) fn mount_proc() -> Result {
+    sys::mount(c"proc", c"/proc", NO_PRIVILEGE)
+}
+
 fn mount_own_proc() -> Result {
     sys::unshare(CLONE_NEWNS)?;
     // The working directory stays in the old one.
     sys::chdir(c"/proc")?;
-    sys::mount(c"proc", c"/proc", NO_PRIVILEGE)?;
+    mount_proc()?;
     for path in MASKED_IN_PROC.into_iter().chain(READ_ONLY_IN_PROC) {
         match sys::mount(&path["/proc/".len()..], path, BIND) {
             Err(sys::ENOENT) => {}

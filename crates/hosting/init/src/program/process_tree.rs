@@ -1,6 +1,8 @@
 //! Finds and kills processes through `/proc`.
 
 use core::ffi::CStr;
+use core::sync::atomic::AtomicI32;
+use core::sync::atomic::Ordering::Relaxed;
 
 use super::sys::{self, Fd, Pages, Pid, Result};
 
@@ -10,11 +12,28 @@ const IDS: usize = 1 << 22;
 const RECORD_LEN_AT: usize = 16;
 const RECORD_NAME_AT: usize = 19;
 
+/// This process's own `/proc`, if another may come to cover it. No such descriptor is 0.
+static KEPT_PROC: AtomicI32 = AtomicI32::new(0);
+
+/// From now on this process and its children search the present `/proc`, whatever is mounted there.
+pub(super) fn keep_proc() -> Result {
+    sys::open(sys::AT_FDCWD, c"/proc", sys::O_RDONLY).map(|dir| KEPT_PROC.store(dir, Relaxed))
+}
+
+/// Undoes [`keep_proc`], for a child that is in another PID namespace.
+pub(super) fn forget_proc() {
+    if let kept @ 1.. = KEPT_PROC.swap(0, Relaxed) {
+        sys::close(kept);
+    }
+}
+
 pub struct Process {
     pub id: Pid,
     pub parent: Pid,
     pub session: Pid,
     pub mark: u64,
+    /// Whether all its threads have ended, and it only waits to be reaped.
+    pub is_zombie: bool,
 }
 
 impl Process {
@@ -63,7 +82,7 @@ impl Killer {
     pub(super) fn kill_trees(&mut self, is_root: impl Fn(&Process) -> bool) -> Found {
         let Ok(mut doomed) = Ids::new() else { return Found::Living };
         let mut highest = 0;
-        let search = each_process(|process| {
+        let search = each_process(|process, _| {
             if is_root(&process) || doomed.has(process.parent) {
                 doomed.add(process.id);
                 highest = highest.max(process.id);
@@ -99,9 +118,17 @@ impl Ids {
     }
 }
 
-fn each_process(mut visit: impl FnMut(Process)) -> Result {
-    let proc = sys::open(sys::AT_FDCWD, c"/proc", sys::O_RDONLY)?;
-    each_name(proc, |name| read(proc, name).into_iter().for_each(&mut visit));
+/// Visits each with the text of its `stat`.
+pub(super) fn each_process(mut visit: impl FnMut(Process, &[u8])) -> Result {
+    let proc = match KEPT_PROC.load(Relaxed) {
+        0 => sys::open(sys::AT_FDCWD, c"/proc", sys::O_RDONLY)?,
+        kept => sys::open(kept, c".", sys::O_RDONLY)?,
+    };
+    each_name(proc, |name| {
+        if let Some((process, stat)) = read(proc, name, &mut [0; 1024]) {
+            visit(process, stat);
+        }
+    });
     sys::close(proc);
     Ok(())
 }
@@ -119,22 +146,26 @@ pub(super) fn each_name(dir: Fd, mut visit: impl FnMut(&[u8])) {
     }
 }
 
-fn read(proc: Fd, name: &[u8]) -> Option<Process> {
-    let (id, mut path, mut line) = (number(name)?, [0; 32], [0; 1024]);
+fn read<'a>(proc: Fd, name: &[u8], line: &'a mut [u8]) -> Option<(Process, &'a [u8])> {
+    let (id, mut path) = (number(name)?, [0; 32]);
     for (slot, byte) in path.iter_mut().zip(name.iter().chain(b"/stat")) {
         *slot = *byte;
     }
     let file = sys::open(proc, CStr::from_bytes_until_nul(&path).ok()?, sys::O_RDONLY).ok()?;
-    let len = sys::read(file, &mut line);
+    let len = sys::read(file, line);
     sys::close(file);
-    parse(id, &line[..len.ok()?])
+    let stat = &line[..len.ok()?];
+    Some((parse(id, stat)?, stat))
 }
 
 /// A program chooses its own name, which stands in parentheses before the fields.
 fn parse(id: Pid, stat: &[u8]) -> Option<Process> {
     let mut fields = stat.rsplit(|byte| *byte == b')').next()?.split(|byte| *byte == b' ');
-    let (parent, session) = (number(fields.nth(2)?)?, number(fields.nth(1)?)?);
-    Some(Process { id, parent, session, mark: fields.nth(18).and_then(large_number).unwrap_or(0) })
+    let state = fields.nth(1)?;
+    let (parent, session) = (number(fields.next()?)?, number(fields.nth(1)?)?);
+    let is_zombie = fields.nth(13).and_then(number) <= Some(1) && state == b"Z";
+    let mark = fields.nth(4).and_then(large_number).unwrap_or(0);
+    Some(Process { id, parent, session, mark, is_zombie })
 }
 
 pub fn number(digits: &[u8]) -> Option<Pid> {

@@ -53,21 +53,9 @@ pub fn supervise(
 ) -> ! {
     let told = &will.command;
     let run = || {
-        let command = Command::receive(caller)?;
-        will.mark.store(command.mark(), SeqCst);
-        // One that only kills by the mark would otherwise be killed by another such.
-        if !command.is_empty() {
-            mark_as(command.mark());
-        }
-        if will.has_only_mark.load(SeqCst) {
-            // gVisor refuses the flag.
-            let _ = keep_mark(if attachment == Attachment::Attached { FLAG_SPEC_ALLOW } else { 0 });
-        }
+        let command = take_request(caller, attachment, will, terminal)?;
         // Older releases of gVisor have no subreapers. Orphans are then known only by their mark.
         let _ = sys::prctl(sys::PR_SET_CHILD_SUBREAPER, 1);
-        if let Some((terminal, (size, owner))) = terminal.zip(command.terminal()) {
-            terminal.prepare(size, owner);
-        }
         let signals = ChildSignals::new()?;
         if command.is_empty() {
             return Ok(kill_descendants(will, &signals));
@@ -76,13 +64,7 @@ pub fn supervise(
         // The command may wait for the mount before its `exec`, and must be killable meanwhile.
         let id = sys::fork(told)?;
         if id == 0 {
-            let is_in_container = attachment == Attachment::Detached;
-            let (step, errno) = match is_in_container.then(|| namespaces.enter(will)) {
-                Some(Err(errno)) => (Step::Fork, errno),
-                _ => command.exec(caller, attachment),
-            };
-            Report::NotStarted { step, errno }.send(caller);
-            sys::exit(126);
+            become_command(command, caller, attachment, namespaces, will);
         }
         drop(command);
         let_go(signals.0);
@@ -92,8 +74,62 @@ pub fn supervise(
     outcome.unwrap_or_else(|errno| Report::NotStarted { step: Step::Fork, errno }).send(caller);
     let command = told.load(SeqCst);
     told.store(0, SeqCst);
+    // The caller finds out whose doing the end of process 1 was from what the kernel keeps until then.
+    if will.is_joined.load(SeqCst) {
+        while Order::receive(caller).is_some() {}
+    }
     let _ = sys::changed_child(Some(command), 0);
     sys::exit(0)
+}
+
+/// Becomes the command that `caller` asks for, whose supervisor is the container's init.
+pub(super) fn run_directly(caller: Fd, will: &Will, terminal: Option<Terminal>) -> ! {
+    match take_request(caller, Attachment::Detached, will, terminal) {
+        Ok(command) => {
+            become_command(command, caller, Attachment::Detached, Namespaces::Inits, will)
+        }
+        Err(errno) => Report::NotStarted { step: Step::Fork, errno }.send(caller),
+    }
+    sys::exit(126)
+}
+
+/// Reads the request, and marks this process and whatever it starts as the command's.
+fn take_request(
+    caller: Fd,
+    attachment: Attachment,
+    will: &Will,
+    terminal: Option<Terminal>,
+) -> Result<Command> {
+    let command = Command::receive(caller)?;
+    will.mark.store(command.mark(), SeqCst);
+    // One that only kills by the mark would otherwise be killed by another such.
+    if !command.is_empty() {
+        mark_as(command.mark());
+    }
+    if will.has_only_mark.load(SeqCst) {
+        // gVisor refuses the flag.
+        let _ = keep_mark(if attachment == Attachment::Attached { FLAG_SPEC_ALLOW } else { 0 });
+    }
+    if let Some((terminal, (size, owner))) = terminal.zip(command.terminal()) {
+        terminal.prepare(size, owner);
+    }
+    Ok(command)
+}
+
+fn become_command(
+    command: Command,
+    caller: Fd,
+    attachment: Attachment,
+    namespaces: Namespaces,
+    will: &Will,
+) -> ! {
+    let is_in_container = attachment == Attachment::Detached;
+    let (step, errno) = match is_in_container.then(|| namespaces.enter(will)) {
+        Some(Err(errno)) => (Step::Fork, errno),
+        _ => command.exec(caller, attachment),
+    };
+    Report::NotStarted { step, errno }.send(caller);
+    sys::exit(126)
 }
 
 fn watch(caller: Fd, will: &Will, terminal: Option<Terminal>, signals: &ChildSignals) -> Report {

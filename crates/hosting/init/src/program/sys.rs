@@ -14,6 +14,7 @@ pub const ENOENT: Errno = 2;
 pub const ESRCH: Errno = 3;
 const EINTR: Errno = 4;
 pub const ENOEXEC: Errno = 8;
+pub const ENOMEM: Errno = 12;
 pub const EAGAIN: Errno = 11;
 pub const EACCES: Errno = 13;
 pub const ENOTDIR: Errno = 20;

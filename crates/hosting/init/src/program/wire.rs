@@ -3,15 +3,20 @@
 //!
 //! A container's init sends [`VERSION`] on its standard input once it is ready. Each message that it
 //! then gets there has four descriptors: a socket to a caller, and a command's standard streams. Its
-//! text is `"Tty"` if the command is to have a terminal, and `"Null"` if its input is `/dev/null`. The
-//! text `null`, with no descriptors, has it discard a pending SIGTERM. It sends one byte whenever such
-//! a signal becomes pending.
+//! text is `"Tty"` if the command is to have a terminal, `"Null"` if its input is `/dev/null`, and `"Help"`
+//! if it only kills another's processes. The text `null`, with no descriptors, has it discard a pending
+//! SIGTERM. It sends one byte whenever such a signal becomes pending.
+//!
+//! Two more texts are for gVisor. After `"Nest"` the next command is process 1. `"List"` comes with one
+//! descriptor, which gets the `stat` of each process that is not forklog's own, and a NUL after each.
 
 use super::sys::{self, Change, Errno, Fd};
 
 /// A container outlives an upgrade together with its shim, so today only equal versions meet. Both
 /// sides check, so that a mistake about that is a refusal.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
+/// Under gVisor, a container's init exits with this once the command that was process 1 has ended.
+pub const FIRST_HAS_ENDED: u8 = 3;
 
 /// The start of a request. The groups follow, and then C strings: the working directory, the paths
 /// to try, the arguments and the variables.
