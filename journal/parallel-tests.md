@@ -30,3 +30,5 @@ Each was `.ci/run` in a fresh clone on 32 virtual cores, at full width.
 In the third, tests that take a second or two took twenty or thirty for some minutes. A command that fills a narrow link was `interrupted` where it should have timed out. In `a_frozen_host_holds_up_no_limit_and_vouches_for_no_exit_code` a command never started, probably because making its sandbox took longer than its `--timeout` of 5 s. We infer that the slowdown caused both, and could not confirm it. Neither test was changed. CI now leaves a quarter of the cores free, which costs a few minutes.
 
 [flaky-tests.md](flaky-tests.md) has the tests that failed by chance, and their causes.
+
+[A later change](sharing-cores-among-tests.md) gave each test a share of the cores, and so could use all of them.
