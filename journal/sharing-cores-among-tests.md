@@ -52,7 +52,7 @@ So each saves 5 to 7%. We expected the first row to have failures. It had none, 
 
 - pytest-xdist hands each worker two neighbouring tests at the start, so sorting gave the two slowest to one worker. Each of the first is now followed by one from the end of the list.
 - Sorting also reordered the README's list of known issues. It no longer applies when tests are only collected.
-- A weight is a limit too. The example of a tree search runs many PostgreSQL containers, each of which used to have a weight of its own. With 4 in all it passed the harness's 240 s under a load of 200, so it is now marked as heavy.
+- A weight is a limit too. The example of a tree search runs many PostgreSQL containers, each of which used to have a weight of its own. With 4 in all it passed the harness's 240 s under a load of 200, so it is now marked as heavy. So are the two tests that run a whole cluster in an emulated guest: under a load of 300, the store in one of them was silent for 5 s.
 
 ## Expected failures that could also pass
 

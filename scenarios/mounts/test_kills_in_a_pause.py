@@ -59,7 +59,7 @@ def test_a_mount_fails_once_its_host_and_helpers_are_killed_in_a_pause(scene: Sc
     promise(fails_after_the_kills(scene))
 
 
-@pytest.mark.usefixtures("ahead_of_others")
+@pytest.mark.heavy
 @known_issue(
     harm="crash or hang",
     text="On an older kernel, such as Linux 6.1, calls in a mount can hang if its host is killed"

@@ -3,6 +3,8 @@
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from harness import BINARY, TRIGGER, Scene, promise, sh
 from mounts.test_old_kernels import CLONE, KERNEL
 
@@ -50,6 +52,7 @@ int main(int count, char **words) {
 }"""
 
 
+@pytest.mark.heavy
 def test_a_listing_brings_back_no_old_size(scene: Scene) -> None:
     Path("race.c").write_text(RACE)
     sh("cc -static -pthread race.c -o race", Path())
