@@ -51,3 +51,29 @@ version 2, and a test holds their bytes. An old host is refused only new mounts.
 
 A server that met a newer format used to answer `invalid`, which no client retries, although the next
 server could have answered. It is `unavailable` now, except at start-up, where nobody could try another.
+
+## Adding a field to a row, from version 6 on
+
+Postcard names no fields, so a row cannot simply grow. Until version 5 each new fact got a row of its own
+kind, or a `Trailing` field, which is written as nothing when it is absent. Release 0.8 adds several facts
+to rows that exist, and neither way would do.
+
+| way | verdict |
+|---|---|
+| A new kind of row for each fact | One more read for each resume and one more write for each child of a fork, for a single bit. |
+| `Trailing` | Two of them in a row cannot be told apart if the first is absent. The family's row had to store a time of 0 to keep a place. It also reads a damaged field as an absent one. |
+| Read every row as if zeros followed it | It needs no mark on the field, but a row that is cut short would then decode. |
+| A format with names or tags | Every row would grow, and each kind would need two decoders for good. |
+| **An option at the end, which may be missing** | Chosen, as `stored::added`. It costs one byte for a default. Only the failure to read the option's first byte counts as an old row, and anything later is damage. |
+
+The field must be the last of a whole row, since an old row is known by its end. The family's row already ended
+in two `Trailing` fields, so it got a version of its own.
+
+An added field needs a new version of the store although an old server could decode the row. It would pass
+over the field, and so mount a sealed session openly.
+
+Keys were the trap. A stored key holds a hash of its request's JSON, and `limits` is written with a `null` for
+each limit that is not given. One more `null` would have turned the retry of every old `create --cpus` into
+`key_reused`. Serde's `skip_serializing_if` mends that and breaks postcard, which carries the same type to hosts.
+So `Limits` has a serializer of its own, which leaves the new field out only in JSON. The frozen store of 0.7.0
+has such keys, and the test repeats them.

@@ -20,7 +20,7 @@ A mount is moved only by a copy of a call that shows that no copy which may have
 
 We looked hardest at a grant whose transaction is then dropped, since it marks a lease in memory before any commit. It would do harm if it could mark a lease that is already mounted. It cannot: a transaction reads current values, and reads the epoch under the lock.
 
-**What is not excluded.** A `--takeover` drops the old holder's unsaved writes, by design, and so does a resume after a lapse. A fork after that lacks them, as the session does. The kernel's write-back of mapped pages was not read again. [32,306 forks under faults](../limits-of-leases.md#seen-once-and-never-explained) did not repeat the loss.
+**What is not excluded.** A `--takeover` drops the old holder's unsaved writes, by design, and so does a resume after a lapse. A fork of the bare session after that lacks them, as the session does. So a fork can now [name the lease](../forks-of-a-lease.md) whose writes it needs, and is `fenced` in that case. The benchmark does so, which tells the two causes apart. The kernel's write-back of mapped pages was not read again. [32,306 forks under faults](../limits-of-leases.md#seen-once-and-never-explained) did not repeat the loss.
 
 **In its own setting.** `bench scale` ran six times with a debug build, tied to 8 cores of a machine whose load was 170 to 230 on 32. Four runs reached their check, and all their 44,000 children had the write: three with 300 hosts, and one with 750. Two more with 750 hosts ended before it.
 
@@ -29,4 +29,4 @@ We looked hardest at a grant whose transaction is then dropped, since it marks a
 
 **What the next one will leave.** A benchmark that fails keeps its store and its nodes' logs, with the simulated hosts' warnings. A wrong fork's message has the spawn's answer, the position and failure of the parent's mount, and its server's view of it. That message has not been provoked.
 
-**Test.** `test_every_fork_of_a_starved_storm_has_its_write` in `scenarios/overload/test_starved_storms.py` is an expected failure that cannot force the loss. The test after it is the same for the failed calls that were [seen once](../limits-of-leases.md#seen-once-and-never-explained).
+**Test.** `test_every_fork_of_a_starved_storm_succeeds_with_its_write` in `scenarios/overload/test_starved_storms.py`. It replaces two expected failures that could neither force their faults nor fail, one for this loss and one for the failed calls that were [seen once](../limits-of-leases.md#seen-once-and-never-explained). It fails for either.
