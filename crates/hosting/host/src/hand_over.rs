@@ -23,7 +23,7 @@ use crate::lease::Lease;
 use crate::table::{Ending, Uploads};
 
 /// Raise it with any change to the bytes of a [`HostState`], so that an upgrade across it is refused.
-pub const LEGACY_FORMAT: u8 = 6;
+pub const LEGACY_FORMAT: u8 = 7;
 /// A mount whose save takes longer than this is frozen before the others, which then do not wait
 /// for it.
 const SLOW_SAVE: Duration = Duration::from_millis(500);
