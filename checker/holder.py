@@ -28,7 +28,7 @@ SAVES = (
     "sync",
 )
 SURELY_LIVE_SECONDS = 5
-"""A lease lapses 7 s after its holder was last heard from."""
+"""No lease lapses this soon after its holder has fallen silent."""
 
 
 class Holder:

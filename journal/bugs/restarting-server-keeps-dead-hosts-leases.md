@@ -10,7 +10,7 @@
 
 **What was rejected.** Giving a server shards only after it has run for a term would move them twice at every restart.
 
-**What is left.** If every server restarts more often than each 7 s, none has listened for a term. `--takeover` gets the session.
+**What is left.** If every server restarts more often than each 11 s, none has listened for a host timeout. `--takeover` gets the session.
 
 **Two designs for that.** Adding up each run's silence, as [terms](restarts-stretch-a-term.md) do, is unsafe alone: a run that heard the host and died before storing that has excused it from its signs. So a server would have to withhold "all have heard you" while a stored doubt names the host, and the four writes in a row would have to be stored too. Or no server says so in its first 7 s, and signs then cover any crash loop. That makes every host write at each ordinary restart, and still needs a stored time for each sign.
 

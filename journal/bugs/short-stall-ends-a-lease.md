@@ -14,7 +14,7 @@
 
 **A second fix.** An independent test found three ways to lose a lease in 7.5 s all the same. A killed server's refusal of a probe that it should pass on was taken for the host's, so only the direct route counts now. Probes of a host that could never be called dated its stall too early, so none counts if one failed before it was last heard. And a [sign that a host sends itself](host-without-store-lapses-under-new-servers.md) did not count as hearing it.
 
-**What is left.** Behind a firewall that rejects the leader's calls, a stalled host looks killed, and 5 s can still do. `test_a_host_behind_a_rejecting_firewall_may_stall_for_8_s` is the expected failure. Giving it 8 s would break the promise for a killed host.
+**A third fix.** Behind a firewall that rejects the leader's calls, a stalled host looked killed, and 5 s could still do. So could 7 s in a cut, just before a sign was due. [One rule](../one-rule-for-a-lapse.md) has replaced all of the above, and gave up the 8 s for a killed host. Its tests are `test_a_host_behind_a_rejecting_firewall_may_stall_for_8_s` and `a_stall_of_under_8_s_ends_no_lease_in_a_cut_of_either_kind`.
 
 **Test.** `a_host_that_stalls_for_under_8_s_keeps_its_leases` in `crates/testbed/sim/tests/lost_hosts.rs`. On real processes the same freeze ended none of eight leases.
 

@@ -25,9 +25,8 @@ def test_a_term_ends_although_its_server_keeps_restarting(cluster: Cluster) -> N
 
 @known_issue(
     harm="other",
-    text="While every server restarts more often than each 7 s, a dead host's sessions stay held."
-    " `--takeover` gets them.",
-    is_race=True,
+    text="While every server restarts more often than each 11 s, a dead host's sessions stay"
+    " held. `--takeover` gets them.",
 )
 def test_a_dead_hosts_lease_lapses_although_the_only_server_keeps_restarting(
     cluster: Cluster,

@@ -7,16 +7,10 @@ from urllib.parse import urlsplit
 import pytest
 
 import forklog
-from harness import TRIGGER, Cluster, Scene, eventually, known_issue, promise
+from harness import TRIGGER, Cluster, Scene, eventually, promise
 from nodes.test_partial_splits import cut, in_own_network
 
 
-@known_issue(
-    harm="loss",
-    text="If a firewall rejects a leader's calls to a host, a stall of 5 s, not 8, can cost that"
-    " host its leases.",
-    is_race=True,
-)
 def test_a_host_behind_a_rejecting_firewall_may_stall_for_8_s(scene: Scene) -> None:
     cluster = in_own_network(scene, servers=1, hosts=1)
     mount, port = cluster.resume(), urlsplit(cluster.address("host-0")).port

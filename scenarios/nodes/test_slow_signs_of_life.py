@@ -1,18 +1,17 @@
 """A host has lost its servers, and only its own writes to the store are slow."""
 
-import threading
+import time
 
 from buckets import Bucket, Node
-from harness import PATIENCE, TRIGGER, Request, Scene, eventually, known_issue, promise, within
+from harness import TRIGGER, Request, Scene, eventually, promise, within
+
+# A sign that takes longer than the host's timeout of 8 s comes from a host that was silent.
+WRITE_SECONDS = 6
+SIGNS = 3
 
 
-@known_issue(
-    harm="loss",
-    text="A host that no server hears is taken for dead if a write of its own to the store takes"
-    " over 4 s while the servers' are quick. It loses the writes after its last save.",
-)
 def test_a_host_that_writes_slowly_to_the_store_is_not_taken_for_dead(scene: Scene) -> None:
-    bucket, arrives = Bucket(scene), threading.Event()
+    bucket, signs = Bucket(scene), set[str]()
     cluster, proxy = bucket.up("c"), scene.proxy(bucket.store.url)
     server = cluster.address("server-0")
     to_server, to_host = scene.link(server), scene.link(f"{server.rsplit(':', 1)[0]}:17301")
@@ -25,15 +24,18 @@ def test_a_host_that_writes_slowly_to_the_store_is_not_taken_for_dead(scene: Sce
     mount = cluster.resume(host="slow")
 
     def delay_writes(request: Request) -> None:
-        if TRIGGER and request.method == "PUT":
-            arrives.wait(PATIENCE)
+        if request.method == "PUT":
+            time.sleep(WRITE_SECONDS * TRIGGER)
+            if "/alive/" in request.path:
+                signs.add(request.path)
 
     proxy.rule = delay_writes
     for link in to_server, to_host:
         link.to_server.clear()
     resume = [*cluster.through(server), "resume", mount.session, "--host=host-0"]
-    is_taken = within(60, lambda: cluster.run(*resume).code == 0)
-    for event in arrives, to_server.to_server, to_host.to_server:
+    assert within(120, lambda: cluster.run(*resume).code == 0 or len(signs) >= SIGNS)
+    is_taken = cluster.call("show", mount.session)["holder"]["lease"] != mount.lease
+    for event in to_server.to_server, to_host.to_server:
         event.set()
     host.stop()
     promise(not is_taken)

@@ -25,8 +25,11 @@ pub const FORK_COUNT_MAX: u32 = 10_000;
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// A host that some server has not heard for this long shows through the store that it is alive.
 pub const SIGN_OF_LIFE_AFTER: Duration = Duration::from_secs(3);
-/// How long a lease stays live unmentioned. Expiry revokes nothing; it lets another host acquire.
+/// How long a live host may leave a lease out of its heartbeats, and how long a host gets new sessions
+/// after its last one.
 pub const LEASE_TERM: Duration = Duration::from_secs(7);
-/// A host that stalls for less than this loses no lease.
-pub const STALL_MAX: Duration = Duration::from_secs(8);
+/// For how long a lease's host may be silent, unless its caller has asked for more.
+pub const HOST_TIMEOUT_MIN: Duration = Duration::from_secs(8);
+/// Every server writes to the store once a second for as long as a dead host's timeout runs.
+pub const HOST_TIMEOUT_MAX: Duration = Duration::from_secs(3600);
 const _: () = assert!(LEASE_TERM.as_secs() > 3 * HEARTBEAT_INTERVAL.as_secs());

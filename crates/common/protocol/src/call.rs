@@ -182,6 +182,10 @@ pub struct Net(pub Arc<dyn Transport>);
 
 impl Net {
     pub async fn call<C: Call>(&self, to: &Address, call: &C) -> Result<C::Reply> {
-        C::WIRE.decode(&self.0.send(to, C::NAME, C::WIRE.encode(call)).await?)
+        let mut reply = self.0.send(to, C::NAME, C::WIRE.encode(call)).await?;
+        if crate::HostAnswer::is_used_for(C::NAME) {
+            reply = crate::HostAnswer::decode(&reply)?.reply?;
+        }
+        C::WIRE.decode(&reply)
     }
 }

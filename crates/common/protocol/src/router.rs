@@ -10,7 +10,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::api::PULL_KEY_PREFIX;
 use crate::namespaces::confine;
-use crate::{Access, Author, Call, Caller, FamilyToken, Wire, by_author, in_namespace, namespace};
+use crate::{
+    Access, Author, Call, Caller, FamilyToken, HostAnswer, Wire, by_author, in_namespace, namespace,
+};
 
 /// A call that a router answers.
 #[derive(Clone, Copy, Debug, serde::Serialize)]
@@ -41,6 +43,7 @@ pub struct Router {
     handlers: BTreeMap<&'static str, (Served, Handler)>,
     resolver: Option<Resolver>,
     vetter: Option<Vetter>,
+    host_run: u64,
 }
 
 impl Router {
@@ -81,6 +84,11 @@ impl Router {
         F: Future<Output = Result<()>> + Send + 'static,
     {
         self.vetter = Some(Box::new(move |token| vet(token).boxed()));
+    }
+
+    /// Sets the run that each [`HostAnswer`] names.
+    pub fn answer_as_run(&mut self, run: u64) {
+        self.host_run = run;
     }
 
     fn add<C: Call>(&mut self, handler: impl Fn(C) -> Answer + Send + Sync + 'static) -> &mut Self {
@@ -144,12 +152,17 @@ impl Router {
         let answer = by_author(Some(author), answer);
         let gone = CancellationToken::new();
         let _on_drop = gone.clone().drop_guard();
-        tokio::spawn(CALLER_GONE.scope(gone, answer)).await.map_err(|error| {
-            match error.is_panic() {
-                true => Error::internal(format!("`{name}` failed: {error}")),
-                false => Error::unavailable("the node is shutting down"),
+        let reply = match tokio::spawn(CALLER_GONE.scope(gone, answer)).await {
+            Ok(reply) => reply,
+            Err(error) if error.is_panic() => {
+                Err(Error::internal(format!("`{name}` failed: {error}")))
             }
-        })?
+            Err(_) => return Err(Error::unavailable("the node is shutting down")),
+        };
+        match HostAnswer::is_used_for(name) {
+            true => Ok(HostAnswer { run: self.host_run, reply }.encode()),
+            false => reply,
+        }
     }
 }
 

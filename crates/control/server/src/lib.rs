@@ -9,6 +9,7 @@ mod collector;
 mod forwarding;
 mod handlers;
 mod host_calls;
+mod host_liveness;
 mod inspect;
 mod node;
 mod routes;
@@ -16,7 +17,6 @@ mod server;
 mod shard_leader;
 mod sharing;
 mod soft_state;
-mod vigil;
 
 pub use cluster::log_bucket::LogBucket;
 pub use cluster::store_check::require_sound_store;

@@ -13,9 +13,9 @@ use crate::handlers::bases::builds::Builder;
 use crate::handlers::bases::pulls::Puller;
 use crate::handlers::hosts::gossip::Relay;
 use crate::host_calls::HostLinks;
+use crate::host_liveness::HostLiveness;
 use crate::routes::{self, LeaderHandler};
 use crate::soft_state::{Hosts, Mounts, Pages};
-use crate::vigil::Vigil;
 use crate::{Collection, ShardLeader};
 
 pub struct Node {
@@ -38,7 +38,7 @@ pub struct Node {
     pub(crate) store_address: Option<crate::cluster::StoreAddress>,
     pub(crate) hosts: Hosts,
     pub(crate) host_links: HostLinks,
-    pub(crate) vigil: Vigil,
+    pub(crate) liveness: Arc<HostLiveness>,
     pub(crate) relay: Relay,
     pub(crate) mounts: Mounts,
     pub(crate) pages: Pages,

@@ -11,8 +11,8 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::{self, Cluster, StoreAddress, WatchedStore};
+use crate::host_liveness::{self, HostLiveness};
 use crate::soft_state::Hosts;
-use crate::vigil::{self, Vigil};
 use crate::{
     Collection, LogBucket, Node, Routes, collector, handlers, host_calls, inspect, sharing,
 };
@@ -96,7 +96,7 @@ impl Server {
             store_address: config.store_address.clone(),
             hosts: Hosts::new(config.siblings_per_host),
             host_links: Default::default(),
-            vigil: Vigil::new(),
+            liveness: HostLiveness::new(),
             relay: Default::default(),
             mounts: Default::default(),
             pages: Default::default(),
@@ -116,7 +116,7 @@ impl Server {
         cluster::register(&mut routes);
         handlers::register(&mut routes);
         host_calls::register(&mut routes);
-        vigil::register(&mut routes);
+        host_liveness::register(&mut routes);
         inspect::register(&mut routes);
         collector::register(&mut routes);
         sharing::register(&mut routes);
@@ -125,7 +125,7 @@ impl Server {
         let router = Arc::new(router);
         let duties = [
             membership_thread::spawn(cluster::keep_membership(node.clone(), Handle::current())),
-            tokio::spawn(vigil::keep(node.clone())),
+            tokio::spawn(host_liveness::run(node.clone())),
             tokio::spawn(cluster::lead_assigned_shards(node.clone())),
             tokio::spawn(handlers::hosts::gossip::run(node.clone())),
             tokio::spawn(handlers::leases::mounting::grants::announce(node.clone())),

@@ -140,9 +140,7 @@ impl ShardLeader {
         }
         self.holders.forget(session.lease());
         if let Some(Holder { host, .. }) = &session.holder {
-            let is_there = is_live
-                && self.node.replaced_since(host).is_none()
-                && !self.node.hosts.has_other_run(host);
+            let is_there = is_live && !self.has_successor(host);
             endings::record(txn, session, if is_there { Cause::Failed } else { Cause::HostLost });
             // It was in use until now, however long ago it was last written.
             session.touched = self.node.env.now().seconds;

@@ -46,7 +46,7 @@ const LOSS_WORTH_TELLING: usize = 4;
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub fn next(host: &Shared) -> Heartbeat {
-    let (memory, sign) = (*host.memory.lock(), host.signs.next());
+    let (memory, sign) = (*host.memory.lock(), host.signs.schedule.lock().announce());
     Heartbeat {
         host: host.run.clone(),
         sequence: sign.sequence,
@@ -184,7 +184,8 @@ impl Sender<'_> {
             };
             self.called.remove(&server);
             if let Ok(reply) = &reply {
-                self.host.signs.note_answer(sent, reply.is_heard_by_all);
+                let schedule = &mut self.host.signs.schedule.lock();
+                schedule.on_answer(Instant::now(), sent, reply.is_heard_by_all);
             }
             match reply {
                 Ok(reply) if !reply.is_cut_off => {

@@ -156,6 +156,7 @@ impl Host {
 
     /// Adds the calls that a host answers.
     pub fn register(&self, router: &mut Router) {
+        router.answer_as_run(self.0.run.run);
         let host = self.clone();
         router.on(move |call: Prepare| host.clone().prepare(call));
         let host = self.clone();

@@ -62,7 +62,7 @@ pub async fn run(common: &Common) -> Result<Report> {
         report.latencies("host killed, lease lapses", lapsed);
         report.latencies("server killed, next sync", failover);
         report.at_most("takeover: p50 over a plain resume's", taken_over.p50 / paused.p50, 1.5);
-        report.at_most("by expiry: worst seconds", lapsed.worst, 10.0);
+        report.at_most("by expiry: worst seconds", lapsed.worst, 12.0);
         report.at_most("server failover: worst seconds", failover.worst, 3.0);
         Ok(report)
     })

@@ -77,7 +77,7 @@ async fn recover(rig: &Rig) -> Duration {
 
 #[test]
 fn a_killed_host() {
-    for_many_seeds("killed", 8 * SECOND, async |rig| {
+    for_many_seeds("killed", 12 * SECOND, async |rig| {
         rig.fleet.kill(&rig.mount.host);
         recover(&rig).await
     });
@@ -96,7 +96,7 @@ fn a_restarted_host() {
 
 #[test]
 fn a_frozen_host() {
-    for_many_seeds("frozen", 10 * SECOND, async |rig| {
+    for_many_seeds("frozen", 12 * SECOND, async |rig| {
         rig.fleet.process(&rig.mount.host).set_life(Life::Frozen);
         recover(&rig).await
     });
@@ -257,7 +257,7 @@ fn servers_that_split_in_two_end_no_lease_of_a_host_that_one_side_reaches() {
                 sleep(10 * SECOND).await;
             }
             rig.fleet.kill(&rig.mount.host);
-            assert!(recover(&rig).await < 8 * SECOND, "seed {seed}");
+            assert!(recover(&rig).await < 12 * SECOND, "seed {seed}");
         });
     }
 }
@@ -597,7 +597,9 @@ fn a_killed_hosts_leases_lapse_beside_a_server_that_keeps_stalling() {
             let killed = Instant::now();
             let refusal = rig.client.call(&Save { lease: rig.mount.lease }).await.unwrap_err();
             assert_eq!(refusal.kind, ErrorKind::Fenced, "seed {seed}");
-            assert!(killed.elapsed() < 10 * SECOND, "seed {seed}: {:?}", killed.elapsed());
+            // One stall can hold up the host's last heartbeat, and another the call.
+            let limit = 12 * SECOND + 2 * SECOND;
+            assert!(killed.elapsed() < limit, "seed {seed}: {:?}", killed.elapsed());
         });
     }
 }

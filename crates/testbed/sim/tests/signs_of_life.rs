@@ -10,7 +10,7 @@ use forklog_protocol::api::{Delete, Renew, Resume, Save, Show};
 use forklog_protocol::node::SignOfLife;
 use forklog_protocol::{Address, Call};
 use forklog_sim::fleet::{Fleet, OWNER, Shape};
-use forklog_sim::world::{Process, StoreWeather, World};
+use forklog_sim::world::{Life, Process, StoreWeather, World};
 use forklog_workspace::NewFile;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -147,7 +147,7 @@ fn a_host_that_dies_unheard_loses_its_leases_and_leaves_nothing_in_the_store() {
             let refusal = rig.client.call(&Save { lease: rig.leases[0] }).await.unwrap_err();
             assert_eq!(refusal.kind, ErrorKind::Fenced, "seed {seed}");
             println!("seed {seed}: fenced after {:.1?}", killed.elapsed());
-            assert!(killed.elapsed() < 22 * SECOND);
+            assert!(killed.elapsed() < 24 * SECOND);
             if heals_at_once {
                 rig.heal();
                 // A cut that drops packets then lets a late heartbeat through, which has its allowance.
@@ -396,5 +396,41 @@ fn a_sign_that_its_host_failed_to_delete_goes_in_the_end() {
         sleep(1200 * SECOND).await;
         assert_eq!(rig.stored_signs().await, 0);
         rig.assert_kept("after the sweep").await;
+    });
+}
+
+/// The seeds differ in where between two signs the stall begins.
+#[test]
+fn a_stall_of_under_8_s_ends_no_lease_in_a_cut_of_either_kind() {
+    for seed in 0..24 {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 1).await;
+            let _rivals = rig.rivals();
+            rig.part_hosts_from_servers(seed % 2 == 0);
+            sleep(world.while_up_to(26 * SECOND)).await;
+            rig.fleet.process("host-0").set_life(Life::Frozen);
+            sleep(SECOND * 78 / 10).await;
+            rig.fleet.process("host-0").set_life(Life::Running);
+            sleep(15 * SECOND).await;
+            rig.assert_kept(&format!("seed {seed}")).await;
+        });
+    }
+}
+
+#[test]
+fn a_repeated_resume_that_meets_a_restarted_host_ends_its_lease_as_lost() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, 1).await;
+        let session = rig.leases[0].session;
+        let resume = format!(r#"{{"session": "{session}", "key": "r", "takeover": true}}"#);
+        let resume: Resume = Resume::WIRE.decode(resume.as_bytes()).unwrap();
+        let lease = rig.client.call(&resume).await.unwrap().lease;
+        let calls = rig.servers().map(|server| (Address("host-0".into()), server));
+        world.net_weather.lock().blocked_calls.extend(calls);
+        rig.fleet.restart("host-0");
+        sleep(SECOND / 100).await;
+        assert_eq!(rig.client.call(&resume).await.unwrap_err().kind, ErrorKind::Fenced);
+        let refusal = rig.client.call(&Save { lease }).await.unwrap_err();
+        assert_eq!(refusal.cause, Some(EndCause::HostLost));
     });
 }

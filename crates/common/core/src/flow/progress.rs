@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout_at};
 tokio::task_local! {
     static WATCHER: Progress;
     static SENT: Arc<Sent>;
+    static SILENCE_ALLOWED: Duration;
 }
 
 /// What has become of the tries of one upload.
@@ -60,6 +61,15 @@ impl Progress {
         SENT.try_get().unwrap_or_default()
     }
 
+    /// Runs a transfer that is better late than repeated. No [`Self::timeout`] within it is shorter than
+    /// `silence`.
+    pub fn allow_silence<F: Future>(
+        silence: Duration,
+        transfer: F,
+    ) -> impl Future<Output = F::Output> {
+        SILENCE_ALLOWED.scope(silence, transfer)
+    }
+
     pub fn note(&self) {
         let reports = &mut *self.0.lock();
         reports.last = Some(Instant::now());
@@ -77,6 +87,7 @@ impl Progress {
         silence_max: Duration,
         transfer: impl Future<Output = T>,
     ) -> Option<T> {
+        let silence_max = silence_max.max(SILENCE_ALLOWED.try_get().unwrap_or_default());
         let (mut transfer, mut deadline) =
             (pin!(self.watch(transfer)), Instant::now() + silence_max);
         loop {

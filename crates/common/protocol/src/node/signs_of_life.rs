@@ -26,6 +26,10 @@ call!(SignOfLife => (), "host/sign-of-life", Binary, Host);
 impl SignOfLife {
     pub const PREFIX: &str = "cluster/alive/";
 
+    pub fn next_within(&self) -> Duration {
+        Duration::from_secs(self.next_within_seconds.into())
+    }
+
     pub fn prefix_of(run: u64) -> String {
         format!("{}{run:x}/", Self::PREFIX)
     }

@@ -53,6 +53,14 @@ pub struct Heartbeat {
 }
 call!(Heartbeat => HeartbeatReply, "host/heartbeat", Binary, Host);
 
+impl Heartbeat {
+    /// What it says of when the next is due.
+    pub fn as_sign(&self) -> super::SignOfLife {
+        let Self { sequence, next_within_seconds, .. } = *self;
+        super::SignOfLife { run: self.host.run, sequence, next_within_seconds }
+    }
+}
+
 /// What a host gives containers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {

@@ -99,8 +99,9 @@ pub async fn keep_membership(node: Arc<Node>, usual_threads: Handle) {
                 probes.spawn_on(ping_host(node.clone(), host.clone()), &usual_threads);
             }
         }
-        detector.hosts_served = roster.doubt.and_then(|_| node.vigil.count_served());
-        if !detector.is_last_resort(node.vigil.silence()) {
+        detector.hosts_served =
+            roster.doubt.and_then(|_| node.liveness.with(|it, now| it.count_served(now)));
+        if !detector.is_last_resort(node.liveness.with(|it, now| now - it.last_heartbeat())) {
             (detector.hosts_reached, counting) = (0, JoinSet::new());
         } else if counting.is_empty() {
             counting.spawn_on(keep_counting_hosts(node.clone()), &usual_threads);

@@ -3,22 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM, STALL_MAX};
-use forklog_core::{Error, ErrorCode, Result};
+use forklog_core::limits::LEASE_TERM;
+use forklog_core::{Error, Result};
 use forklog_protocol::node::{Heartbeat, Probe};
-use forklog_protocol::{Address, Call, Net};
+use forklog_protocol::{Address, Call};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::Dialer;
 use super::patience::Patience;
 
-/// With the lease's term, this bounds how long a frozen host's sessions stay `held`.
+/// A caller that is the first to ask about a frozen host waits this long for the verdict.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(1500);
-/// Checks can fail at once, so not all of them are remembered.
-const SILENCES_APART: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
 pub enum Finding {
@@ -43,12 +42,6 @@ pub struct Link {
 struct State {
     is_checking: bool,
     answered: Option<Instant>,
-    /// Since when the process with this run has had the port.
-    run: Option<(u64, Instant)>,
-    /// When the recent checks that got no answer began, oldest first.
-    silences: Vec<Instant>,
-    /// When a probe last found that nothing listens at the port.
-    vacant: Option<Instant>,
 }
 
 impl Link {
@@ -83,53 +76,40 @@ impl Link {
         self.finding_within(age).is_some()
     }
 
-    /// When a process with another run was found to have the port.
-    pub fn replaced_since(&self, run: u64) -> Option<Instant> {
-        let found = self.state.lock().run;
-        found.filter(|(found, _)| *found != run).map(|(_, since)| since)
-    }
-
-    /// Whether a host that was `alive` then may since have stalled for less than [`STALL_MAX`]. A
-    /// stall began before the next heartbeat was due, and before any check that it left unanswered.
-    pub fn may_be_stalled(&self, alive: Instant) -> bool {
-        let state = self.state.lock();
-        // Checks show nothing of a host that left one unanswered while it was still alive.
-        let silence = state.silences.first().copied().filter(|began| *began >= alive);
-        let stalled_by = silence.into_iter().fold(alive + HEARTBEAT_INTERVAL, Ord::min);
-        // A stalled process keeps its port.
-        stalled_by.elapsed() < STALL_MAX && state.vacant < Some(alive)
-    }
-
     /// Gives the finding of a check that ended within `age`, or else of the next one to end.
-    pub async fn check(
+    pub(super) async fn check(
         self: &Arc<Self>,
         age: Duration,
-        net: &Net,
+        dialer: &Dialer,
         witnesses: impl FnOnce() -> Vec<Address>,
     ) -> Finding {
         if let Some(finding) = self.finding_within(age) {
             return finding;
         }
         let mut checked = self.checked.subscribe();
-        self.start_check(net, witnesses);
+        self.start_check(dialer, witnesses);
         checked.changed().await.expect("the link holds the sender");
         checked.borrow().clone().expect("a check has ended").0
     }
 
     /// The check runs on a task of its own, since those who wait for it come and go.
-    pub fn start_check(self: &Arc<Self>, net: &Net, witnesses: impl FnOnce() -> Vec<Address>) {
+    pub(super) fn start_check(
+        self: &Arc<Self>,
+        dialer: &Dialer,
+        witnesses: impl FnOnce() -> Vec<Address>,
+    ) {
         if std::mem::replace(&mut self.state.lock().is_checking, true) {
             return;
         }
-        let (link, net, witnesses) = (self.clone(), net.clone(), witnesses());
+        let (link, dialer, witnesses) = (self.clone(), dialer.clone(), witnesses());
         tokio::spawn(async move {
             let began = Instant::now();
-            let (route, finding) = link.try_routes(&net, witnesses, began).await;
+            let (route, finding) = link.try_routes(&dialer, witnesses, began).await;
             if route.is_some() {
                 link.patience.note_detour();
             }
             link.route.send_if_modified(|old| std::mem::replace(old, route.clone()) != route);
-            link.state.lock().note(&finding, began);
+            link.state.lock().is_checking = false;
             link.checked.send_replace(Some((finding, Instant::now())));
         });
     }
@@ -140,16 +120,11 @@ impl Link {
     }
 
     /// It outlasts its check, since a late answer still tells an overloaded host from a frozen one.
-    async fn probe(self: Arc<Self>, net: Net, via: Option<Address>) -> Result<Heartbeat> {
+    async fn probe(self: Arc<Self>, dialer: Dialer, via: Option<Address>) -> Result<Heartbeat> {
         let (body, sent) = (Probe::WIRE.encode(&Probe {}), Instant::now());
-        let reply = super::send(&net, via.as_ref(), &self.host, Probe::NAME, body);
+        let reply = dialer.send(via.as_ref(), &self.host, Probe::NAME, body);
         let reply =
-            timeout(LEASE_TERM, reply).await.map_err(|_| Error::unavailable("no answer"))?;
-        // On a detour it may be the other server's port that has refused.
-        if via.is_none() && reply.as_ref().is_err_and(|error| error.is(ErrorCode::NotListening)) {
-            self.state.lock().vacant = Some(sent);
-        }
-        let reply = reply?;
+            timeout(LEASE_TERM, reply).await.map_err(|_| Error::unavailable("no answer"))??;
         self.note_answer();
         if via.is_none() {
             self.patience.note_round_trip(sent.elapsed());
@@ -160,12 +135,12 @@ impl Link {
     /// Prefers the direct route, and then the one in use, since a change sends every call again.
     async fn try_routes(
         self: &Arc<Self>,
-        net: &Net,
+        dialer: &Dialer,
         mut witnesses: Vec<Address>,
         began: Instant,
     ) -> (Option<Address>, Finding) {
         let ask = |via: Option<Address>| async move {
-            let beat = tokio::spawn(self.clone().probe(net.clone(), via.clone())).await;
+            let beat = tokio::spawn(self.clone().probe(dialer.clone(), via.clone())).await;
             (via, beat.unwrap_or_else(|_| Err(Error::unavailable("the server is shutting down"))))
         };
         let mut asked = FuturesUnordered::from_iter([ask(None)]);
@@ -193,18 +168,6 @@ impl Link {
                 Ok(Some(_)) | Err(_) => {}
             }
             asked.extend(witnesses.drain(..).map(Some).map(ask));
-        }
-    }
-}
-
-impl State {
-    fn note(&mut self, finding: &Finding, began: Instant) {
-        self.is_checking = false;
-        self.silences.retain(|it| it.elapsed() < 2 * STALL_MAX);
-        if let Finding::Answered(beat) = finding {
-            self.run = Some((beat.host.run, began));
-        } else if self.silences.last().is_none_or(|last| began - *last >= SILENCES_APART) {
-            self.silences.push(began);
         }
     }
 }

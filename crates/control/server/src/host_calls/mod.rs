@@ -4,7 +4,7 @@
 //! when a call fails or a host has answered nothing for a while, one [check](check) is made for all
 //! who wait. It asks the host directly, and through other servers. If only another server gets an
 //! answer, every call to that host is sent again through it, which is safe since any call may be
-//! repeated. Checks also find the hosts that restarted, and show how long one has been stalled.
+//! repeated. Every answer names its host's run, and is reported to the failure detector.
 
 mod check;
 mod patience;
@@ -18,13 +18,13 @@ use bytes::Bytes;
 pub use check::Finding;
 use check::Link;
 use forklog_core::{Error, Result};
-use forklog_protocol::node::HostRun;
-use forklog_protocol::{Address, Call, Net, call, while_wanted};
+use forklog_protocol::{Address, Call, HostAnswer, Net, call, while_wanted};
 use parking_lot::Mutex;
 use patience::Patience;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
+use crate::host_liveness::HostLiveness;
 use crate::{Node, Routes};
 
 /// A call that waits causes a check once its host has been quiet for this long.
@@ -50,7 +50,7 @@ call!(ToHost => Bytes, "server/to-host", Binary, Admin);
 
 pub fn register(routes: &mut Routes) {
     routes.on_any(|node, ToHost { host, name, body }| async move {
-        if !name.starts_with("mount/") || !node.hosts.has_address(&host) {
+        if !HostAnswer::is_used_for(&name) || !node.hosts.has_address(&host) {
             return Err(Error::unavailable(format!("{} knows no host at {host}", node.name())));
         }
         while_wanted(node.net.0.send(&host, &name, body)).await
@@ -82,15 +82,15 @@ impl Node {
     /// Makes one attempt at a call to a host, through another server if this one cannot reach it.
     pub(crate) async fn call_host<C: Call>(&self, host: &Address, call: &C) -> Result<C::Reply> {
         let (link, body) = (self.host_links.to(host), C::WIRE.encode(call));
-        let mut route = link.route();
+        let (mut route, dialer) = (link.route(), self.dialer());
         for _ in 0..ROUTES_PER_CALL_MAX {
             let via = route.borrow_and_update().clone();
             if via.is_some() && !link.was_checked_within(DETOUR_CHECK_INTERVAL) {
-                link.start_check(&self.net, || self.witnesses(via.as_ref()));
+                link.start_check(&dialer, || self.witnesses(via.as_ref()));
             }
             let reply = tokio::select! {
                 biased;
-                reply = send(&self.net, via.as_ref(), host, C::NAME, body.clone()) => reply,
+                reply = dialer.send(via.as_ref(), host, C::NAME, body.clone()) => reply,
                 _ = route.changed() => continue,
                 never = self.check_while_quiet(&link) => never,
             };
@@ -116,17 +116,6 @@ impl Node {
         self.host_links.to(host).has_answered_within(ANSWER_LASTS)
     }
 
-    /// Whether a host that was last known to be `alive` then may be in a stall that it is allowed.
-    pub(crate) fn may_be_stalled(&self, host: &Address, alive: Instant) -> bool {
-        self.host_links.to(host).may_be_stalled(alive)
-    }
-
-    /// When a check found another process at the host's address, unless this run has been heard since.
-    pub(crate) fn replaced_since(&self, host: &HostRun) -> Option<Instant> {
-        let since = self.host_links.to(&host.address).replaced_since(host.run)?;
-        self.hosts.last_heard(host).is_none_or(|heard| heard <= since).then_some(since)
-    }
-
     async fn check_while_quiet<T>(&self, link: &Arc<Link>) -> T {
         let began = Instant::now();
         loop {
@@ -144,7 +133,11 @@ impl Node {
 
     async fn check(&self, link: &Arc<Link>, age: Duration) -> Finding {
         let via = link.route().borrow().clone();
-        link.check(age, &self.net, || self.witnesses(via.as_ref())).await
+        link.check(age, &self.dialer(), || self.witnesses(via.as_ref())).await
+    }
+
+    fn dialer(&self) -> Dialer {
+        Dialer { net: self.net.clone(), liveness: self.liveness.clone() }
     }
 
     /// A few other servers: the one in use, and then from a random one on, which spreads the detours.
@@ -159,17 +152,32 @@ impl Node {
     }
 }
 
-async fn send(
-    net: &Net,
-    via: Option<&Address>,
-    host: &Address,
-    name: &str,
-    body: Bytes,
-) -> Result<Bytes> {
-    match via {
-        None => net.0.send(host, name, body).await,
-        Some(server) => {
-            net.call(server, &ToHost { host: host.clone(), name: name.into(), body }).await
-        }
+/// Sends calls to hosts, and tells the failure detector which run has answered each.
+#[derive(Clone)]
+struct Dialer {
+    net: Net,
+    liveness: Arc<HostLiveness>,
+}
+
+impl Dialer {
+    async fn send(
+        &self,
+        via: Option<&Address>,
+        host: &Address,
+        name: &str,
+        body: Bytes,
+    ) -> Result<Bytes> {
+        let asked = Instant::now();
+        let answer = match via {
+            None => self.net.0.send(host, name, body).await?,
+            Some(server) => {
+                self.net
+                    .call(server, &ToHost { host: host.clone(), name: name.into(), body })
+                    .await?
+            }
+        };
+        let HostAnswer { run, reply } = HostAnswer::decode(&answer)?;
+        self.liveness.with(|detector, now| detector.on_answer(now, host, run, asked));
+        reply
     }
 }

@@ -1,4 +1,5 @@
-//! When each lease of a shard was last heard of, and last renewed by its client.
+//! When each lease of a shard was last claimed by its host, and last renewed by its client.
+//! The failure detector decides what follows from the claims.
 //!
 //! A heartbeat counts from its arrival: it is noted here before any row is read or any lock is
 //! taken. An entry therefore shows only that a host claims the lease. Whether the lease is still
@@ -53,8 +54,6 @@ struct Entry {
     seen: Instant,
     /// Otherwise `seen` is only when this leader began to listen.
     is_heard: bool,
-    /// It has been found lapsed since it was last heard of.
-    has_lapsed: bool,
     check: Check,
     /// The first call to mount it has yet to return.
     mounting: bool,
@@ -132,7 +131,7 @@ impl State {
     /// Notes a sign of life. The lease may have no entry, if its host was silent or we are new.
     fn hear_of(&mut self, lease: LeaseId) -> &mut Entry {
         let entry = self.entry(lease);
-        (entry.seen, entry.is_heard, entry.has_lapsed) = (Instant::now(), true, false);
+        (entry.seen, entry.is_heard) = (Instant::now(), true);
         entry
     }
 
@@ -142,7 +141,6 @@ impl State {
         let new = Entry {
             seen,
             is_heard: false,
-            has_lapsed: false,
             check: Check::Due,
             mounting: false,
             courier: Weak::new(),
@@ -183,7 +181,7 @@ impl Holders {
             if tick.is_multiple_of(TICKS_PER_PRUNING) {
                 let State { entries, unchecked, .. } = &mut *state;
                 entries.retain(|_, entry| {
-                    entry.seen.elapsed() < LEASE_TERM
+                    entry.seen.elapsed() < RECHECK_AFTER
                         || entry.stranded
                         || entry.courier.strong_count() > 0
                         || matches!(entry.ttl, Ttl::Running { .. } | Ttl::UsedUp)
@@ -203,7 +201,6 @@ impl Holders {
         let entry = Entry {
             seen: now,
             is_heard: true,
-            has_lapsed: false,
             check: Check::Done(now),
             mounting: true,
             courier: Arc::downgrade(&courier.0),
@@ -383,15 +380,14 @@ impl Holders {
         self.with(lease, |entry| entry.is_heard.then_some(entry.seen))?
     }
 
-    /// Its host is dead, which may be known before this leader has listened for a term.
-    pub fn note_lapse(&self, lease: LeaseId) {
-        self.state.lock().entry(lease).has_lapsed = true;
+    /// Whether its host has claimed it within a term, or has yet to be told of it.
+    pub fn is_claimed(&self, lease: LeaseId) -> bool {
+        self.is_on_its_way(lease) || self.last_heard(lease).elapsed() < LEASE_TERM
     }
 
-    pub fn is_live(&self, lease: LeaseId) -> bool {
-        self.is_on_its_way(lease)
-            || self.last_heard(lease).elapsed() < LEASE_TERM
-                && self.with(lease, |entry| entry.has_lapsed) != Some(true)
+    /// Since when this leader could have heard claims, without a break.
+    pub fn listening_since(&self) -> Instant {
+        self.state.lock().listening_since()
     }
 
     pub fn is_undelivered(&self, lease: LeaseId) -> bool {
@@ -400,7 +396,7 @@ impl Holders {
 
     pub fn is_mounting(&self, lease: LeaseId) -> bool {
         let is_mounting = self.with(lease, |entry| entry.mounting) == Some(true);
-        is_mounting && (self.is_live(lease) || self.is_stranded(lease))
+        is_mounting && (self.is_claimed(lease) || self.is_stranded(lease))
     }
 
     /// Ask before an answer names the lease. It must not while its host has yet to say that it has the mount.

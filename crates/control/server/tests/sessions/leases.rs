@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use forklog_core::ErrorKind::*;
-use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM, TAIL_RECORDS_MAX};
+use forklog_core::limits::{
+    HEARTBEAT_INTERVAL, HOST_TIMEOUT_MIN, LEASE_TERM, SIGN_OF_LIFE_AFTER, TAIL_RECORDS_MAX,
+};
 use forklog_core::{Env, Epoch, LeaseId, Position, SessionId};
 use forklog_log::{Backend, Shard};
 use forklog_protocol::Call;
@@ -13,7 +15,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::rig::{Health, Rig};
 
-const PAST_A_TERM: Duration = LEASE_TERM.saturating_add(Duration::from_secs(1));
+/// How long after its last heartbeat a host has been silent for its timeout.
+const TIMED_OUT: Duration = SIGN_OF_LIFE_AFTER.saturating_add(HOST_TIMEOUT_MIN);
+/// Callers of a dead host hear within this time.
+const PAST_A_TIMEOUT: Duration = TIMED_OUT.saturating_add(Duration::from_secs(1));
 
 #[tokio::test(start_paused = true)]
 async fn a_zombie_is_fenced_for_good_but_its_repeat_gets_the_first_answer() {
@@ -53,12 +58,12 @@ async fn expiry_revokes_nothing_and_only_lets_another_acquire() {
     assert_eq!(rig.refused(Delete::by_id(session, false)).await, Held);
 
     rig.set_health("a", Health::Frozen);
-    sleep(PAST_A_TERM).await;
+    sleep(PAST_A_TIMEOUT).await;
     assert!(!rig.ok(Show { session }).await.holder.unwrap().live);
     napper.write("after a nap", 10).await;
     assert_eq!(rig.refused(rig.resume(session, Some("b"))).await, Held);
 
-    sleep(PAST_A_TERM).await;
+    sleep(PAST_A_TIMEOUT).await;
     assert_eq!(rig.ok(rig.resume(session, Some("b"))).await.position, Position(1));
 }
 
@@ -118,9 +123,9 @@ async fn a_host_whose_heartbeats_are_lost_keeps_the_leases_that_it_still_claims(
     let lease = rig.mount(dropped).await.lease;
     rig.host("a", |host| (host.health, _) = (Health::Late, host.grants.remove(&lease)));
     for _ in 0..2 {
-        sleep(PAST_A_TERM).await;
+        sleep(PAST_A_TIMEOUT).await;
         assert_eq!(rig.refused(rig.resume(kept, Some("b"))).await, Held);
-        sleep(PAST_A_TERM).await;
+        sleep(PAST_A_TIMEOUT).await;
         assert_eq!(rig.refused(Delete::by_id(kept, false)).await, Held);
     }
     rig.ok(rig.resume(dropped, Some("b"))).await;
@@ -147,7 +152,7 @@ async fn a_leader_that_was_frozen_does_not_blame_the_hosts() {
     rig.set_health("a", Health::Frozen);
     tokio::time::advance(3 * LEASE_TERM).await;
     assert_eq!(rig.refused(Delete::by_id(session, false)).await, Held);
-    sleep(PAST_A_TERM).await;
+    sleep(PAST_A_TIMEOUT).await;
     rig.delete(&[session]).await;
 }
 
@@ -189,7 +194,7 @@ async fn a_plain_fork_waits_for_the_holder_and_is_held_once_its_lease_lapses() {
     rig.set_health("a", Health::Killed);
     assert_eq!(rig.refused(rig.fork(session, 1)).await, Unavailable);
     assert_eq!(rig.ok(rig.fork(format!("{session}@saved"), 1)).await.position, Position(1));
-    sleep(PAST_A_TERM).await;
+    sleep(PAST_A_TIMEOUT).await;
     assert_eq!(rig.refused(rig.fork(session, 1)).await, Held);
 }
 
@@ -205,7 +210,7 @@ async fn nothing_takes_a_plain_session_without_the_writes_of_a_holder_that_is_go
         if health == Health::Well {
             rig.host("a", |host| (host.run, host.grants) = (2, Default::default()));
         }
-        sleep(PAST_A_TERM).await;
+        sleep(PAST_A_TIMEOUT).await;
 
         let fork = rig.fork(session, 1);
         let list = |at: String| OpenFiles { at: at.parse().unwrap() };
@@ -243,7 +248,7 @@ async fn a_sync_or_a_pause_ends_a_lapsed_lease_and_names_its_last_saved_position
         };
         rig.set_health("a", health);
         assert_eq!(save().await.kind, Unavailable);
-        sleep(PAST_A_TERM).await;
+        sleep(PAST_A_TIMEOUT).await;
         let refusal = save().await;
         assert_eq!((refusal.kind, refusal.position), (Fenced, Some(Position(1))));
 
@@ -262,11 +267,14 @@ async fn a_plain_fork_still_asks_a_holder_whose_heartbeats_are_late() {
     let session = rig.session().await;
     rig.mount(session).await;
     rig.set_health("a", Health::Late);
-    sleep(PAST_A_TERM).await;
+    sleep(PAST_A_TIMEOUT).await;
     rig.child(session).await;
     assert_eq!(rig.host("a", |host| host.flushes), 1);
 
+    // Its answer to the flush was a sign of life.
     rig.set_health("a", Health::Frozen);
+    assert_eq!(rig.refused(rig.fork(session, 1)).await, Unavailable);
+    sleep(PAST_A_TIMEOUT).await;
     assert_eq!(rig.refused(rig.fork(session, 1)).await, Held);
 }
 
@@ -276,7 +284,7 @@ async fn a_plain_fork_waits_out_the_long_save_of_a_late_holder_that_answers() {
     let session = rig.session().await;
     rig.mount(session).await;
     rig.host("a", |host| (host.health, host.flush_time) = (Health::Late, 2 * LEASE_TERM));
-    sleep(PAST_A_TERM).await;
+    sleep(PAST_A_TIMEOUT).await;
     rig.child(session).await;
     assert_eq!(rig.host("a", |host| host.flushes), 1);
 }
@@ -330,7 +338,7 @@ async fn retrying_a_resume_does_not_keep_a_dead_hosts_lease_live() {
         let child = rig.ok(spawn.clone()).await.children[0].session;
         rig.ok(resume.clone()).await;
         rig.set_health("a", health);
-        let until = Instant::now() + PAST_A_TERM;
+        let until = Instant::now() + PAST_A_TIMEOUT;
         while Instant::now() < until {
             let retries = tokio::join!(rig.refused(resume.clone()), rig.refused(spawn.clone()));
             assert_eq!(retries, (Unavailable, Unavailable));
@@ -408,7 +416,7 @@ async fn a_session_that_lost_its_last_writes_is_held_until_it_is_resumed() {
         let lease = rig.ok(Resume { ttl_ms, ..rig.resume(session, Some("a")) }).await.lease;
         rig.set_health("a", Health::Killed);
         rig.set_health("b", Health::Broken);
-        sleep(PAST_A_TERM + HEARTBEAT_INTERVAL).await;
+        sleep(PAST_A_TIMEOUT + HEARTBEAT_INTERVAL).await;
         match ended_by {
             "sync" => drop(rig.refused(Save { lease }).await),
             "pause" => drop(rig.refused(Pause { lease }).await),
@@ -450,7 +458,7 @@ async fn a_resume_that_no_host_could_mount_holds_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_lease_of_a_host_that_refuses_lapses_after_a_term_and_no_sooner() {
+async fn the_lease_of_a_host_that_refuses_lapses_after_its_timeout_and_no_sooner() {
     const SECOND: Duration = Duration::from_secs(1);
     let rig = Rig::start().await;
     let (called, idle) = (rig.session().await, rig.session().await);
@@ -470,11 +478,11 @@ async fn the_lease_of_a_host_that_refuses_lapses_after_a_term_and_no_sooner() {
     rig.wires.beat().await;
     rig.set_health("a", Health::Refusing);
     let killed = Instant::now();
-    while exec().await.unwrap_err().kind == Unavailable && killed.elapsed() < PAST_A_TERM {
+    while exec().await.unwrap_err().kind == Unavailable && killed.elapsed() < PAST_A_TIMEOUT {
         sleep(SECOND / 20).await;
     }
     let took = killed.elapsed();
-    assert!((LEASE_TERM..LEASE_TERM + SECOND / 4).contains(&took), "{took:?}");
+    assert!((TIMED_OUT..TIMED_OUT + SECOND / 4).contains(&took), "{took:?}");
     assert_eq!(exec().await.unwrap_err().kind, Fenced);
     assert_eq!(rig.ok(rig.resume(idle, None)).await.host, "b");
 }
@@ -502,7 +510,7 @@ async fn a_resume_that_waits_finds_out_that_the_holder_is_gone() {
     rig.set_health("a", Health::Refusing);
     let killed = Instant::now();
     rig.client().resume_when_free(session, Some("any")).await.unwrap();
-    assert!(killed.elapsed() < LEASE_TERM + HEARTBEAT_INTERVAL * 3 / 8);
+    assert!(killed.elapsed() < TIMED_OUT + HEARTBEAT_INTERVAL * 3 / 8);
 }
 
 #[tokio::test(start_paused = true)]

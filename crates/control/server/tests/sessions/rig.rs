@@ -15,7 +15,9 @@ use forklog_log::Shard;
 use forklog_protocol::api::Fsync;
 use forklog_protocol::api::*;
 use forklog_protocol::node::*;
-use forklog_protocol::{Address, Call, Caller, Incoming, Net, Router, Servers, Transport};
+use forklog_protocol::{
+    Address, Call, Caller, HostAnswer, Incoming, Net, Router, Servers, Transport,
+};
 use forklog_server::{Collection, Config, Server};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -394,12 +396,12 @@ async fn take(time: Duration) {
 impl Transport for Wires {
     async fn send(&self, to: &Address, name: &str, body: Bytes) -> Result<Bytes> {
         assert!(body.len() <= MESSAGE_BYTES_MAX);
-        let (health, wire) = (self.hosts.lock().get(&*to.0).map(|host| host.health), Mount::WIRE);
+        let health = self.hosts.lock().get(&*to.0).map(|host| host.health);
         if health == Some(Health::Overloaded) {
             sleep(Duration::from_secs(3)).await;
         }
-        match (health, name) {
-            (None, _) => {
+        match health {
+            None => {
                 self.next_refusal.lock().take().map_or(Ok(()), Err)?;
                 let router = self.server.lock().clone().ok_or(Error::unavailable("no server"))?;
                 tokio::select! {
@@ -407,20 +409,32 @@ impl Transport for Wires {
                     () = self.crashed.notified() => Err(Error::unavailable("connection reset")),
                 }
             }
-            (Some(Health::Killed), _) => Err(Error::unavailable("no route to host")),
-            (Some(Health::Refusing | Health::Firewalled), _) => {
+            Some(Health::Killed) => Err(Error::unavailable("no route to host")),
+            Some(Health::Refusing | Health::Firewalled) => {
                 Err(Error::refused("connection refused"))
             }
-            (Some(Health::Frozen), _) => {
+            Some(Health::Frozen) => {
                 sleep(Duration::from_secs(4)).await;
                 Err(Error::unavailable("no answer"))
             }
-            (_, Rehearse::NAME) if self.hosts.lock()[&*to.0].fails_rehearsals => {
+            Some(_) => {
+                let run = self.hosts.lock()[&*to.0].run;
+                Ok(HostAnswer { run, reply: self.answer_as_host(to, name, body).await }.encode())
+            }
+        }
+    }
+}
+
+impl Wires {
+    async fn answer_as_host(&self, to: &Address, name: &str, body: Bytes) -> Result<Bytes> {
+        let wire = Mount::WIRE;
+        match name {
+            Rehearse::NAME if self.hosts.lock()[&*to.0].fails_rehearsals => {
                 Err(Error::internal("there is no /dev/fuse"))
             }
-            (_, Mount::NAME) => Ok(wire.encode(&self.mount(&to.0, wire.decode(&body)?).await?)),
-            (_, Flush::NAME) => Ok(wire.encode(&self.flush(&to.0, wire.decode(&body)?).await?)),
-            (_, ToShim::NAME) => {
+            Mount::NAME => Ok(wire.encode(&self.mount(&to.0, wire.decode(&body)?).await?)),
+            Flush::NAME => Ok(wire.encode(&self.flush(&to.0, wire.decode(&body)?).await?)),
+            ToShim::NAME => {
                 let ToShim { lease, call, .. } = wire.decode(&body)?;
                 let reply = self.shim_replies.lock().pop().unwrap_or(Bytes::from_static(b"{}"));
                 match self.hosts.lock()[&*to.0].grants.contains_key(&lease) {
@@ -428,12 +442,12 @@ impl Transport for Wires {
                     false => Err(Error::fenced("no such mount")),
                 }
             }
-            (_, Prepare::NAME) => {
+            Prepare::NAME => {
                 self.hosts.lock().get_mut(&*to.0).unwrap().prepared.push(wire.decode(&body)?);
                 Ok(wire.encode(&()))
             }
-            (_, Probe::NAME) => Ok(wire.encode(&self.hosts.lock()[&*to.0].heartbeat(&to.0))),
-            (_, Revoke::NAME) => {
+            Probe::NAME => Ok(wire.encode(&self.hosts.lock()[&*to.0].heartbeat(&to.0))),
+            Revoke::NAME => {
                 let Revoke { lease } = wire.decode(&body)?;
                 self.hosts.lock().get_mut(&*to.0).unwrap().grants.remove(&lease);
                 Ok(wire.encode(&()))

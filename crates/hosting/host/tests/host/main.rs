@@ -21,7 +21,9 @@ use forklog_protocol::node::{
     AfterFlush, DrainOrder, Flush, Grant, Heartbeat, HeartbeatReply, HostRun, Mount, Probe, Revoke,
     ServerList, SetDraining,
 };
-use forklog_protocol::{Address, Call, Caller, Incoming, Net, Router, Servers, Transport};
+use forklog_protocol::{
+    Address, Call, Caller, HostAnswer, Incoming, Net, Router, Servers, Transport,
+};
 use forklog_workspace::testing::{FakeSession, OWNER};
 use forklog_workspace::{Errno, FsResult, Health, Mounted, Mounter, NewFile, Workspace};
 use parking_lot::Mutex;
@@ -207,7 +209,9 @@ impl Rig {
     async fn call<C: Call>(&self, call: C) -> Result<C::Reply> {
         let body = C::WIRE.encode(&call);
         let incoming = Incoming { caller: Caller::Admin, name: C::NAME, body: &body };
-        C::WIRE.decode(&self.router.answer(incoming).await?)
+        let answer = HostAnswer::decode(&self.router.answer(incoming).await?)?;
+        assert_eq!(answer.run, self.last_beat().host.run);
+        C::WIRE.decode(&answer.reply?)
     }
 
     fn last_beat(&self) -> Heartbeat {

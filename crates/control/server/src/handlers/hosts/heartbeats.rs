@@ -99,7 +99,7 @@ pub fn check_host_names(host: &str, machine: &str, zone: &str) -> Result<()> {
 
 /// Notes a heartbeat, however it came. Returns whether it changes where sessions may go.
 pub fn hear(node: &Arc<Node>, leader: &[Arc<ShardLeader>], beat: Heartbeat) -> bool {
-    if !node.vigil.hear(&beat) {
+    if !node.liveness.with(|detector, _| detector.is_news(beat.as_sign())) {
         return false;
     }
     let leader_of = |shard| leader.iter().find(|leader| leader.shard.id() == shard);
@@ -108,6 +108,7 @@ pub fn hear(node: &Arc<Node>, leader: &[Arc<ShardLeader>], beat: Heartbeat) -> b
             leader.holders.claim(lease, &beat.host.address);
         }
     }
+    node.liveness.with(|detector, now| detector.on_heartbeat(now, beat.as_sign()));
     let keeper = leader_of(BASES_SHARD);
     let heard = node.hosts.hear(beat, keeper.is_some(), tie_break_offset(node));
     if let Some((keeper, (host, machine))) = keeper.zip(heard.names_to_record) {

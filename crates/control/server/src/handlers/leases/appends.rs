@@ -39,6 +39,10 @@ async fn commit(
     let mut txn = leader.begin_on(lease.session).await?;
     let outcome = leases::append(&mut txn, lease, after, change, leader.node.env.now()).await;
     leader.holders.renew(lease);
+    // A save under one lease is a sign of life for the host's others too.
+    if let Ok((_, holder)) = leases::current(&txn, lease).await {
+        leader.node.liveness.with(|detector, now| detector.on_call(now, holder.host.run));
+    }
     let (Ok(position), false) = (&outcome, tickets.is_empty()) else {
         return finish(txn, outcome).await;
     };

@@ -214,7 +214,7 @@ async fn pause(leader: Arc<ShardLeader>, turns: Arc<Turns>, lease: LeaseId) {
         loop {
             sleep(HEARTBEAT_INTERVAL).await;
             let is_deaf = holder.get().is_some_and(|host| !leader.node.is_answering(host));
-            if is_deaf && leader.holders.is_live(lease) {
+            if is_deaf && leader.holders.is_claimed(lease) {
                 tell_servers(&leader.node, lease, Fate::Expired);
             }
         }

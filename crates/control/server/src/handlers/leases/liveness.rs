@@ -1,15 +1,19 @@
-//! Deciding that a lease has lapsed, and telling hosts of leases that have ended.
+//! Asking the failure detector whether a lease has lapsed, and telling hosts of leases that have ended.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::limits::{LEASE_TERM, SIGN_OF_LIFE_AFTER};
+use forklog_core::limits::{HOST_TIMEOUT_MIN, LEASE_TERM, SIGN_OF_LIFE_AFTER};
 use forklog_core::{ErrorKind, LeaseId, Result};
 use forklog_ledger::leases;
 use forklog_ledger::sessions::Session;
+use forklog_liveness::{Assessment, Lease, ProbeOutcome, Probes, Status};
 use forklog_protocol::node::{Heartbeat, HostRun};
+use futures::StreamExt;
 use futures::future::join_all;
-use tokio::time::{Instant, sleep_until};
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::lifetimes::EXPIRED;
 use crate::ShardLeader;
@@ -17,57 +21,121 @@ pub(crate) use crate::handlers::hosts::gossip::revocations::revoke;
 use crate::handlers::hosts::heartbeats;
 use crate::host_calls::Finding;
 
-/// How long one check of a host stands for all of its leases.
-const FINDING_LASTS: Duration = Duration::from_secs(1);
+/// How often a caller that waits for a verdict asks the detector again.
+const ASSESS_INTERVAL: Duration = Duration::from_millis(100);
 /// A holder whose lease has lapsed is still given this long to answer, since it may have just woken.
 const LAST_CHANCE: Duration = Duration::from_millis(300);
 /// A new leader must look up every lease of its shard, and should leave room for saves meanwhile.
 const CHECKS_AT_ONCE: usize = 128;
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Probe {
+    Host,
+    Signs,
+    Peers,
+}
+
+impl Probe {
+    fn each_of(Probes { host, signs, peers }: Probes) -> Vec<Self> {
+        let all = [(host, Self::Host), (signs, Self::Signs), (peers, Self::Peers)];
+        all.into_iter().filter_map(|(is_wanted, probe)| is_wanted.then_some(probe)).collect()
+    }
+}
+
 impl ShardLeader {
-    /// A lease has lapsed if its host has restarted, no longer claims it, or is [dead](crate::vigil).
+    /// Makes the probes that the detector wants, until it gives its verdict or they are used up.
     pub(crate) async fn has_lapsed(&self, lease: LeaseId, host: &HostRun) -> bool {
-        let Self { node, holders, .. } = self;
-        if holders.is_on_its_way(lease) {
-            return false;
+        let host_timeout = HOST_TIMEOUT_MIN;
+        let (mut calls, mut running) = (FuturesUnordered::new(), BTreeSet::new());
+        let (mut made, mut repeated) = (BTreeSet::new(), BTreeSet::new());
+        loop {
+            let Assessment { status, probes } = self.assess(lease, host, host_timeout);
+            let wanted = Probe::each_of(probes);
+            if wanted.is_empty() {
+                return matches!(status, Status::Lapsed(_));
+            }
+            for probe in wanted {
+                // On a slow store a probe of the host is out of date by the time that a listing ends.
+                let may_repeat = probe == Probe::Host && status != Status::Live;
+                if !running.contains(&probe)
+                    && (made.insert(probe) || may_repeat && repeated.insert(probe))
+                {
+                    running.insert(probe);
+                    calls.push(Box::pin(self.probe(probe, lease, host, host_timeout)));
+                }
+            }
+            match timeout(ASSESS_INTERVAL, calls.next()).await {
+                Ok(Some(ended)) => _ = running.remove(&ended),
+                Ok(None) => return false,
+                Err(_) => {}
+            }
         }
-        let is_replaced = || node.replaced_since(host) >= Some(holders.last_heard(lease));
-        if !is_replaced() && node.hosts.has_other_run(host) {
-            // Two live hosts may have been given one name, so only the old address can tell.
-            node.check_host(&host.address, Duration::ZERO).await;
-        }
-        let last_sign = holders.last_sign(lease);
-        let has_lapsed = is_replaced() || self.is_deserted(lease, host, last_sign).await;
-        // A heartbeat or a save may have arrived meanwhile.
-        let has_lapsed = has_lapsed && holders.last_sign(lease) <= last_sign;
-        if has_lapsed {
-            holders.note_lapse(lease);
-        }
-        has_lapsed
     }
 
-    async fn is_deserted(&self, lease: LeaseId, host: &HostRun, alive: Option<Instant>) -> bool {
+    fn assess(&self, id: LeaseId, host: &HostRun, timeout: Duration) -> Assessment {
         let Self { node, holders, .. } = self;
-        let is_unclaimed = || !holders.is_live(lease) && !holders.has_courier(lease);
-        let is_silent = node.vigil.is_silent(host.run, alive);
-        let is_dead_to_a_peer = !is_silent && alive.is_none() && node.is_dead_to_a_peer(host).await;
-        if !is_silent && !is_dead_to_a_peer && !is_unclaimed() {
-            return false;
+        if holders.is_on_its_way(id) {
+            return Assessment { status: Status::Live, probes: Probes::default() };
         }
-        let is_heard =
-            || node.hosts.last_heard(host).is_some_and(|at| at.elapsed() < SIGN_OF_LIFE_AFTER);
-        match node.check_host(&host.address, FINDING_LASTS).await {
-            Finding::Answered(beat) if beat.leases.contains(&lease) => {
+        let has_namesake = node.hosts.has_other_run(host);
+        // The claims are read under the detector's lock, so they are no older than its heartbeats.
+        node.liveness.with(|detector, now| {
+            let lease = Lease {
+                host,
+                timeout,
+                is_being_offered: holders.has_courier(id),
+                claimed: holders.last_sign(id),
+                led_since: holders.listening_since(),
+                has_namesake,
+            };
+            detector.assess(now, lease)
+        })
+    }
+
+    async fn probe(
+        &self,
+        probe: Probe,
+        lease: LeaseId,
+        host: &HostRun,
+        timeout: Duration,
+    ) -> Probe {
+        match probe {
+            Probe::Host => self.probe_host(host).await,
+            // The detector gives no verdict without a listing, so a failure needs no report.
+            Probe::Signs => _ = self.read_signs(lease, host, timeout).await,
+            Probe::Peers => self.node.ask_peers_about(host.run, timeout).await,
+        }
+        probe
+    }
+
+    async fn probe_host(&self, host: &HostRun) {
+        let node = &self.node;
+        let outcome = match node.check_host(&host.address, Duration::ZERO).await {
+            Finding::Answered(beat) if beat.host == *host => {
                 heartbeats::hear(node, &node.leaders(), Heartbeat::clone(&beat));
-                false
+                ProbeOutcome::Answered
             }
-            Finding::Answered(_) => is_unclaimed(),
-            // The answer may be stuck in this server's own queues, or in those of a busy host.
-            Finding::Silent if node.mounts.is_heavy() || node.is_answering(&host.address) => false,
-            _ if is_heard() => is_unclaimed(),
-            _ if is_dead_to_a_peer && node.vigil.is_unknown(host.run) => true,
-            _ => node.is_dead(host, alive).await,
-        }
+            Finding::Answered(_) | Finding::Failed => ProbeOutcome::Failed,
+            // The answer may be stuck in this server's own queues, where it could not be heard.
+            Finding::Silent if node.mounts.is_heavy() => return,
+            Finding::Silent => ProbeOutcome::Unanswered,
+        };
+        node.liveness.with(|detector, now| detector.on_probe(now, host.run, outcome));
+    }
+
+    async fn read_signs(&self, lease: LeaseId, host: &HostRun, timeout: Duration) -> Result<()> {
+        self.node.read_signs_of(host.run, || self.assess(lease, host, timeout).probes.signs).await
+    }
+
+    /// Has the detector measure the host's silence, although this server may never have heard it.
+    pub(crate) fn watch_host(&self, host: &HostRun) {
+        self.node.liveness.with(|detector, now| detector.watch(now, host.run, HOST_TIMEOUT_MIN));
+    }
+
+    /// Whether another run has answered at the host's address, or has been heard under its name.
+    pub(crate) fn has_successor(&self, host: &HostRun) -> bool {
+        self.node.liveness.with(|detector, _| detector.has_successor(host))
+            || self.node.hosts.has_other_run(host)
     }
 
     /// Whether the lease's time to live is over, and its host cannot be told to pause it. That is no
@@ -77,45 +145,52 @@ impl ShardLeader {
         if !self.is_expired_and_unheard(lease).await? {
             return Ok(false);
         }
-        let finding = node.check_host(&host.address, FINDING_LASTS).await;
+        let finding = node.check_host(&host.address, Duration::from_secs(1)).await;
         let may_be_reached = matches!(finding, Finding::Answered(_))
             || node.mounts.is_heavy()
             || node.is_answering(&host.address)
-            || holders.is_live(lease);
+            || holders.is_claimed(lease);
         Ok(!may_be_reached)
     }
 
+    /// The host has its whole timeout to come back and save, as it has for a lease with no expiry.
     async fn is_expired_and_unheard(&self, lease: LeaseId) -> Result<bool> {
-        if self.holders.is_live(lease) {
+        if self.holders.is_claimed(lease) {
             return Ok(false);
         }
         let ttl_ms = leases::terms(&self.shard, lease.session).await?.ttl_ms;
         // No heartbeat may ever have shown the lease to this leader.
         self.holders.learn_ttl(lease, ttl_ms);
-        Ok(ttl_ms == EXPIRED)
+        let unheard = self.holders.last_heard(lease).elapsed();
+        Ok(ttl_ms == EXPIRED && unheard >= SIGN_OF_LIFE_AFTER + HOST_TIMEOUT_MIN)
     }
 
     /// What callers are shown as `live`. By it they foresee whether the session would be `Held`.
     pub(crate) async fn shows_live(&self, session: &Session) -> Result<bool> {
-        // A host that is not missed, because it was never heard or was found dead, may still give signs.
-        if let Some(holder) = session.holder.as_ref().filter(|_| !self.is_live(session)) {
-            self.node.read_signs_of(holder.host.run, FINDING_LASTS).await?;
+        let Some(holder) = &session.holder else { return Ok(false) };
+        // A host that was found dead is no longer listened for, and may yet give signs.
+        if self.assess(session.lease(), &holder.host, HOST_TIMEOUT_MIN).probes.signs {
+            self.read_signs(session.lease(), &holder.host, HOST_TIMEOUT_MIN).await?;
         }
         Ok(self.is_live(session) && !self.is_expired_and_unheard(session.lease()).await?)
     }
 
-    /// Whether the session has a lease that is not known to have lapsed. It asks nobody.
+    /// Whether the session has a lease that is not even suspected of having lapsed. It makes no probe.
     pub(crate) fn is_live(&self, session: &Session) -> bool {
-        session.holder.as_ref().is_some_and(|holder| {
-            self.holders.is_live(session.lease()) || self.node.vigil.has_sign_of(holder.host.run)
-        })
+        let holder = session.holder.as_ref();
+        holder.is_some_and(|holder| self.is_lease_live(session.lease(), &holder.host))
+    }
+
+    pub(crate) fn is_lease_live(&self, lease: LeaseId, host: &HostRun) -> bool {
+        self.assess(lease, host, HOST_TIMEOUT_MIN).status == Status::Live
     }
 
     /// Returns once the lease has lapsed, for a call that a silent host would keep waiting longer.
     pub(crate) async fn lapse_of(&self, lease: LeaseId, host: &HostRun) {
+        sleep(LAST_CHANCE).await;
         loop {
-            let due = self.holders.last_heard(lease) + LEASE_TERM;
-            sleep_until(due.max(Instant::now() + LAST_CHANCE)).await;
+            let unclaimed_at = self.holders.last_heard(lease) + LEASE_TERM;
+            sleep_until(unclaimed_at.max(Instant::now() + ASSESS_INTERVAL)).await;
             if self.has_lapsed(lease, host).await {
                 return;
             }

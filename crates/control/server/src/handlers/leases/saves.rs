@@ -29,8 +29,8 @@ pub(crate) async fn flush(
         }
         Ok((_, holder)) => {
             let flush = leader.flush_holder(&holder.host, Flush::new(lease, then));
-            let flush =
-                flush.inspect(|it| had_lapsed = *it == Ok(None) && !leader.holders.is_live(lease));
+            let is_live = || leader.is_lease_live(lease, &holder.host);
+            let flush = flush.inspect(|it| had_lapsed = *it == Ok(None) && !is_live());
             // A lease that was ended just before its release leaves its session marked, and repeats
             // of the pause are `Fenced`. So this one must be too, although the host saved everything.
             if let Some(position) = leader.confirming(flush).await?

@@ -142,7 +142,7 @@ impl ShardLeader {
         let lapse = async {
             self.lapse_of(flush.lease, host).await;
             // A host takes a moment to say that it has never had a lease.
-            if self.node.is_answering(&host.address) && self.node.replaced_since(host).is_none() {
+            if self.node.is_answering(&host.address) && !self.has_successor(host) {
                 sleep(ENDING_TIMEOUT).await;
             }
         };
@@ -165,11 +165,8 @@ impl ShardLeader {
     /// writes were lost. It is about to say so, unless it has restarted.
     async fn let_host_end(&self, lease: LeaseId, host: &HostRun) {
         let began = Instant::now();
-        // A new run may have answered before any heartbeat of its own has got through.
-        self.node.check_host(&host.address, Duration::ZERO).await;
         while began.elapsed() < ENDING_TIMEOUT
-            && self.node.replaced_since(host).is_none()
-            && !self.node.hosts.has_other_run(host)
+            && !self.has_successor(host)
             && leases::current(&self.shard, lease).await.is_ok()
         {
             sleep(RESUME_CHECK_INTERVAL).await;

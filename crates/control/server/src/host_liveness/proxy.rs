@@ -1,5 +1,6 @@
 //! Writes the signs of life of a host that only this server hears, and that may have lost the store.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use forklog_core::Condition;
 use forklog_core::limits::HEARTBEAT_INTERVAL;
 use forklog_core::retry::{delete_each, hedge};
 use forklog_protocol::node::{Heartbeat, SignOfLife};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::STORE_TIMEOUT;
@@ -16,6 +18,12 @@ use crate::Node;
 const INTERVAL: Duration = Duration::from_secs(6);
 /// The next sign also has to wait for a heartbeat.
 const NEXT_WITHIN_SECONDS: u8 = 2 * INTERVAL.as_secs() as u8;
+/// A sweep has deleted a sign of this age, or soon will.
+const FORGET_AFTER: Duration = Duration::from_secs(600);
+
+/// When this server last began to write a sign for each run, and the sign's key.
+#[derive(Default)]
+pub struct Written(Mutex<BTreeMap<u64, (Instant, String)>>);
 
 impl Node {
     /// Some member has missed `beat`. A dropped server does not wait for the host to find that it has
@@ -25,13 +33,15 @@ impl Node {
             return;
         }
         let (run, sequence) = (beat.host.run, beat.sequence);
-        let state = &mut *self.vigil.0.lock();
-        let last = &mut state.watch(run).written_here;
-        if last.as_ref().is_some_and(|(began, _)| began.elapsed() < INTERVAL) {
-            return;
+        let written = &mut *self.liveness.proxy_signs.0.lock();
+        match written.get(&run) {
+            Some((began, _)) if began.elapsed() < INTERVAL => return,
+            Some(_) => {}
+            None => written.retain(|_, (began, _)| began.elapsed() < FORGET_AFTER),
         }
         let key = SignOfLife { run, sequence, next_within_seconds: NEXT_WITHIN_SECONDS }.key();
-        let earlier = Vec::from_iter(last.replace((Instant::now(), key.clone())).map(|it| it.1));
+        let earlier = written.insert(run, (Instant::now(), key.clone()));
+        let earlier = Vec::from_iter(earlier.map(|(_, key)| key));
         let store = self.store.clone();
         tokio::spawn(async move {
             let put = || store.put(&key, Bytes::new(), Condition::Always);
