@@ -5,7 +5,7 @@ use std::path::Path;
 
 use forklog_client::fresh_key;
 use forklog_core::{Error, ErrorKind, Result};
-use forklog_exec::LeaseMount;
+use forklog_exec::{LeaseMount, refusal_of_sealed};
 use forklog_protocol::api::{ExecOutcome, Resumed};
 
 use super::sessions::ResumeArgs;
@@ -64,6 +64,9 @@ impl RunArgs {
 }
 
 fn locate(mount: &Resumed) -> Result<LeaseMount> {
+    if mount.is_sealed() {
+        return Err(refusal_of_sealed());
+    }
     LeaseMount::at(Path::new(&mount.path)).ok_or_else(|| {
         Error::invalid(format!("cannot enter {}: it is not mounted here", mount.path))
             .with_hint(format!("run this on the machine of {}", mount.host))

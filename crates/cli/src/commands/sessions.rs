@@ -171,7 +171,7 @@ impl Command {
                     true => queue::until_signalled(call).await?,
                     false => call.await?,
                 };
-                Report::new(&resumed, &resumed.path)
+                Report::new(&resumed, resumed.mount())
             }
             Self::Renew(mount) => {
                 let renewed = client.renew(mount.lease(cx).await?).await?;
@@ -310,7 +310,7 @@ impl ForkArgs {
                 let children = format!("its children are {} to {}", first.session, last.session);
                 return Err(Error::lease_ended(first.lease).with_hint(children));
             }
-            let line = |it: &Resumed| format!("{} {} {}", it.session, it.host, it.path);
+            let line = |it: &Resumed| format!("{} {} {}", it.session, it.host, it.mount());
             Ok(Report::lines(&spawned, spawned.children.iter().map(line)))
         };
         key.with(fork).await

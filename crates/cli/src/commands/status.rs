@@ -93,7 +93,7 @@ impl Status {
         for mut host in cluster.mounts().await? {
             host.mounts.retain(|it| visible.as_ref().is_none_or(|all| all.contains(&it.lease)));
             status.mounts.retain(|mount| mount.host != host.name);
-            let mount = |it: MountReport| Mount::new(it.lease, &host.name, Some(it.path));
+            let mount = |it: MountReport| Mount::new(it.lease, &host.name, it.path);
             status.mounts.extend(host.mounts.into_iter().map(mount));
         }
         Ok(Self { nodes, ..status })

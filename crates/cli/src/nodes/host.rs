@@ -278,7 +278,7 @@ impl HostArgs {
         tokio::spawn(watch_store(host.clone(), unmetered, same_store.clone()));
         tokio::spawn(probe_silences(host.outages(), store.clone(), self.store.first_hop()?));
 
-        let ports = super::ports::routes(mount_dir.clone(), credentials.clone());
+        let ports = super::ports::routes(host.clone(), mount_dir.clone(), credentials.clone());
         let mut router = Router::default();
         host.register(&mut router);
         let containers = Relay::new(host.clone(), mount_dir, runtime, chunks, lowers, is_signalled)

@@ -26,6 +26,12 @@ pub fn record(dir: &Path, given: &Limits) -> io::Result<()> {
     symlink(serde_json::to_string(&given)?, dir.join(NAME))
 }
 
+/// The answer to `enter` and `run`, whose commands write to their caller's streams, past any gate.
+pub fn refusal_of_sealed() -> Error {
+    Error::invalid("the session is sealed, so only its container can reach its files")
+        .with_hint("use `forklog exec`, or fork it with --no-sealed")
+}
+
 impl LeaseMount {
     /// As [`check_live`](Self::check_live), and also refuses limits that a command outside a container
     /// would not keep to. Returns the network that the session was given.
@@ -41,6 +47,9 @@ impl LeaseMount {
         let mut unkept = read.map_err(|cause| {
             Error::unavailable(format!("cannot read the session's limits: {cause}"))
         })?;
+        if unkept.is_sealed() {
+            return Err(refusal_of_sealed());
+        }
         let needs_filter =
             |it: &Network| matches!(it, Network::Only(list) if !list.contains(&Default::default()));
         let network = unkept.network.take_if(|it| has_own_network && !needs_filter(it));

@@ -5,6 +5,7 @@
 //! <mounts>/.sandboxes/outages        the socket at which commands' clocks ask it
 //! <mounts>/.sandboxes/events         the socket at which it counts what shims report
 //! <mounts>/.sandboxes/images         the socket at which shims get their images
+//! <mounts>/.sandboxes/frames         the socket at which they ask whether frames may leave
 //! <mounts>/.sandboxes/<lease>/<uid>  the socket of that user's init
 //! <mounts>/.sandboxes/<lease>/shim   the socket of its shim
 //! <mounts>/.sandboxes/<lease>/limits the limits that its session was given, if any

@@ -121,7 +121,8 @@ impl Mount {
     pub fn publish(&self, lease: LeaseId) -> Result<PathBuf> {
         let mut dir = self.dir.lock();
         let dir = dir.as_mut().ok_or_else(|| Error::internal("the mount is gone"))?;
-        dir.publish(lease).map(|()| dir.path())
+        let is_sealed = self.connection.workspace().is_some_and(|it| it.is_sealed());
+        dir.publish(lease, is_sealed).map(|()| dir.path())
     }
 
     /// Removes the mount from the file system, and fails whatever still uses it. Blocks.

@@ -167,6 +167,11 @@ impl Mounted for Leased {
         self.mount()?.flush_mapped_pages().await
     }
 
+    /// The workspace answers each of them itself.
+    async fn report_syncs(&self) -> Result<()> {
+        Ok(())
+    }
+
     fn may_have_stores(&self) -> bool {
         self.mount().is_ok_and(|mount| !mount.connection.open_files.lock().is_empty())
     }

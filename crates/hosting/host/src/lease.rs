@@ -103,7 +103,7 @@ impl Lease {
 
     pub async fn path(&self) -> Result<String> {
         match self.opened().await {
-            Ok(open) => Ok(open.mount.path()),
+            Ok(open) => Ok(self.path_of(&open).unwrap_or_default()),
             Err(Ok(_)) => Err(paused(self.id)),
             Err(Err(cause)) => Err(cause),
         }
@@ -254,14 +254,20 @@ impl Lease {
     }
 
     pub fn report(&self) -> Option<MountReport> {
-        let Open { workspace, mount } = self.open()?;
+        let open = self.open()?;
+        let workspace = &open.workspace;
         Some(MountReport {
             lease: self.id,
-            path: mount.path(),
+            path: self.path_of(&open),
             position: workspace.position(),
             unsaved_bytes: workspace.unsaved_bytes(),
             uploaded_bytes: workspace.uploaded_bytes(),
         })
+    }
+
+    /// No gate could keep a reader of the mount from seeing what is not saved.
+    fn path_of(&self, open: &Open) -> Option<String> {
+        (!self.grant.files.given.is_sealed()).then(|| open.mount.path())
     }
 
     fn open(&self) -> Option<Open> {

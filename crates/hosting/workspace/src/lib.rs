@@ -30,7 +30,7 @@ pub use live::LiveFiles;
 pub use mounter::{Health, Mounted, Mounter, Waits};
 pub use ops::COOKIES_END;
 pub use resources::{Limits, Resources};
-pub use save::Touches;
+pub use save::{Held, Output, Touches};
 pub use state::{Damage, LastSave, WorkspaceState};
 pub use types::*;
 pub use workspace::Workspace;

@@ -96,6 +96,11 @@ pub trait Mounted: Send + Sync + 'static {
     /// each cut. A mount that writes through lacks only the pages that were dirtied through `mmap`.
     async fn capture(&self) -> Result<()>;
 
+    /// Returns once the workspace has been told of every sync call that has returned to a program. It
+    /// comes before each output of a sealed lease. It has no default, since a mount that hears of
+    /// those calls only afterwards would then leave the gate open.
+    async fn report_syncs(&self) -> Result<()>;
+
     /// Whether any file is open in a way that lets it be mapped for stores.
     fn may_have_stores(&self) -> bool {
         true

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::fault::{Fault, Outcome, RETRY_PAUSE, ensure, is_passing, persist_call};
 use crate::read_ahead::Streams;
-use crate::save::{ORPHAN_ROOM_TIMEOUT, Purpose, Saver, Touches};
+use crate::save::{Held, ORPHAN_ROOM_TIMEOUT, Output, Purpose, Saver, Touches};
 use crate::txn::{Plan, Txn};
 use crate::view::{Step, View};
 use crate::{
@@ -184,6 +184,10 @@ impl Workspace {
         self.saver.as_ref().map(|saver| saver.lease)
     }
 
+    pub fn is_sealed(&self) -> bool {
+        self.saver.as_ref().is_some_and(|saver| saver.is_sealed())
+    }
+
     /// The upload that it writes to now, which a successor's grant must name.
     pub fn upload(&self) -> Result<UploadId> {
         Ok(self.leased()?.current_upload())
@@ -226,23 +230,47 @@ impl Workspace {
         self.save_as_shown(Purpose::Fork(ticket)).await
     }
 
-    /// Saves for a program. The kernel holds locks meanwhile, so stale pages are left to the mount.
+    /// Saves for a program. In a sealed lease it returns at once, and what the program does next
+    /// waits in [`release`](Self::release) instead.
     pub async fn syncfs(&self) -> FsResult<()> {
-        self.save_for(Purpose::Sync).await.map(drop).or(Err(Errno::IO))
+        match &self.saver {
+            Some(saver) if saver.runs_ahead() => Ok(()),
+            _ => self.save_for_program().await,
+        }
     }
 
     /// As [`syncfs`](Self::syncfs), unless the lease was taken with [`Fsync::Background`].
     pub async fn fsync(&self) -> FsResult<()> {
         match &self.saver {
+            Some(saver) if saver.runs_ahead() => Ok(()),
             // After the last cut no save can follow, so only waiting tells whether all is saved.
             Some(saver) if saver.fsync == Fsync::Background && !self.shared.view().closed => {
                 self.check_alive().map(|()| saver.cut_within(Duration::ZERO))
             }
             Some(saver) if !self.shared.view().dirty && !self.shared.view().closed => {
-                try_join(self.syncfs(), Box::pin(self.confirm_lease(saver))).await.map(drop)
+                let confirmed = Box::pin(self.confirm_lease(saver));
+                try_join(self.save_for_program(), confirmed).await.map(drop)
             }
-            _ => self.syncfs().await,
+            _ => self.save_for_program().await,
         }
+    }
+
+    /// The kernel holds locks meanwhile, so stale pages are left to the mount.
+    async fn save_for_program(&self) -> FsResult<()> {
+        self.save_for(Purpose::Sync).await.map(drop).or(Err(Errno::IO))
+    }
+
+    /// Returns once every sync call that a program has been answered is saved. Call it after taking an
+    /// output from the lease's container, and pass that on only if it succeeds.
+    pub async fn release(&self, output: Output) -> Result<()> {
+        // Whatever keeps a lease from saving also ends it.
+        let as_fenced = |cause| Error { kind: ErrorKind::Fenced, ..cause };
+        self.leased()?.release(output).await.map_err(as_fenced)
+    }
+
+    /// What is waiting in [`release`](Self::release) now.
+    pub fn held(&self) -> Held {
+        self.saver.as_ref().map(|saver| saver.held()).unwrap_or_default()
     }
 
     /// A save that makes no record asks no server, and so would succeed under a lease that is lost.

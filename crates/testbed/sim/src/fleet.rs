@@ -289,6 +289,10 @@ impl Mounted for NoMount {
         Health::default()
     }
 
+    async fn report_syncs(&self) -> Result<()> {
+        Ok(())
+    }
+
     async fn capture(&self) -> Result<()> {
         Ok(())
     }

@@ -96,7 +96,8 @@ call!(Resume => Resumed, "resume", Json, Write, |c| [c.session.family]);
 pub struct Resumed {
     pub session: SessionId,
     pub host: String,
-    /// On that host. One of its components is the lease id.
+    /// On that host. One of its components is the lease id. A sealed lease has none.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
     pub path: String,
     pub lease: LeaseId,
     pub epoch: Epoch,
@@ -108,6 +109,15 @@ pub struct Resumed {
 }
 
 impl Resumed {
+    pub fn is_sealed(&self) -> bool {
+        self.path.is_empty()
+    }
+
+    /// What commands that take a mount call it: its path, or its lease's id if it has none.
+    pub fn mount(&self) -> String {
+        if self.is_sealed() { self.lease.to_string() } else { self.path.clone() }
+    }
+
     pub fn ended(lease: LeaseId, position: Position) -> Self {
         let LeaseId { session, epoch } = lease;
         // A caller that does not know the flag must not write to some other place.

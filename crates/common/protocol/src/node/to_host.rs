@@ -51,7 +51,8 @@ pub struct Rehearse {
 }
 call!(Rehearse => (), "mount/rehearse", Binary, Host);
 
-/// Mounts each grant, or finds the mount that it already has, and answers with the paths.
+/// Mounts each grant, or finds the mount that it already has, and answers with the paths, which
+/// are empty for sealed leases.
 /// `Fenced` if the host is not this run, or has already ended one of the leases.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Mount {
@@ -173,7 +174,8 @@ pub struct HostReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MountReport {
     pub lease: LeaseId,
-    pub path: String,
+    /// A sealed lease has none.
+    pub path: Option<String>,
     /// The last one saved.
     pub position: Position,
     pub unsaved_bytes: u64,

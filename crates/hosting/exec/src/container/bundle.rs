@@ -26,12 +26,15 @@ use super::rooted::Root;
 use super::runtime::Runtime;
 use super::spec::{self, HOSTNAME, Plan};
 use crate::file_systems::{FileSystem, attach};
+use crate::network::frames::FrameGate;
 use crate::network::{ContainerNetwork, OWN_ADDRESS, RESOLVER_SETTINGS, in_new_thread};
 use crate::shim::process::Settings;
 
 /// These are in the shim's own `/tmp`.
 pub const BUNDLE: &str = "/tmp";
 pub const WORKSPACE: &str = "/tmp/workspace";
+/// Where the shim keeps the container's first program.
+pub const INIT_FILE: &str = "/tmp/init";
 const NETWORK: &str = "/tmp/network";
 const EMPTY_FILE: &str = "/tmp/empty";
 const NAME_SERVICE: &str = "/tmp/etc";
@@ -57,7 +60,7 @@ pub struct Layout<'a> {
     pub seen_at: &'a Path,
 }
 
-/// Writes the bundle, and gives the container's way out if it has one. `init` is its first program.
+/// Writes the bundle, and gives the container's way out if it has one.
 pub async fn prepare(
     settings: &Settings,
     runtime: &Runtime,
@@ -65,14 +68,14 @@ pub async fn prepare(
     id: &str,
     layout: &Layout<'_>,
     points: &MountPoints,
-    init: &Path,
+    gate: Option<FrameGate>,
 ) -> io::Result<Option<ContainerNetwork>> {
     let mut binds = name_service_files(&limits, &points.name_service)?;
     if !runtime.is_gvisor() {
         fs::write(EMPTY_FILE, "")?;
         binds.extend(points.tables.iter().map(|table| spec::bind(EMPTY_FILE, table, "ro")));
     }
-    binds.push(spec::bind(init, INIT, "ro"));
+    binds.push(spec::bind(INIT_FILE, INIT, "ro"));
     match settings.image {
         // Only this bind of the workspace honours set-id bits, which `sudo` needs.
         Some(_) => mount_remount(layout.root, MountFlags::BIND | MountFlags::NODEV, "")?,
@@ -92,7 +95,8 @@ pub async fn prepare(
         if is_gvisor {
             binds.push(keep_tmp(root)?);
         }
-        let network = ContainerNetwork::open(&limits.network, limits.memory, NETWORK.as_ref())?;
+        let network =
+            ContainerNetwork::open(&limits.network, limits.memory, NETWORK.as_ref(), gate)?;
         let plan = Plan {
             cgroup,
             root,

@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
 use super::accounts::Account;
-use super::bundle::{self, BUNDLE, Layout, WORKSPACE};
+use super::bundle::{self, BUNDLE, INIT_FILE, Layout, WORKSPACE};
 use super::cgroups;
 use super::children::{self, Children, Exits};
 use super::images;
@@ -40,13 +40,13 @@ use super::tenancy::{Channel, Container, Exit};
 use crate::clock::{Clock, Limits};
 use crate::file_systems::attach;
 use crate::mount::{check_all_told, check_undamaged};
+use crate::network::frames::FrameGate;
 use crate::process::ErrorLog;
 use crate::shim::metrics::Event;
 use crate::shim::process::Settings;
 use crate::shim::record::{Fact, Record};
 use crate::shim::running::terminal_size;
 
-const INIT: &str = "/tmp/init";
 /// gVisor's file server.
 const GOFER: &str = "runsc-gofer";
 const IMAGE: &str = "/tmp/image";
@@ -463,16 +463,11 @@ impl Containers {
         let points = blocking(move || MountPoints::make(root, &seen_at)).await?;
         let create = async {
             write_init()?;
-            let network = bundle::prepare(
-                &self.settings,
-                runtime,
-                limits,
-                id,
-                &layout,
-                &points,
-                INIT.as_ref(),
-            )
-            .await?;
+            let gate = || FrameGate::new(self.registry.clone(), self.settings.lease);
+            let gate = self.settings.limits.is_sealed().then(gate);
+            let network =
+                bundle::prepare(&self.settings, runtime, limits, id, &layout, &points, gate)
+                    .await?;
             let (log, mut run) =
                 (ErrorLog::new()?, runtime.command(Path::new(BUNDLE), has_network));
             let (mut channel, inits_end) = Channel::new()?;
@@ -543,9 +538,9 @@ fn follow(exits: Exits, process: Pid) -> Exit {
 
 /// A container that has died may still be running the last copy.
 fn write_init() -> io::Result<()> {
-    let _ = fs::remove_file(INIT);
-    fs::write(INIT, forklog_init::PROGRAM)?;
-    fs::set_permissions(INIT, fs::Permissions::from_mode(0o555))
+    let _ = fs::remove_file(INIT_FILE);
+    fs::write(INIT_FILE, forklog_init::PROGRAM)?;
+    fs::set_permissions(INIT_FILE, fs::Permissions::from_mode(0o555))
 }
 
 /// Puts a writable layer in memory over an image. It counts towards the container's memory, but no

@@ -15,6 +15,7 @@ use rustix::mount::{UnmountFlags, mount_bind, unmount};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use rustix::thread::{UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
+use super::frames::FrameGate;
 use super::reach::{Reach, is_metadata};
 use super::routes::Routes;
 use super::{GATEWAY, MTU, OWN_ADDRESS, RESOLVER, RESOLVER_SETTINGS, SUBNET};
@@ -36,13 +37,23 @@ pub struct ContainerNetwork {
 impl ContainerNetwork {
     /// Makes a namespace that reaches `network`, and mounts it at `path` in place of any earlier one.
     /// `None` if it would reach nothing. Blocks.
-    pub fn open(network: &Network, memory: Memory, path: &Path) -> io::Result<Option<Self>> {
+    pub fn open(
+        network: &Network,
+        memory: Memory,
+        path: &Path,
+        gate: Option<FrameGate>,
+    ) -> io::Result<Option<Self>> {
         if *network == Network::None {
             return Ok(None);
         }
         let reach = Reach::of(network);
-        let (routes, interface) = make_namespace(path)?;
+        let (routes, mut interface) = make_namespace(path)?;
         filter::attach(&interface, &reach)?;
+        if let Some(gate) = gate {
+            // An ARP request that the gate held for 3 s would fail every connection with `EHOSTUNREACH`.
+            [GATEWAY, RESOLVER].into_iter().try_for_each(|address| routes.know_helper(address))?;
+            interface = gate.interpose(interface)?;
+        }
         let (lifeline, held) = io::pipe()?;
         let become_guarded = guard::start(network, memory)?;
         let helper = in_new_thread(|| {

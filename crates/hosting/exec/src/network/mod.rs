@@ -9,6 +9,7 @@ mod budget;
 mod container;
 mod departures;
 mod filter;
+pub mod frames;
 mod guard;
 mod reach;
 mod routes;

@@ -51,6 +51,19 @@ impl Routes {
         unsafe { self.call(call as _, &request(interface, setting)) }
     }
 
+    /// Makes it needless to ask for one of the helper's addresses, whose hardware address follows from it.
+    pub fn know_helper(&self, address: Ipv4Addr) -> io::Result<()> {
+        // SAFETY: zeroes are a valid `arpreq`, whose device is then found by the routes.
+        let mut entry: libc::arpreq = unsafe { std::mem::zeroed() };
+        let [a, b, c, d] = address.octets();
+        entry.arp_pa = socket_address(address);
+        entry.arp_ha.sa_family = libc::ARPHRD_ETHER;
+        entry.arp_ha.sa_data[..6].copy_from_slice(&[0x52, 0x55, a, b, c, d].map(|byte| byte as _));
+        entry.arp_flags = libc::ATF_PERM | libc::ATF_COM;
+        // SAFETY: the call takes an `arpreq`.
+        unsafe { self.call(libc::SIOCSARP as _, &entry) }
+    }
+
     /// Makes `network` unreachable, whatever wider route there is.
     pub fn refuse(&self, network: Ipv4Net) -> io::Result<()> {
         self.change(libc::SIOCADDRT as _, network, Ipv4Addr::UNSPECIFIED, libc::RTF_REJECT)

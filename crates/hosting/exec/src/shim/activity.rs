@@ -9,13 +9,13 @@ use forklog_host::Host;
 use forklog_protocol::api::{CommandInfo, LeaseActivity};
 use forklog_protocol::node::{ListBusiest, ListCommands};
 use forklog_protocol::{Call, Router, while_wanted};
-use forklog_workspace::Waits;
+use forklog_workspace::{Output, Waits};
 use futures::{FutureExt, StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::metrics::{Usage, usage_of};
 use super::relay::ask_running_shim;
-use crate::LeaseMount;
+use crate::{LeaseMount, OutputGate};
 
 const WINDOW: Duration = Duration::from_millis(500);
 /// A shim that has not answered by then shows as having no container.
@@ -49,13 +49,15 @@ impl Activity {
 
     async fn commands(self, call: ListCommands) -> Result<Vec<CommandInfo>> {
         let body = ListCommands::WIRE.encode(&call);
-        match ask_running_shim(&self.mount(call.lease), ListCommands::NAME, &body).await {
-            Ok(reply) => ListCommands::WIRE.decode(&reply?),
-            Err(cause) if cause.kind() == NotFound => Ok(Vec::new()),
-            Err(cause) => {
-                Err(Error::unavailable(format!("cannot reach the lease's shim: {cause}")))
-            }
-        }
+        let commands =
+            match ask_running_shim(&self.mount(call.lease), ListCommands::NAME, &body).await {
+                Ok(reply) => reply.and_then(|it| ListCommands::WIRE.decode(&it)),
+                Err(cause) if cause.kind() == NotFound => return Ok(Vec::new()),
+                Err(cause) => {
+                    Err(Error::unavailable(format!("cannot reach the lease's shim: {cause}")))
+                }
+            };
+        OutputGate::of(&self.host, call.lease).await?.pass(Output::Buffered, commands).await
     }
 
     async fn busiest(self, call: ListBusiest) -> Result<Vec<LeaseActivity>> {

@@ -12,7 +12,7 @@ pub(crate) mod commands;
 pub(crate) mod files;
 mod history;
 pub(crate) mod metrics;
-mod output_gate;
+pub(crate) mod output_gate;
 mod pipes;
 mod ports;
 pub(crate) mod process;

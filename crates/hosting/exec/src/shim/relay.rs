@@ -13,11 +13,14 @@ use bytes::Bytes;
 use forklog_core::{ChunkRef, Error, LeaseId, Result, Snapshot, Store};
 use forklog_fuse::Lowers;
 use forklog_host::Host;
-use forklog_protocol::api::{Base64, Exec, ExecOutcome, ExecProgress, Limits};
+use forklog_protocol::api::{
+    Base64, Exec, ExecOutcome, ExecProgress, Limits, PIECE_BYTES_MAX, Piece, ReadOutput,
+};
 use forklog_protocol::node::{SessionStart, ShimCall, ShimReply, StartContainers, ToShim};
 use forklog_protocol::version::{NODE_VERSION, UPGRADE_STEPS};
 use forklog_protocol::{Attempted, Call, Router, while_wanted};
 use forklog_tree::{Chunks, ImageSettings, Kind, Tree, native_architecture, runs_on};
+use forklog_workspace::Output;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, geteuid};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -35,6 +38,7 @@ use crate::container::bundle::COVERED_PATHS;
 use crate::container::images;
 use crate::container::lifecycle::{DropImage, StartContainer, UseImage, unknown_image};
 use crate::container::runtime::{Runtime, no_runtime};
+use crate::network::frames;
 use crate::pace::Pace;
 use crate::registry::{address, greeted};
 use crate::{LeaseMount, clock};
@@ -42,6 +46,10 @@ use crate::{LeaseMount, clock};
 const SMALL_REPLY_BYTES: u64 = 16 << 10;
 /// A reply is counted only once it is whole, so few are read at once.
 static LARGE_REPLIES: Semaphore = Semaphore::const_new(16);
+/// Bounds the large answers that wait for saves. A shim keeps what it has sent, so a repeat loses nothing.
+static GATED_BYTES: Semaphore = Semaphore::const_new(256 << 20);
+/// A little longer than a shim waits for news, and well within a caller's usual timeout.
+const POLL_TIME_MAX: Duration = WAIT_MAX.saturating_add(Duration::from_secs(2));
 
 /// A supervisor may signal each of a host's processes in turn, and a command before the host.
 const SIGNAL_SPREAD: Duration = Duration::from_millis(500);
@@ -103,6 +111,7 @@ impl Relay {
         let pace = Pace::watch(store, first_hop);
         let metrics = clock::serve(self.host.clone(), pace, &self.mount_dir)
             .and_then(|()| images::serve(self.lowers.clone(), &self.mount_dir))
+            .and_then(|()| frames::serve(self.host.clone(), &self.mount_dir))
             .and_then(|()| ContainerMetrics::listen(&self.mount_dir))
             .map_err(|cause| Error::unavailable(format!("cannot listen for commands: {cause}")))?;
         Activity { host: self.host.clone(), mount_dir: self.mount_dir.clone() }.register(router);
@@ -120,9 +129,43 @@ impl Relay {
     }
 
     async fn answer(self: Arc<Self>, call: ToShim) -> Result<ShimReply> {
-        let gate = OutputGate { host: self.host.clone(), lease: call.lease };
-        let answer = self.ask(call).await;
-        gate.pass(answer).await
+        let lease = call.lease;
+        let (gate, poll) = (OutputGate::of(&self.host, lease).await?, no_news_for(&call.call)?);
+        let is_sealed = call.limits.is_sealed();
+        let gated = async {
+            let mut answer = self.ask(call).await;
+            let bytes = answer.as_ref().map_or(0, ShimReply::bytes);
+            // A command whose output comes in large pieces is probably waiting for room in its pipe.
+            let is_buffered = poll.is_some() && bytes < PIECE_BYTES_MAX / 2;
+            let counted = if is_sealed && bytes as u64 > SMALL_REPLY_BYTES { bytes } else { 0 };
+            let room = GATED_BYTES.try_acquire_many(counted as u32);
+            if room.is_err() {
+                answer = Err(Error::unavailable("this host holds all the output that it can"));
+            }
+            let kind = if is_buffered { Output::Buffered } else { Output::Piece };
+            while_wanted(gate.pass(kind, answer)).await
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = gated => answer,
+            Some(no_news) = self.outwait(lease, &poll), if is_sealed => Ok(no_news.into()),
+        };
+        // The end of a lease can make a command, or the shim, fail in any way at all.
+        self.host.live_workspace(lease).await.and(answer)
+    }
+
+    /// Gives a poll an answer that tells nothing, if a long save keeps its real one at the gate. Its
+    /// caller then asks again, and so waits for as long as the save makes progress. The time counts
+    /// from the call's arrival, and so does not show when the command had something to say.
+    async fn outwait(
+        &self,
+        lease: LeaseId,
+        no_news: &Option<ExecProgress>,
+    ) -> Option<ExecProgress> {
+        let (no_news, workspace) = (no_news.as_ref()?, self.host.live_workspace(lease).await.ok()?);
+        let uploaded = workspace.uploaded_bytes();
+        sleep(POLL_TIME_MAX).await;
+        (workspace.held().answers && workspace.uploaded_bytes() > uploaded).then(|| no_news.clone())
     }
 
     async fn ask(self: &Arc<Self>, call: ToShim) -> Result<ShimReply> {
@@ -324,6 +367,20 @@ impl Relay {
         };
         Err(Error::unavailable(format!("cannot start a shim for {}: {why}", mount.lease)))
     }
+}
+
+/// If `call` polls a command, the answer that makes its caller send it again.
+fn no_news_for(call: &ShimCall) -> Result<Option<ExecProgress>> {
+    Ok(match call {
+        ShimCall::Exec(_) => Some(ExecProgress::default()),
+        ShimCall::ReadOutput(read) => {
+            let ReadOutput { stdout_offset, stderr_offset, .. } = read.decode()?;
+            let [stdout, stderr] =
+                [stdout_offset, stderr_offset].map(|offset| Piece { offset, ..Piece::default() });
+            Some(ExecProgress { started: true, stdout, stderr, ..ExecProgress::default() })
+        }
+        _ => None,
+    })
 }
 
 /// An entry lasts only while somebody has it.

@@ -23,12 +23,16 @@ use crate::self_calls::with_own_descriptors;
 
 pub const MOUNT_POINT: &str = "files";
 
+const PUBLIC_MODE: u32 = 0o555;
+const PRIVATE_MODE: u32 = 0o500;
+
 /// Begins the name of what a program has left in a mount's place.
 const LEFTOVER_PREFIX: &str = ".leftover-";
 
 pub struct LeaseDir {
     hidden: PathBuf,
     current: PathBuf,
+    mode: u32,
     _batch: Option<Arc<Batch>>,
 }
 
@@ -37,7 +41,7 @@ impl LeaseDir {
     pub fn mount(batches: &Batches, number: u64, disk: Option<&str>) -> Result<(Self, OwnedFd)> {
         let batch = batches.next().map_err(|error| failed("add to", &batches.mounts, error))?;
         let hidden = hidden(batch.as_ref().map_or(&batches.mounts, |it| &it.dir), number);
-        let place = Self { current: hidden.clone(), hidden, _batch: batch };
+        let place = Self { current: hidden.clone(), hidden, mode: PRIVATE_MODE, _batch: batch };
         let made = DirBuilder::new().recursive(true).mode(0o700).create(place.path());
         let bare = made.and_then(|()| File::open(place.path()));
         let attached = bare
@@ -53,7 +57,7 @@ impl LeaseDir {
     pub fn published(batches: &Batches, number: u64, lease: LeaseId) -> Self {
         let current = batches::place_of(&batches.mounts, lease);
         let hidden = hidden(current.parent().unwrap_or(&current), number);
-        Self { _batch: batches.of(&current), hidden, current }
+        Self { _batch: batches.of(&current), hidden, current, mode: PRIVATE_MODE }
     }
 
     /// One that no host serves, and that therefore has no number.
@@ -61,7 +65,7 @@ impl LeaseDir {
         let name = dir.file_name().unwrap_or_default().to_string_lossy();
         let name = name.trim_start_matches(UNLEASED_PREFIX);
         let hidden = dir.with_file_name(format!("{UNLEASED_PREFIX}{name}"));
-        Self { hidden, current: dir.to_owned(), _batch: None }
+        Self { hidden, current: dir.to_owned(), mode: PUBLIC_MODE, _batch: None }
     }
 
     /// Whether no leftover has the hidden name that goes with `number`.
@@ -73,7 +77,9 @@ impl LeaseDir {
         self.current.join(MOUNT_POINT)
     }
 
-    pub fn publish(&mut self, lease: LeaseId) -> Result<()> {
+    /// Only the host's own user can enter the directory of a lease that `is_private`.
+    pub fn publish(&mut self, lease: LeaseId, is_private: bool) -> Result<()> {
+        self.mode = if is_private { PRIVATE_MODE } else { PUBLIC_MODE };
         let public = self.hidden.with_file_name(lease.to_string());
         if self.current != public {
             // A new cluster, or a restored one, can give out an old lease's id.
@@ -86,7 +92,7 @@ impl LeaseDir {
             batches::add_to_index(&self.current)
                 .map_err(|error| failed("list", &self.current, error))?;
         }
-        seal(&self.current, Some(0o555)).map_err(|error| failed("seal", &self.current, error))
+        seal(&self.current, Some(self.mode)).map_err(|error| failed("seal", &self.current, error))
     }
 
     /// Swaps the directory for a tombstone in one step. If that cannot be done it stays, sealed.
@@ -104,7 +110,7 @@ impl LeaseDir {
             Ok(()) => self.current.clone_from(&self.hidden),
             Err(_) => _ = fs::remove_file(&self.hidden),
         }
-        let _ = seal(&self.current, Some(0o555));
+        let _ = seal(&self.current, Some(self.mode));
     }
 
     pub fn unmount(mut self) -> Result<()> {

@@ -133,6 +133,10 @@ impl Mounted for KernelMount {
         Health::default()
     }
 
+    async fn report_syncs(&self) -> Result<()> {
+        Ok(())
+    }
+
     async fn capture(&self) -> Result<()> {
         self.0.was_flushed.store(true, SeqCst);
         Ok(())

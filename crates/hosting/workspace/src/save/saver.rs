@@ -17,12 +17,13 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::gate::{Gate, Touches};
 use super::log::{CALL_TIMEOUT, Log};
+use super::output_gate::{Held, Output, OutputGate};
 use super::record::data_fits_inline;
 use super::rewrites::may_fit;
 use super::rotation::Garbage;
 use super::uploader::{AHEAD_BYTES, Uploader};
 use crate::budget::{Account, Charge};
-use crate::fault::{ensure, persist};
+use crate::fault::{ensure, persist, persist_call};
 use crate::view::{Step, View};
 use crate::workspace::Shared;
 use crate::{Errno, FsResult, LastSave, Mounted, Resources, WorkspaceState};
@@ -80,6 +81,8 @@ pub struct Saver {
     mount: SetOnce<Weak<dyn Mounted>>,
     expects_mount: AtomicBool,
     gate: Gate,
+    /// Only a sealed lease has one.
+    output_gate: Option<OutputGate>,
     /// Whether mapped pages have been written back since the last cut.
     saw_mmap_writes: AtomicBool,
     /// Whether mapped pages have come too late for the last cut of all.
@@ -124,7 +127,7 @@ impl Saver {
         grant: &Grant,
         state: WorkspaceState,
     ) -> Arc<Self> {
-        let account = resources.budget.account();
+        let (account, is_sealed) = (resources.budget.account(), grant.files.given.is_sealed());
         let WorkspaceState { position, snapshot, next_pack, .. } = state;
         let first_pack = PackId { upload: grant.upload, index: next_pack };
         let writer =
@@ -146,7 +149,8 @@ impl Saver {
             resources,
             lease: grant.lease,
             upload: grant.upload,
-            fsync: grant.files.fsync,
+            // A sealed lease's `fsync` that may not run ahead must wait, or its outputs would go ungated.
+            fsync: if is_sealed { Fsync::Wait } else { grant.files.fsync },
             shared,
             uploader,
             metadata: Mutex::new(account.charge(0)),
@@ -154,6 +158,7 @@ impl Saver {
             mount: SetOnce::new(),
             expects_mount: AtomicBool::default(),
             gate: Gate::default(),
+            output_gate: is_sealed.then(OutputGate::default),
             saw_mmap_writes: AtomicBool::default(),
             lost_mmap_writes: AtomicBool::default(),
             is_closing: AtomicBool::default(),
@@ -212,6 +217,46 @@ impl Saver {
             Ok(saved) = answered => saved,
             cause = self.shared.failure.wait() => Err(cause.clone()),
         }
+    }
+
+    /// Whether a program's sync call may be answered at once. A successor would know of no such answer,
+    /// so none is given in a hand-over. No save starts yet, since nobody may ever wait for it.
+    pub fn runs_ahead(self: &Arc<Self>) -> bool {
+        let admit = |gate: &OutputGate| {
+            *self.phase.borrow() == Phase::Running
+                && !self.is_closing.load(SeqCst)
+                && self.shared.failure.get().is_none()
+                && gate.admit_sync()
+        };
+        let is_admitted = self.output_gate.as_ref().is_some_and(admit);
+        if is_admitted {
+            self.cut_within(SAVE_INTERVAL);
+        }
+        is_admitted
+    }
+
+    pub async fn release(self: &Arc<Self>, output: Output) -> Result<()> {
+        let Some(gate) = &self.output_gate else { return Ok(()) };
+        let hold = async {
+            if let Some(mount) = self.mount() {
+                mount.report_syncs().await?;
+            }
+            gate.hold(output, || self.cut_now()).await;
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            released = hold => released,
+            cause = self.shared.failure.wait() => Err(cause.clone()),
+        }
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.output_gate.is_some()
+    }
+
+    pub fn held(&self) -> Held {
+        self.output_gate.as_ref().map(OutputGate::held).unwrap_or_default()
     }
 
     pub async fn freeze(self: &Arc<Self>) -> Result<LastSave> {
@@ -466,6 +511,8 @@ impl Saver {
         if self.shared.view().closed {
             return self.answer_after_close(waiters, log).await;
         }
+        let mut syncs = self.output_gate.as_ref().and_then(|gate| Some((gate, gate.begin_save()?)));
+        let before = log.position;
         let cut = self.cut(is_for(Purpose::Close), is_for(Purpose::HandOver)).await?;
         // Nothing tells of further stores, and a program that has made some is likely to make more.
         if self.saw_mmap_writes.swap(false, SeqCst) {
@@ -476,6 +523,9 @@ impl Saver {
         }
         self.charge_metadata();
         self.agenda.lock().position = log.position;
+        if let Some((gate, count)) = syncs.take_if(|_| log.position != before) {
+            gate.note_saved(count);
+        }
         if !forks.is_empty() {
             log.shorten_for_fork().await?;
         } else {
@@ -489,6 +539,11 @@ impl Saver {
         }
         for (_, answer) in waiters {
             let _ = answer.send(Ok((log.position, log.snapshot.clone())));
+        }
+        if let Some((gate, count)) = syncs {
+            // A save that makes no record has asked no server, so the lease may have been lost.
+            persist_call(|| self.confirm_lease()).await?;
+            gate.note_saved(count);
         }
         self.shed_garbage(log, 1).await
     }

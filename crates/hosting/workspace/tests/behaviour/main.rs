@@ -7,6 +7,7 @@ mod mapped_pages;
 mod memory;
 mod numbers;
 mod saving;
+mod sealed;
 mod shapes;
 
 use std::time::Duration;

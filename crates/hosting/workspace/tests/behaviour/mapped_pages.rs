@@ -25,6 +25,10 @@ impl Mounted for SlowFlush {
         Health::default()
     }
 
+    async fn report_syncs(&self) -> Result<()> {
+        Ok(())
+    }
+
     async fn capture(&self) -> Result<()> {
         drop(self.0.subscribe().wait_for(|may_end| *may_end).await);
         Ok(())
@@ -143,6 +147,10 @@ impl Mounted for SlowWithdrawal {
 
     fn health(&self) -> Health {
         Health::default()
+    }
+
+    async fn report_syncs(&self) -> Result<()> {
+        Ok(())
     }
 
     async fn capture(&self) -> Result<()> {

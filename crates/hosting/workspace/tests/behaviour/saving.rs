@@ -49,6 +49,10 @@ impl Mounted for MappedFile {
         Health::default()
     }
 
+    async fn report_syncs(&self) -> Result<()> {
+        Ok(())
+    }
+
     async fn capture(&self) -> Result<()> {
         let pages = std::mem::take(&mut *self.dirty.lock());
         for (index, page) in pages.chunks(4096).enumerate() {

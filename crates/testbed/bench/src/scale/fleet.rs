@@ -175,6 +175,10 @@ impl Mounted for Unmounted {
         forklog_workspace::Health::default()
     }
 
+    async fn report_syncs(&self) -> Result<()> {
+        Ok(())
+    }
+
     async fn capture(&self) -> Result<()> {
         Ok(())
     }

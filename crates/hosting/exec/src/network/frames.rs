@@ -1,0 +1,165 @@
+//! Takes a sealed container's frames through its lease's [`OutputGate`].
+//!
+//! The helper gets one end of a pair of sockets in place of the container's interface, and the shim
+//! passes frames between the two. They leave in batches: the shim reads all that the interface has,
+//! asks the host, and sends them on once the host has answered. Frames that come meanwhile stay in the
+//! interface's own queue, so nothing here grows in an outage.
+//!
+//! The shim opens a connection with its lease's id and a line break. Each byte after that is a
+//! question, and the answer is one byte, [`PASS`] or [`NEVER`].
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::sync::Arc;
+
+use forklog_core::LeaseId;
+use forklog_host::Host;
+use forklog_workspace::Output;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::{Errno, ioctl_fionbio, read, retry_on_intr, write};
+use rustix::net::sockopt::set_socket_send_buffer_size_force;
+use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType, send, socketpair};
+use rustix::process::geteuid;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+
+use super::MTU;
+use crate::OutputGate;
+use crate::registry::{ACCEPT_PAUSE, address, bind_patiently, is_listed, listen_async};
+
+const SOCKET: &str = "frames";
+const PASS: u8 = 1;
+/// The lease has ended without the save that the frames needed.
+const NEVER: u8 = 0;
+/// A packet, with room for its Ethernet header and tags.
+const FRAME_BYTES_MAX: usize = MTU as usize + 64;
+/// The most that a shim holds of a container's frames.
+const BATCH_BYTES: usize = 1 << 20;
+
+/// Answers shims for as long as the host runs.
+pub fn serve(host: Host, mount_dir: &Path) -> io::Result<()> {
+    let listener = bind_patiently(mount_dir, SOCKET, listen_async)?;
+    tokio::spawn(async move {
+        let listener = listener.await;
+        loop {
+            match listener.accept().await {
+                Ok((shim, _)) => drop(tokio::spawn(answer(host.clone(), shim))),
+                Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
+            }
+        }
+    });
+    Ok(())
+}
+
+async fn answer(host: Host, shim: tokio::net::UnixStream) -> io::Result<()> {
+    if shim.peer_cred()?.uid() != geteuid().as_raw() {
+        return Ok(());
+    }
+    let (mut shim, mut lease) = (BufReader::with_capacity(64, shim), String::new());
+    shim.read_line(&mut lease).await?;
+    // It is taken once, so that the last frames of a lease that is being paused still leave.
+    let gate = OutputGate::of(&host, lease.trim_end().parse().map_err(io::Error::other)?).await;
+    let Ok(gate) = gate else { return shim.write_u8(NEVER).await };
+    loop {
+        shim.read_u8().await?;
+        let passed = gate.pass(Output::Traffic, Ok(PASS)).await;
+        shim.write_u8(passed.unwrap_or(NEVER)).await?;
+    }
+}
+
+/// A shim's way to ask its host whether frames may leave.
+pub struct FrameGate {
+    registry: Arc<File>,
+    lease: LeaseId,
+    host: Option<UnixStream>,
+}
+
+impl FrameGate {
+    pub fn new(registry: Arc<File>, lease: LeaseId) -> Self {
+        Self { registry, lease, host: None }
+    }
+
+    /// Gives what the helper is to take for its interface. The threads end with the helper.
+    pub fn interpose(self, tap: OwnedFd) -> io::Result<OwnedFd> {
+        let (ours, helpers) =
+            socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+        for end in [&ours, &helpers] {
+            // The usual size holds a frame too, and is only slower.
+            let _ = set_socket_send_buffer_size_force(end, BATCH_BYTES);
+        }
+        ioctl_fionbio(&tap, true)?;
+        let outward = Arc::new((tap, ours));
+        let inward = outward.clone();
+        let thread = |name: &str| std::thread::Builder::new().name(name.into());
+        thread("frames-out").spawn(move || self.let_out(&outward.0, &outward.1))?;
+        thread("frames-in").spawn(move || let_in(&inward.0, &inward.1))?;
+        Ok(helpers)
+    }
+
+    /// Once it has returned, no frame ever leaves again.
+    fn let_out(mut self, tap: &OwnedFd, helper: &OwnedFd) -> io::Result<()> {
+        self.host = self.connect().ok();
+        let (mut batch, mut ends) = (vec![0; BATCH_BYTES], Vec::new());
+        loop {
+            let mut polled =
+                [PollFd::new(tap, PollFlags::IN), PollFd::new(helper, PollFlags::empty())];
+            retry_on_intr(|| poll(&mut polled, None))?;
+            if !polled[1].revents().is_empty() {
+                return Ok(());
+            }
+            let mut len = 0;
+            while len + FRAME_BYTES_MAX <= BATCH_BYTES {
+                match read(tap, &mut batch[len..]) {
+                    Err(Errno::AGAIN) => break,
+                    frame => len += frame?,
+                }
+                ends.push(len);
+            }
+            if !self.may_pass() {
+                return Ok(());
+            }
+            let mut start = 0;
+            for end in ends.drain(..) {
+                retry_on_intr(|| send(helper, &batch[start..end], SendFlags::NOSIGNAL))?;
+                start = end;
+            }
+        }
+    }
+
+    /// A host's upgrade closes the connection, and its successor is then asked.
+    fn may_pass(&mut self) -> bool {
+        loop {
+            match self.ask() {
+                Ok(answer) => return answer == PASS,
+                Err(_) if !is_listed(&self.registry, self.lease) => return false,
+                Err(_) => std::thread::sleep(ACCEPT_PAUSE),
+            }
+        }
+    }
+
+    fn ask(&mut self) -> io::Result<u8> {
+        let mut host = self.host.take().map_or_else(|| self.connect(), Ok)?;
+        let mut answer = [0];
+        host.write_all(&[0])?;
+        host.read_exact(&mut answer)?;
+        self.host = Some(host);
+        Ok(answer[0])
+    }
+
+    fn connect(&self) -> io::Result<UnixStream> {
+        let mut host = UnixStream::connect(address(&self.registry, SOCKET))?;
+        host.write_all(format!("{}\n", self.lease).as_bytes())?;
+        Ok(host)
+    }
+}
+
+fn let_in(tap: &OwnedFd, helper: &OwnedFd) -> io::Result<()> {
+    let mut frame = vec![0; FRAME_BYTES_MAX];
+    while let len @ 1.. = retry_on_intr(|| read(helper, &mut frame[..]))? {
+        // An interface may drop a frame, as it does if the helper writes to it directly.
+        let _ = write(tap, &frame[..len]);
+    }
+    Ok(())
+}

@@ -1,0 +1,124 @@
+//! The output gate of a sealed lease.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::ErrorKind;
+use forklog_workspace::testing::{FakeSession, OWNER};
+use forklog_workspace::{Held, Limits, Output, Workspace};
+use futures::FutureExt;
+use tokio::time::{sleep, timeout};
+
+use crate::{OUTAGE, get, put};
+
+const COMMIT_TIME: Duration = Duration::from_millis(50);
+
+async fn sealed() -> (Arc<FakeSession>, Workspace) {
+    let session = FakeSession::new(&[]).await;
+    let mut grant = session.acquire();
+    grant.files.given.sealed = Some(true);
+    let workspace = Workspace::open(&session.host(Limits::default()), &grant, OWNER);
+    (session, workspace)
+}
+
+/// Writes and syncs, and returns whether the sync was answered at once.
+async fn runs_ahead(workspace: &Workspace, name: &str) -> bool {
+    put(workspace, name, b"data").await;
+    workspace.fsync().now_or_never().is_some_and(|it| it.is_ok())
+}
+
+/// Passes an output, whose save takes a while.
+async fn release_slowly(session: &FakeSession, workspace: &Workspace, output: Output) {
+    session.stall(true);
+    let commit = async {
+        sleep(COMMIT_TIME).await;
+        session.stall(false);
+    };
+    tokio::join!(workspace.release(output), commit).0.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_syncs_make_one_record_and_an_output_waits_for_it() {
+    let (session, workspace) = sealed().await;
+    session.stall(true);
+    for number in 0..100 {
+        assert!(runs_ahead(&workspace, &number.to_string()).await);
+    }
+    let mut output = Box::pin(workspace.release(Output::Traffic));
+    assert!(timeout(OUTAGE, &mut output).await.is_err());
+    assert_eq!(workspace.held(), Held { answers: false, traffic: true });
+    session.stall(false);
+    output.await.unwrap();
+    assert_eq!((session.records().len(), workspace.held()), (1, Held::default()));
+    assert_eq!(get(&session.saved(), "99").await.unwrap(), b"data");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_output_waits_for_a_sync_that_the_save_under_way_has_missed() {
+    let (session, workspace) = sealed().await;
+    session.stall(true);
+    assert!(runs_ahead(&workspace, "first").await);
+    sleep(OUTAGE).await;
+    assert!(runs_ahead(&workspace, "second").await);
+    release_slowly(&session, &workspace, Output::Buffered).await;
+    assert!(get(&session.saved(), "second").await.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_with_no_sync_hold_nothing_back() {
+    let (session, workspace) = sealed().await;
+    session.stall(true);
+    put(&workspace, "file", b"data").await;
+    assert_eq!(workspace.release(Output::Traffic).now_or_never(), Some(Ok(())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_leaves_after_a_sync_under_a_lost_lease_even_with_nothing_to_save() {
+    for writes in [true, false] {
+        let (session, workspace) = sealed().await;
+        session.acquire();
+        if writes {
+            put(&workspace, "file", b"data").await;
+        }
+        workspace.syncfs().await.unwrap();
+        let refusal = workspace.release(Output::Buffered).await.unwrap_err();
+        assert_eq!(refusal.kind, ErrorKind::Fenced);
+        assert!(workspace.fsync().await.is_err());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn round_trips_get_a_turn_and_buffered_output_takes_none() {
+    for (output, takes_turn) in [(Output::Traffic, true), (Output::Buffered, false)] {
+        let (session, workspace) = sealed().await;
+        for name in ["first", "second"] {
+            assert!(runs_ahead(&workspace, name).await);
+            release_slowly(&session, &workspace, output).await;
+        }
+        assert_eq!(runs_ahead(&workspace, "third").await, !takes_turn);
+        assert_eq!(workspace.release(output).now_or_never().is_some(), takes_turn);
+        sleep(3 * COMMIT_TIME).await;
+        assert!(runs_ahead(&workspace, "fourth").await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_output_that_was_given_up_has_no_newer_sync_to_wait_for_when_it_is_repeated() {
+    let (session, workspace) = sealed().await;
+    session.stall(true);
+    assert!(runs_ahead(&workspace, "first").await);
+    assert!(timeout(OUTAGE, workspace.release(Output::Buffered)).await.is_err());
+    assert!(!runs_ahead(&workspace, "second").await);
+    release_slowly(&session, &workspace, Output::Buffered).await;
+    sleep(Duration::from_secs(1)).await;
+    assert!(runs_ahead(&workspace, "third").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_sync_runs_ahead_of_a_hand_over() {
+    let (_session, workspace) = sealed().await;
+    workspace.freeze().await.unwrap();
+    assert!(workspace.fsync().now_or_never().is_none());
+    workspace.thaw();
+    assert!(runs_ahead(&workspace, "file").await);
+}
