@@ -10,4 +10,4 @@
 
 **What might work.** One probe at a time, at a falling rate. Shorter retries cannot do, since the first tries alone are 12 a second. But the failure detector counts ticks since the last good probe, so fewer probes could again [drop healthy servers](throttled-writes-drop-healthy-servers.md), and it must change with them.
 
-**Test.** `test_a_dead_hosts_lease_lapses_on_a_throttled_store` in `scenarios/stores/test_throttled_stores.py` is an expected failure. It may pass, since the first refusal comes by chance.
+**Test.** `test_a_dead_hosts_lease_lapses_on_a_throttled_store` in `scenarios/stores/test_throttled_stores.py` is an expected failure. The first refusal comes by chance, so the test forces it with a lower limit at first.
