@@ -14,6 +14,8 @@
 
 **What is left.** An ignored file that the source moved to another work tree's, which stay behind, is still removed, and listed in `lost`. Its own work tree's ignored files come wholly from the source, and keeping it would mix them. The last test there is its expected failure.
 
-**Tests.** `scenarios/merges/test_undone_moves.py`.
+**Since 0.8** no move is undone, and all of these are conflicts: see [zones](../merge-zones.md).
+
+**Tests.** `scenarios/merges/test_moves_into_zones.py`.
 
 **Cost.** None was measured.

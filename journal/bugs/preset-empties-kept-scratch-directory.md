@@ -10,6 +10,8 @@
 
 **What is left.** In the other story a `--take-source` named a directory inside the one that stayed. It is removed, as the caller asked and as `decided` says, but `left_behind` still has the outer one. Leaving that out would undo the fix above, and a record cannot name a directory without what is in it. The independent test of the fix also found that a repository right in the directory is still removed, since it merges as usual and is in no unit. No fix of that was tried.
 
-**Tests.** `scenarios/merges/test_replaced_directories.py` has all three, the last two as expected failures.
+**Since 0.8,** with [zones](../merge-zones.md), a glob takes nothing from below a file that stays behind, and the story with the repository is a conflict.
+
+**Tests.** `scenarios/merges/test_replaced_directories.py` has all three.
 
 **Cost.** None was measured.

@@ -6,10 +6,10 @@
 
 **Cause.** A mount stores no id for what belongs to its owner, and an image's layers store 0 for root. Merges and diffs compared the stored forms. And only an owner that the caller named was refused for an image, while the host's own default applied.
 
-**Fix.** An image's mount stores every id as its number. For the sessions that exist, comparisons in an image take 0 and no id for the same.
+**Fix.** An image's mount stores every id as its number. For the sessions that existed, comparisons in 0.7 took 0 and no id for the same, which [hid a `chown`](upgrade-gives-users-files-to-root.md).
 
 **A wrong first try.** Making root the owner of every image's mount [gave users' old files to root](upgrade-gives-users-files-to-root.md).
 
 **Test.** `scenarios/merges/test_owners_in_images.py`.
 
-**Cost.** One more look-up in the tree for each of root's files that is compared.
+**Cost.** None is left.

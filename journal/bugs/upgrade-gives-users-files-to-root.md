@@ -10,6 +10,8 @@
 
 **Tests.** `scenarios/merges/test_owners_in_images.py`, one of them on a store that 0.6.0 wrote.
 
-**What is left.** Merges and diffs take a missing id in an image for root's. So for a file that such a host saved under 0.6, they miss a `chown` to root, and take a rewrite with the same bytes for a change of owner. The independent test of this fix showed both, and 0.6 had neither. The store does not say who that host's owner was. Going back to 0.6's way would bring back root's false conflicts on every cluster, so the fix stays. `test_a_merge_keeps_a_chown_to_root_of_an_old_file` is an expected failure.
+**What that left.** Merges and diffs took a missing id in an image for root's. So for a file that such a host saved under 0.6, they missed a `chown` to root. The independent test of this fix showed that.
+
+**The second fix, in 0.8.** They compare the stored ids again. No comparison can be exact: a host of root and a host of user 1000 stored the same bytes for their owners' files, and a later 0 is a change of owner only after the second. So one of the two must be misread, and a change that is seen can at worst be refused, while one that is missed is lost. It is also a true change, since the file no longer follows its mount's owner. We had feared root's false conflicts on every cluster, but imports and mounts now store every number, so they can only meet a file that 0.6 saved. `test_a_merge_keeps_a_chown_to_root_of_an_old_file` and the test after it have both cases.
 
 **Cost.** A look-up in the tree for each id of a file that the mount's owner makes.

@@ -23,6 +23,7 @@ def test_thousands_of_conflicts_in_tmp_stay_behind_and_can_be_brought(cluster: C
                 (top / f"tmp/{number:064}").write_text(session)
     before = files_of(cluster, target)
     promise((done := cluster.run("merge", source, "--into", target, CODE)).code == 0, done)
-    promise(files_of(cluster, target) == before | {"tmp/result": b""})
+    promise(files_of(cluster, target) == before)
+    promise('"exclude":["/tmp"]' in "".join(cluster.cli("--json", "log", target).split()))
     cluster.call("merge", source, "--into", target, CODE, "--take-source=*")
     promise(files_of(cluster, target) == files_of(cluster, source))

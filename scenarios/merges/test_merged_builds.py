@@ -8,6 +8,7 @@ import pytest
 
 from harness import TRIGGER, Cluster, Scene, known_issue, promise, sh
 from merges.test_merge_limits import work
+from merges.test_merged_units import forks, merge
 
 PROJECT = r"printf 'out: in\n\tcp in out\n' > Makefile; echo old > in; git init -q"
 COMMIT = "git add .; git -c user.name=a -c user.email=a commit -qm a"
@@ -37,6 +38,29 @@ def test_a_tracked_output_is_redone_for_an_untracked_input(cluster: Cluster) -> 
     work(cluster, source, "echo new > in")
     cluster.call("merge", source, "--into", target, "--preset=code")
     promise(work(cluster, target, "make -s; cat out") == "new\n")
+
+
+@pytest.mark.parametrize(
+    ("theirs", "ours", "is_chosen"),
+    [
+        ("echo new > in", "echo edited > out", True),
+        ("echo edited > out; touch -d @9 out; echo new > in", "touch own", True),
+        ("echo new > in; touch -d @9 in; make -sB", "touch own", False),
+        ("echo new > in", "touch own", False),
+        ("echo '#' >> Makefile", "echo edited > out", False),
+    ],
+)
+def test_a_merge_says_when_it_had_to_choose_times(
+    cluster: Cluster, theirs: str, ours: str, is_chosen: bool
+) -> None:
+    base = cluster.base(f"{PROJECT}; make -s; {COMMIT}; git rm -q --cached in")
+    source, target = forks(cluster, cluster.create(base), theirs, ours)
+    answer = merge(cluster, source, target, "--dry-run")
+    said = cluster.run("merge", source, "--into", target).ok().err
+    promise(answer.get("times_chosen", False) == is_chosen, answer)
+    promise(("such as in before tracked ones such as out;" in said) == is_chosen, said)
+    if not is_chosen:
+        promise(work(cluster, target, "make -s; cat out") != "old\n")
 
 
 def test_a_tracked_edit_comes_after_the_other_sides_untracked_one(cluster: Cluster) -> None:
@@ -94,7 +118,7 @@ def test_the_preset_gives_no_database_the_other_sides_log(cluster: Cluster, kill
     promise(work(cluster, target, "cksum tmp/*") == own and merged.get("left_behind"), merged)
     promise(query(target, tables) == "target\n")
 
-    work(cluster, idle, "touch tmp/own")
+    work(cluster, idle, "touch work/own")
     cluster.call("merge", source, "--into", idle, "--preset=code")
     promise(query(idle, tables) == "source\n")
 
@@ -109,7 +133,8 @@ def test_the_preset_merges_images_that_both_filled_a_cache(cluster: Cluster) -> 
         work(cluster, session, f"mkdir -p {cache}; touch {cache}.{session}; {fill}")
     merged = cluster.run("--json", "merge", source, "--into", target, "--preset=code")
     promise(merged.kind == "ok", merged)
-    promise(work(cluster, target, f"sort -u {cache}.{source} {cache}/*") == f"{target}\n")
+    promise(work(cluster, target, f"sort -u {cache}/*") == f"{target}\n")
+    promise(merged.json["left_behind"] == [{"path": "root/.cache"}], merged)
 
 
 @known_issue(

@@ -48,7 +48,7 @@ def test_a_database_and_its_log_merge_as_one_file(cluster: Cluster) -> None:
     promise(merged(closed, reader) == merged(reader, closed) == "closed")
 
 
-def test_the_preset_mixes_no_scratch_directory_that_has_a_conflict(cluster: Cluster) -> None:
+def test_the_preset_mixes_no_scratch_directory_that_both_changed(cluster: Cluster) -> None:
     target = cluster.create(cluster.image("mkdir -p tmp/data/tables; echo 0 > tmp/data/control"))
     (source,) = cluster.call("fork", target)["children"]
     for session, name in [(source, "source"), (target, "target")]:
@@ -58,5 +58,5 @@ def test_the_preset_mixes_no_scratch_directory_that_has_a_conflict(cluster: Clus
         )
     merged = cluster.call("merge", source, "--into", target, "--preset=code")
     seen = work(cluster, target, "cd tmp; cat data/control data/tables/*; ls out").split()
-    promise(seen == ["target", "target", "source", "target"], seen)
-    promise(merged["left_behind"] == [{"path": "tmp/data"}], merged)
+    promise(seen == ["target"] * 3, seen)
+    promise(merged["left_behind"] == [{"path": "tmp/data"}, {"path": "tmp/out"}], merged)

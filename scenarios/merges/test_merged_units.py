@@ -156,24 +156,26 @@ IGNORE = "echo '*.o' > tmp/d/.gitignore"
 @pytest.mark.parametrize(
     ("start", "theirs", "ours", "flag", "expected"),
     [
-        (IGNORE, "touch s s.o", "touch t t.o", "--take-source=*", "data d/a d/s d/s.o d/t"),
-        (IGNORE, "touch s s.o", "touch t t.o", "--lines", "data d/a d/s d/t d/t.o"),
+        (IGNORE, "touch s s.o", "touch t t.o", "--take-source=*", "data d/a d/s d/s.o"),
+        (IGNORE, "touch s s.o", "touch t t.o", "--lines", "data d/a d/t d/t.o"),
         (":", "echo s > a", "echo t > a; mv ../../data .", "--take-source=*", "data d/a"),
-        (":", "mv ../../data .; touch s", "rm ../../data", "--keep-target=*", "d/a d/s"),
-        (CLONE, "rm -r $PWD", "touch t", "--lines", "data d/a d/r/b d/t"),
+        (":", "mv ../../data .; touch s", "rm ../../data", "--keep-target=*", "d/a d/data d/s"),
+        (CLONE, "rm -r $PWD", "touch t", "--lines", "data d/a d/t"),
+        (CLONE, "echo s | tee a > r/s", "echo t | tee a > r/b", "--lines", "data d/a d/r/b d/r/s"),
         (CLONE, "rm -r $PWD", "echo t | tee a > r/b", "--keep-target=*", "data d/a d/r/b"),
-        (":", "echo s > a; mv ../../data .", "echo t > a", "--lines", "data d/a"),
+        (":", "echo s > a; mv ../../data .", "echo t > a", "--keep-target=/data", "data d/a"),
         (":", "echo s | tee a > s", "echo t | tee a > t", "--take-source=a", "data d/a d/t"),
     ],
 )
-def test_a_scratch_directory_costs_no_other_work_however_often_it_merges(
+def test_a_scratch_directory_ends_alike_however_often_it_merges(
     cluster: Cluster, start: str, theirs: str, ours: str, flag: str, expected: str
 ) -> None:
     parent = cluster.create(
         cluster.image(f"rm -r bin etc; mkdir tmp/d; touch data tmp/d/a; ({start})")
     )
     source, target = forks(cluster, parent, f"cd tmp/d; {theirs}", f"cd tmp/d; {ours}")
-    internals = below(files_of(cluster, target), "tmp/d/r/.git")
+    # A repository is never scratch, so the source's removal of one merges.
+    internals = below(files_of(cluster, source), "tmp/d/r/.git")
     for _ in range(2):
         cluster.call("merge", source, "--into", target, CODE, flag)
         files = files_of(cluster, target)
@@ -191,7 +193,7 @@ def test_what_stayed_beside_a_file_that_was_asked_for_stays_again(cluster: Clust
 
 @pytest.mark.parametrize(
     ("start", "ours"),
-    [(CLONE, "rm -r tmp/d"), ("echo d > tmp/.gitignore", "rm -r tmp/d; touch tmp/d")],
+    [(":", "rm -r tmp/d"), ("echo d > tmp/.gitignore", "rm -r tmp/d; touch tmp/d")],
 )
 def test_a_directory_that_is_asked_for_comes_with_all_that_the_target_removed(
     cluster: Cluster, start: str, ours: str
@@ -200,33 +202,6 @@ def test_a_directory_that_is_asked_for_comes_with_all_that_the_target_removed(
     source, target = forks(cluster, parent, "echo s > tmp/d/index", ours)
     promise(merge(cluster, source, target, CODE, "--take-source=/tmp/d")["applied"])
     promise(files_of(cluster, target) == files_of(cluster, source))
-
-
-def test_a_move_among_ignored_files_deletes_only_what_git_can_bring_back(cluster: Cluster) -> None:
-    start = "git init -q; echo out > .gitignore; mkdir out d; touch d/old; git add .; touch d/data"
-    parent = cluster.create(cluster.base(start))
-    source, target = forks(cluster, parent, "mv d out", "touch out/built")
-    promise(merge(cluster, source, target, CODE)["applied"])
-    seen = [it for it in sorted(files_of(cluster, target)) if ".git" not in it]
-    promise(seen == ["d/data", "out/built"], seen)
-
-
-@pytest.mark.parametrize(
-    ("theirs", "is_undone"),
-    [
-        ("mv db tmp/d; mkdir db; echo new > db/index", False),
-        ("mv db/* tmp/d; echo new > db/index", False),
-        ("mv db/index tmp/d; ln -s ../tmp/d/index db", True),
-    ],
-)
-def test_a_move_is_undone_whole_or_not_at_all(
-    cluster: Cluster, theirs: str, is_undone: bool
-) -> None:
-    parent = cluster.create(cluster.image(f"rm -r bin; mkdir tmp/d; ({STORE.format('db')})"))
-    source, target = forks(cluster, parent, f"{theirs}; echo s > tmp/d/log", "echo t > tmp/d/log")
-    expected = below(files_of(cluster, target if is_undone else source), "db")
-    promise(merge(cluster, source, target, CODE)["applied"])
-    promise(below(files_of(cluster, target), "db") == expected)
 
 
 def test_a_file_in_place_of_a_repository_is_listed_as_left_behind(cluster: Cluster) -> None:

@@ -1,16 +1,16 @@
 """In an image, a file's owner is its number, however and wherever the file was made.
 
-`old-owner.tar.gz` has the objects of a store with one shard, in which the program of 039e9ac4 ran
-`with_a_users_file`.
+`old-owner.tar.gz` has the objects of a store with one shard, in which release 0.6, on a host with
+`--owner=1000:1000`, ran `touch own; chown 1000:1000 own; chmod 4755 own` in an image.
 """
 
 import os
 from pathlib import Path
 
 from buckets import Bucket
-from harness import TRIGGER, Cluster, Scene, known_issue, promise
+from harness import Cluster, Scene, promise
 from merges.test_merge_limits import work
-from merges.test_merged_units import forks, merge
+from merges.test_merged_units import forks, merge, paths
 from merges.units import files_of
 
 USERS_HOST = "--host-arg=--owner=1000:1000"
@@ -40,18 +40,10 @@ def test_a_hosts_owner_takes_no_file_of_an_image(scene: Scene) -> None:
     promise(cluster.resume().path.stat().st_uid == 1000)
 
 
-def with_a_users_file(bucket: Bucket) -> Cluster:
-    cluster = bucket.up("old", USERS_HOST)
-    session = cluster.create(cluster.image("rm -r bin"))
-    work(cluster, session, "touch own; chown 1000:1000 own; chmod 4755 own")
-    return cluster
-
-
 def upgraded(scene: Scene) -> tuple[Cluster, str]:
     bucket = Bucket(scene)
-    if TRIGGER:
-        bucket.unpack(Path(__file__).with_name("old-owner.tar.gz"))
-    cluster = bucket.up("old", "--adopt", USERS_HOST) if TRIGGER else with_a_users_file(bucket)
+    bucket.unpack(Path(__file__).with_name("old-owner.tar.gz"))
+    cluster = bucket.up("old", "--adopt", USERS_HOST)
     (found,) = cluster.call("list")["sessions"]
     return cluster, found["session"]
 
@@ -77,13 +69,16 @@ def test_an_old_file_that_is_given_its_own_owner_is_unchanged(scene: Scene) -> N
     promise(cluster.run("diff", parent, source).ok().out == "")
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If a host of 0.6 whose owner was not root saved that user's file in an image, merges and"
-    " diffs miss a `chown` of it to root, and take a rewrite with the same bytes for a change.",
-)
 def test_a_merge_keeps_a_chown_to_root_of_an_old_file(scene: Scene) -> None:
     cluster, parent = upgraded(scene)
     source, target = forks(cluster, parent, "chown 0:0 own; chmod 4755 own", "touch other")
     assert merge(cluster, source, target)["applied"]
     promise(work(cluster, target, "stat -c %u own").split() == ["0"])
+
+
+def test_an_old_file_that_root_took_over_is_not_silently_given_back(scene: Scene) -> None:
+    cluster, parent = upgraded(scene)
+    theirs = "touch new; chmod 4755 new; mv new own"
+    source, target = forks(cluster, parent, theirs, "echo 1 > own; chmod 4755 own")
+    promise("own" in cluster.run("diff", parent, source).ok().out)
+    promise(paths(merge(cluster, source, target), "conflicts") == ["own"])

@@ -2,7 +2,7 @@
 
 import shlex
 
-from harness import TRIGGER, Cluster, Result, known_issue, promise, sh
+from harness import Cluster, Result, promise, sh
 from merges.units import below, files_of, mounted, sql, table
 
 REPOSITORY = "git init -q; git add .; git -c user.name=a -c user.email=a commit -qm a"
@@ -52,15 +52,10 @@ def test_the_glob_spares_the_targets_work_in_a_repository(cluster: Cluster) -> N
     promise(found == [b"source\n", None, b"target\n"], found)
 
 
-@known_issue(
-    harm="other",
-    text="The glob that a merge's note suggests gives a conflict, if the target has renamed that"
-    " file over a database and then written to its log, or has a file of its own in the way.",
-)
 def test_the_glob_brings_a_file_that_the_target_moved_over_a_database(cluster: Cluster) -> None:
-    ours = "mv tmp/db work/db" if TRIGGER else "rm tmp/db work/db"
+    ours = "mv tmp/db work/db"
     source, target = sides(cluster, "mkdir -p tmp; touch tmp/db work/db", "echo a > tmp/db", ours)
     with mounted(cluster, target) as top:
         sql(top / "work/db", table("own"), is_killed=True)
     done = follow_the_note(cluster, source, target)
-    promise(done.code == 0, done)
+    promise(done.code == 0 and files_of(cluster, target)["tmp/db"] == b"a\n", done)

@@ -82,8 +82,10 @@ class Merged(Model):
     """Where the preset left the source's changes behind."""
     lost: list[FilePath] = []
     """The ignored files and directories that the preset removed from the target."""
+    times_chosen: bool = False
+    """Whether a tracked file that is built from an untracked one may be stale, and look current."""
     notes: list[str] = []
-    """A line for a person about each of those two, with how to bring what stayed behind."""
+    """A line for a person about each of those three, with how to bring what stayed behind."""
 
 
 class MergedMany(Model):

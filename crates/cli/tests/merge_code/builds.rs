@@ -200,10 +200,11 @@ fn caches_do_not_keep_a_directory_from_being_deleted() {
     let cluster = Cluster::start();
     let parent = cluster.session("mkdir old; touch old/m.py; echo __pycache__ > .gitignore");
     let cache = "mkdir old/__pycache__; touch old/__pycache__/m.pyc";
-    let merged = pair(&cluster, &parent, cache, "rm -r old", CODE).unwrap();
-    assert_eq!(cluster.edit(&merged, "ls"), "");
-    let merged = pair(&cluster, &parent, "rm -r old", cache, CODE).unwrap();
-    assert_eq!(cluster.edit(&merged, "ls old"), "__pycache__");
+    // Either way, this is what `git merge` would leave in the directory of the side with the cache.
+    for (source, target) in [(cache, "rm -r old"), ("rm -r old", cache)] {
+        let merged = pair(&cluster, &parent, source, target, CODE).unwrap();
+        assert_eq!(cluster.edit(&merged, "ls old"), "__pycache__");
+    }
 
     cluster.edit(&parent, "rm .gitignore");
     let conflicts = pair(&cluster, &parent, cache, "rm -r old", CODE).unwrap_err();

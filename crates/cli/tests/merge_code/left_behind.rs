@@ -46,7 +46,7 @@ fn the_ignored_files_that_the_target_loses_are_named() {
 }
 
 #[test]
-fn in_an_image_the_target_wins_conflicts_in_logs_and_caches() {
+fn in_an_image_the_target_keeps_the_logs_and_caches_that_it_changed() {
     let cluster = Cluster::start();
     let base = cluster.sh(
         "mkdir -p root/{etc,tmp,run,root,home/agent,srv/db,opt,var/{log,tmp,cache}}
@@ -61,7 +61,7 @@ fn in_an_image_the_target_wins_conflicts_in_logs_and_caches() {
     let (source, target) = (format!("{}; {clone}", write("source")), write("target"));
     let merged = pair(&cluster, &parent, &source, &target, CODE).unwrap();
     let listing = "grep -rlx source . | sort | xargs; grep -rlx target . | wc -l; ls -A tmp/in/app";
-    assert_eq!(cluster.edit(&merged, listing), "./etc/new ./tmp/in/app/f ./tmp/in/log\n8\n.git\nf");
+    assert_eq!(cluster.edit(&merged, listing), "./etc/new ./tmp/in/app/f\n8\n.git\nf");
 
     let asked = pair(&cluster, &parent, &source, &target, "--preset code --take-source /run");
     assert_eq!(cluster.edit(&asked.unwrap(), "cat run/f tmp/f"), "source\ntarget");
@@ -78,7 +78,7 @@ fn in_an_image_the_target_wins_conflicts_in_logs_and_caches() {
         (remove, add, "d/e/new:1 d/e/old:0 f:0"),
         (add, replace, "d:2 f:0"),
         (replace, add, "d/e/new:1 d/e/old:0 f:0"),
-        ("mv tmp/f tmp/g", "echo 3 > tmp/f", "d/e/old:0 f:3 g:0"),
+        ("mv tmp/f tmp/g", "echo 3 > tmp/f", "d/e/old:0 f:3"),
     ] {
         let merged = pair(&cluster, used, source, target, CODE).unwrap();
         let found = cluster.edit(&merged, "cd tmp; grep -r --exclude-dir=app . | sort | xargs");

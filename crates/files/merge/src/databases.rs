@@ -81,7 +81,7 @@ impl Databases {
             for path in files_among(rows, name) {
                 let row = rows.get_mut(&path).expect("it is a row");
                 if !row.is_excluded && row.differs {
-                    row.follow_unit(side);
+                    row.bind(side);
                 }
             }
         }
@@ -117,7 +117,7 @@ fn logs_of(name: &[u8]) -> [Path; 3] {
     LOG_ENDINGS.map(|ending| [name, ending].concat())
 }
 
-pub fn files_of(name: &[u8]) -> impl Iterator<Item = Path> + use<> {
+fn files_of(name: &[u8]) -> impl Iterator<Item = Path> + use<> {
     [name.to_vec(), [name, INDEX_ENDING].concat()].into_iter().chain(logs_of(name))
 }
 

@@ -14,16 +14,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_core::{Result, Timestamp};
+use forklog_protocol::api::FilePath;
 use forklog_tree::{Ino, Inode, Kind};
 use futures::FutureExt;
 
 use crate::files::Files;
 use crate::git::{Git, Status};
-use crate::ignored::Origins;
 use crate::path::{Path, parents};
 use crate::row::{Outcome, Row, Side};
 use crate::stamp::{Rank, with_room};
 use crate::table::Table;
+use crate::zones::Zones;
 use crate::{Ancestry, in_batches};
 
 /// What one touched file costs: the file, its date and its new key.
@@ -55,6 +56,25 @@ pub struct Dates {
     /// Under the preset, the tracked files that differ from the side's. Those that stay as the
     /// target has them come with their inodes.
     written: BTreeMap<Path, Option<Ino>>,
+    pub chosen: Option<ChosenTimes>,
+}
+
+/// A pair of files that the merge had to put in an order. If the tracked one is built from the
+/// untracked one, it may be stale although it looks current, and no other order suits every build.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChosenTimes {
+    untracked: Path,
+    tracked: Path,
+}
+
+/// What a merge brings of files that are not directories, by their times in the source.
+#[derive(Default)]
+struct Brought {
+    /// Of all that git does not track, ignored ones and those in no repository included.
+    oldest_untracked: Option<Timestamp>,
+    /// Of those that `git status` would list as untracked.
+    newest_listed: Option<(Timestamp, Path)>,
+    oldest_tracked: Option<(Timestamp, Path)>,
 }
 
 /// Turns the dates of one merge into times.
@@ -76,40 +96,41 @@ struct Touched {
 struct Facts<'a, 'b, A> {
     table: &'a Table<'b, A>,
     git: &'a Git,
-    origins: &'a Origins,
+    zones: &'a Zones,
 }
 
 impl Dates {
     pub async fn choose(
         table: &mut Table<'_, impl Ancestry>,
         git: &Git,
-        origins: &Origins,
+        zones: &Zones,
         base: &Files,
     ) -> Result<Self> {
         let mut dates = Self::default();
-        let oldest_untracked = dates.date_changes(&Facts { table, git, origins }).await?;
+        let brought = dates.date_changes(&Facts { table, git, zones }).await?;
+        let oldest_untracked = brought.oldest_untracked;
         let is_brought_index = |(path, row): &(&Path, &Row)| {
             git.is_index(path) && row.changes_target() && row.result().is_some()
         };
         let indexes =
             Vec::from_iter(table.rows.iter().filter(is_brought_index).map(|it| it.0.clone()));
-        let renews = oldest_untracked.is_some() || origins.has_source();
+        let renews = oldest_untracked.is_some() || zones.has_source();
         if !renews && indexes.is_empty() {
             return Ok(dates.in_gits_order());
         }
 
         let ancestors = table.usual_ancestors();
-        let touched = touched_in_target(table, git, origins, renews, &ancestors).await?;
-        let facts = Facts { table, git, origins };
+        let touched = touched_in_target(table, git, zones, renews, &ancestors).await?;
+        let facts = Facts { table, git, zones };
         dates.date_indexes(&facts, indexes, &touched).await?;
         if renews {
             let in_source = touched_in_source(&facts, oldest_untracked).await?;
             dates.renew(&facts, &in_source).await?;
             let touched = without_first_rewrites(&facts, touched).await?;
             dates.renew(&facts, &touched).await?;
-            let overtaken =
-                dates.overtaken(table, git, origins, base, &in_source, &touched).await?;
-            dates.renew(&Facts { table, git, origins }, &overtaken).await?;
+            dates.chosen = ChosenTimes::find(git, brought, &touched).await?;
+            let overtaken = dates.overtaken(table, git, zones, base, &in_source, &touched).await?;
+            dates.renew(&Facts { table, git, zones }, &overtaken).await?;
         }
         Ok(dates.in_gits_order())
     }
@@ -121,7 +142,7 @@ impl Dates {
         &self,
         table: &mut Table<'_, impl Ancestry>,
         git: &Git,
-        origins: &Origins,
+        zones: &Zones,
         base: &Files,
         in_source: &[Touched],
         in_target: &[Touched],
@@ -134,18 +155,18 @@ impl Dates {
                 continue;
             };
             if matches!(date, Date::Ranked(Rank::Kept, _))
-                && origins.side(git, path).await? == Side::Target
+                && zones.side(git, path).await? == Side::Target
             {
                 oldest = oldest.into_iter().chain([inode.mtime]).min();
             }
         }
         let Some(oldest) = oldest else { return Ok(Vec::new()) };
         let mut overtaken = Vec::new();
-        for it in touched_in_target(table, git, origins, false, std::slice::from_ref(base)).await? {
+        for it in touched_in_target(table, git, zones, false, std::slice::from_ref(base)).await? {
             if it.time > oldest
                 && it.target.is_some_and(|(ino, _)| !self.unchanged.contains_key(&ino))
                 && git.status(&it.path, it.is_dir()).await? == Status::Tracked
-                && origins.side(git, &it.path).await? == Side::Target
+                && zones.side(git, &it.path).await? == Side::Target
             {
                 overtaken.push(it);
             }
@@ -184,11 +205,7 @@ impl Dates {
         Times { ranked, written: self.written.len() as u32, stamp }
     }
 
-    /// Of the files that the merge brings and git does not track, it gives the oldest time in the source.
-    async fn date_changes(
-        &mut self,
-        facts: &Facts<'_, '_, impl Ancestry>,
-    ) -> Result<Option<Timestamp>> {
+    async fn date_changes(&mut self, facts: &Facts<'_, '_, impl Ancestry>) -> Result<Brought> {
         // A new name changes a file and its directory, so its old names have a say in their dates.
         let (mut files, mut dirs) = (Vec::new(), BTreeSet::new());
         for (path, row) in facts.table.rows.iter().rev() {
@@ -206,8 +223,14 @@ impl Dates {
         let has_repository = files.iter().zip(&looks).any(|((.., file), (status, _))| {
             !file.is_dir() && !matches!(status, Status::Ignored | Status::Outside)
         });
-        let mut oldest_untracked = None;
+        let mut brought = Brought::default();
         for ((path, row, file), (status, side)) in files.into_iter().zip(looks) {
+            if !file.is_dir()
+                && row.changes_target()
+                && (has_repository || status != Status::Outside)
+            {
+                brought.add(path, status, row.source.as_ref().unwrap_or(file).inode.mtime);
+            }
             let is_made = matches!(row.outcome, Outcome::Make(_));
             if is_made {
                 self.avoid_second_of(row.source.as_ref().map(|it| it.inode), &file.inode);
@@ -242,27 +265,22 @@ impl Dates {
                 }
                 Status::Tracked | Status::Internal => continue,
             };
-            if status > Status::Tracked && !file.is_dir() && row.changes_target() {
-                let written = row.source.as_ref().unwrap_or(file).inode.mtime;
-                oldest_untracked = oldest_untracked.into_iter().chain([written]).min();
-            }
             self.changed.insert(path.clone(), date);
         }
-        Ok(oldest_untracked)
+        Ok(brought)
     }
 
     /// Git trusts an entry whose stat data matches, unless the file is as new as the index. The
     /// source's index has seen none of the target's edits, so it must be no newer than any of them.
     async fn date_indexes(
         &mut self,
-        Facts { table, git, origins }: &Facts<'_, '_, impl Ancestry>,
+        Facts { table, git, zones }: &Facts<'_, '_, impl Ancestry>,
         indexes: Vec<Path>,
         touched: &[Touched],
     ) -> Result<()> {
         let mut edits = Vec::new();
         for it in touched.iter().filter(|it| !indexes.is_empty() && it.target.is_some()) {
-            if !origins.has_source() || git.status(&it.path, it.is_dir()).await? != Status::Ignored
-            {
+            if !zones.has_source() || git.status(&it.path, it.is_dir()).await? != Status::Ignored {
                 edits.push(it.time);
             }
         }
@@ -336,6 +354,45 @@ impl Dates {
     }
 }
 
+impl Brought {
+    fn add(&mut self, path: &Path, status: Status, time: Timestamp) {
+        if status > Status::Tracked {
+            self.oldest_untracked = self.oldest_untracked.into_iter().chain([time]).min();
+        }
+        if status == Status::Untracked && self.newest_listed.as_ref().is_none_or(|it| it.0 < time) {
+            self.newest_listed = Some((time, path.clone()));
+        }
+        if status == Status::Tracked && self.oldest_tracked.as_ref().is_none_or(|it| it.0 > time) {
+            self.oldest_tracked = Some((time, path.clone()));
+        }
+    }
+}
+
+impl ChosenTimes {
+    /// Tracked files are dated after untracked ones. That is no choice only where the source wrote
+    /// them in that order, and the target wrote none.
+    async fn find(git: &Git, brought: Brought, in_target: &[Touched]) -> Result<Option<Self>> {
+        let Some((written, untracked)) = brought.newest_listed else { return Ok(None) };
+        for it in in_target.iter().filter(|it| it.target.is_some() && !it.is_dir()) {
+            if git.status(&it.path, false).await? == Status::Tracked {
+                return Ok(Some(Self { untracked, tracked: it.path.clone() }));
+            }
+        }
+        let overtaking = brought.oldest_tracked.filter(|(time, _)| *time < written);
+        Ok(overtaking.map(|(_, tracked)| Self { untracked, tracked }))
+    }
+
+    /// A line for a person.
+    pub fn note(&self) -> String {
+        format!(
+            "the merge had to choose times, and dated untracked files such as {} before tracked \
+             ones such as {}; build afresh if a tracked file is made from an untracked one",
+            FilePath::new(&self.untracked),
+            FilePath::new(&self.tracked)
+        )
+    }
+}
+
 impl Times {
     /// `own` is the time that the target has.
     pub fn of(&self, date: Date, own: Timestamp) -> Timestamp {
@@ -362,9 +419,9 @@ struct Look {
 
 impl<A: Ancestry> Facts<'_, '_, A> {
     async fn look_at(&self, path: &[u8], is_dir: bool) -> Result<(Status, Side)> {
-        let side = match self.origins.is_asked_for(path) {
+        let side = match self.zones.is_asked_for(path) {
             true => Side::Source,
-            false => self.origins.side(self.git, path).await?,
+            false => self.zones.side(self.git, path).await?,
         };
         Ok((self.git.status(path, is_dir).await?, side))
     }
@@ -400,7 +457,7 @@ impl Touched {
 async fn touched_in_target(
     table: &mut Table<'_, impl Ancestry>,
     git: &Git,
-    origins: &Origins,
+    zones: &Zones,
     enters_untracked: bool,
     since: &[Files],
 ) -> Result<Vec<Touched>> {
@@ -408,7 +465,7 @@ async fn touched_in_target(
         let answer = async move {
             Ok(match git.status(&path, is_dir).await? {
                 Status::Internal => false,
-                Status::Ignored => origins.side(git, &path).await? == Side::Source,
+                Status::Ignored => zones.side(git, &path).await? == Side::Source,
                 Status::Tracked => true,
                 Status::Untracked | Status::Outside => {
                     enters_untracked || !is_dir || path.is_empty()

@@ -1,18 +1,24 @@
 //! Which paths a merge leaves out, and which an earlier one did.
 //!
-//! A link stores one list of globs: the caller's, an empty item, those for what the preset left
-//! behind, and another empty item. Each part covers less than it matches. A link without the last
-//! item is from 0.6, in which a glob such as `*.o` could also stand for scratch files. One with no
-//! empty item is older still, and covers all that it matches, since its merge left all of that out.
+//! A link stores one list of globs in three parts, each ended by an empty item: the caller's, those
+//! for the ignored files that the preset left behind, and the bounds of the scratch zones that it
+//! left behind. Each part covers less than it matches.
+//!
+//! Older links have fewer parts, and keep their meaning. In one of 0.7, the second part also names
+//! scratch paths. In one of 0.6, which has no empty item after that part, a glob such as `*.o` could
+//! stand for scratch files too. One with no empty item is older still, and covers all that it
+//! matches, since its merge left all of that out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_core::Result;
 use forklog_protocol::api::{MergePolicy, Preset};
 
+use crate::LeftBehind;
 use crate::git::{Status, WorkTrees};
 use crate::globs::{Globs, Matcher};
-use crate::path::{Path, is_near_limit, is_within, split};
+use crate::path::{Path, is_near_limit, is_within, parents, split};
+use crate::scratch::Scratch;
 
 /// The preset excluded these in stored format 1. A merge from then names the preset in its link,
 /// and these paths still have their earlier ancestors, so this list never changes.
@@ -29,8 +35,18 @@ pub struct Exclusion {
     asked: Globs,
     /// An older link has none.
     left_behind: Option<Globs>,
-    /// Whether each scratch path that git does not ignore has a glob of its own.
-    names_scratch: bool,
+    scratch: ScratchRecord<Globs>,
+}
+
+/// How a link records the scratch files that stayed behind.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+enum ScratchRecord<Bounds> {
+    /// Any glob of the preset's may stand for some.
+    AnyGlob,
+    /// Each has a glob of its own among those for ignored files.
+    Paths,
+    /// The top of each zone is taken in, and each repository in it is taken back.
+    Zones(Bounds),
 }
 
 impl Exclusion {
@@ -40,12 +56,18 @@ impl Exclusion {
         let mut parts = policy.exclude.split(String::is_empty).map(|it| it.iter().map(|it| &**it));
         let asked = Globs::new(preset.split_whitespace().chain(parts.next().into_iter().flatten()));
         let left_behind = parts.next().map(Globs::new);
-        Self { asked, left_behind, names_scratch: parts.next().is_some() }
+        let scratch = match (parts.next(), parts.next()) {
+            (Some(bounds), Some(_)) => ScratchRecord::Zones(Globs::new(bounds)),
+            (Some(_), None) => ScratchRecord::Paths,
+            (None, _) => ScratchRecord::AnyGlob,
+        };
+        Self { asked, left_behind, scratch }
     }
 
     /// The policy for a new link.
-    pub(crate) fn stored(asked: &[String], left_behind: &[String]) -> MergePolicy {
-        let exclude = [asked, &[String::new()], left_behind, &[String::new()]].concat();
+    pub(crate) fn stored(asked: &[String], left_behind: &LeftBehind) -> MergePolicy {
+        let (LeftBehind { globs, witnesses, scratch, .. }, end) = (left_behind, &[String::new()]);
+        let exclude = [asked, end, globs, witnesses, end, scratch, end].concat();
         MergePolicy { exclude, ..MergePolicy::default() }
     }
 
@@ -57,7 +79,7 @@ impl Exclusion {
             && !Self::excluded_by(policy).asked.part_summaries().1.is_empty()
     }
 
-    /// Matches at least the paths that it covers.
+    /// Matches at least the paths that it covers, apart from scratch zones.
     pub fn matcher(&self) -> Matcher {
         self.left_behind.as_ref().map_or(self.asked.clone(), |it| self.asked.then(it)).matcher()
     }
@@ -78,7 +100,7 @@ pub struct Cover {
     /// What stayed behind and is named by its path. There can be too many to match in turn.
     named: BTreeSet<Path>,
     summaries: Matcher,
-    names_scratch: bool,
+    scratch: ScratchRecord<BTreeMap<Path, bool>>,
     is_old: bool,
 }
 
@@ -87,7 +109,7 @@ pub struct Surroundings<'a> {
     pub sides: &'a [WorkTrees; 2],
     /// The ancestors that the path has if the link counts.
     pub ancestors: &'a [&'a WorkTrees],
-    pub scratch: &'a Matcher,
+    pub scratch: Option<&'a Scratch>,
 }
 
 impl Cover {
@@ -99,21 +121,28 @@ impl Cover {
             None => (exclusion.asked.clone(), Globs::new([])),
         };
         let is_old = exclusion.left_behind.is_none();
-        let ((named, summaries), names_scratch) =
-            (left_behind.part_paths(), exclusion.names_scratch);
-        Self {
-            asked: asked.matcher(),
-            named,
-            summaries: summaries.matcher(),
-            names_scratch,
-            is_old,
-        }
+        let (named, summaries) = left_behind.part_paths();
+        let scratch = match &exclusion.scratch {
+            ScratchRecord::AnyGlob => ScratchRecord::AnyGlob,
+            ScratchRecord::Paths => ScratchRecord::Paths,
+            ScratchRecord::Zones(bounds) => ScratchRecord::Zones(bounds.named_paths()),
+        };
+        Self { asked: asked.matcher(), named, summaries: summaries.matcher(), scratch, is_old }
     }
 
     pub fn may_cover(&self, path: &[u8], is_dir: bool) -> bool {
         self.asked.matches(path, is_dir)
             || self.summaries.matches(path, is_dir)
             || is_within(&self.named, path)
+            || self.zone_of(path).is_some()
+    }
+
+    /// The top of the scratch zone that held this path and stayed behind.
+    fn zone_of<'a>(&self, path: &'a [u8]) -> Option<&'a [u8]> {
+        let ScratchRecord::Zones(bounds) = &self.scratch else { return None };
+        let mut upwards = [path].into_iter().chain(parents(path));
+        let (top, is_inside) = upwards.find_map(|it| Some((it, *bounds.get(it)?)))?;
+        is_inside.then_some(top)
     }
 
     pub async fn of(
@@ -127,11 +156,20 @@ impl Cover {
             false => excludes(&self.asked, path, is_dir, around.sides).await?,
         };
         let is_named = is_within(&self.named, path);
+        let may_be_scratch = match self.scratch {
+            ScratchRecord::AnyGlob => true,
+            ScratchRecord::Paths => is_named,
+            ScratchRecord::Zones(_) => false,
+        };
         Ok(if is_asked {
+            Covered::Yes
+        } else if let Some(top) = self.zone_of(path)
+            && !around.was_in_a_repository(path, is_dir, top).await?
+        {
             Covered::Yes
         } else if !is_named && !self.summaries.matches(path, is_dir) {
             Covered::No
-        } else if around.could_stay_behind(path, is_dir, is_named || !self.names_scratch).await? {
+        } else if around.could_stay_behind(path, is_dir, may_be_scratch).await? {
             Covered::Yes
         } else if self.is_old {
             Covered::Maybe
@@ -142,10 +180,22 @@ impl Cover {
 }
 
 impl Surroundings<'_> {
+    /// A link cannot name a repository that its source had made and removed again, but the ancestors
+    /// that it leads to may have one. That removal was merged, since a repository is never scratch.
+    async fn was_in_a_repository(&self, path: &[u8], is_dir: bool, zone: &[u8]) -> Result<bool> {
+        for ancestor in self.ancestors {
+            let top = ancestor.repository_at(path, is_dir || ancestor.has_dir(path).await?).await?;
+            if top.is_some_and(|top| top.len() >= zone.len()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// The preset leaves behind only what git ignores and an image's temporary files. The link
     /// leads to the ancestors, so what they track was merged, whatever its name.
     async fn could_stay_behind(&self, path: &[u8], is_dir: bool, as_scratch: bool) -> Result<bool> {
-        let mut could = as_scratch && self.scratch.matches(path, true);
+        let mut could = as_scratch && self.scratch.is_some_and(|it| it.held_before_zones(path));
         for ancestor in self.ancestors {
             match ancestor.status(path, ancestor.has_dir(path).await? || is_dir).await? {
                 Status::Internal | Status::Tracked => return Ok(false),

@@ -20,8 +20,6 @@ pub struct File {
     pub xattrs: Vec<(Bytes, Bytes)>,
     pub link_target: Option<Bytes>,
     pub extents: Vec<(u64, Extent)>,
-    /// Whether an id of 0 in the inode stands for the workspace's owner, as it does in an image.
-    pub(crate) is_root_the_owner: bool,
 }
 
 /// `None` means that the path is absent.
@@ -29,28 +27,12 @@ pub type Version = Option<Arc<File>>;
 
 impl File {
     pub fn empty(ino: Ino, inode: Inode) -> Self {
-        Self {
-            ino,
-            inode,
-            xattrs: Vec::new(),
-            link_target: None,
-            extents: Vec::new(),
-            is_root_the_owner: false,
-        }
+        Self { ino, inode, xattrs: Vec::new(), link_target: None, extents: Vec::new() }
     }
 
     /// Reads its inode, and nothing else of it.
     pub async fn bare(tree: &Tree, ino: Ino) -> Result<Self> {
-        let inode = tree.named_inode(ino).await?;
-        let is_root_the_owner =
-            [inode.uid, inode.gid].contains(&Some(0)) && tree.is_image().await?;
-        Ok(Self { is_root_the_owner, ..Self::empty(ino, inode) })
-    }
-
-    /// Its user and group, in one spelling. Before 0.7, an image's mounts stored no number for root.
-    pub(crate) fn ids(&self) -> [Option<u32>; 2] {
-        [self.inode.uid, self.inode.gid]
-            .map(|id| id.filter(|id| *id != 0 || !self.is_root_the_owner))
+        Ok(Self::empty(ino, tree.named_inode(ino).await?))
     }
 
     #[must_use]
@@ -87,7 +69,8 @@ impl File {
     }
 
     pub(crate) fn has_attributes_of(&self, other: &Self) -> bool {
-        let facts = |it: &Self| (it.inode.kind, it.inode.mode, it.ids(), it.inode.rdev);
+        let facts =
+            |it: &Self| (it.inode.kind, it.inode.mode, it.inode.uid, it.inode.gid, it.inode.rdev);
         facts(self) == facts(other)
             && (&self.xattrs, &self.link_target) == (&other.xattrs, &other.link_target)
     }

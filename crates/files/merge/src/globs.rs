@@ -1,6 +1,6 @@
 //! Globs as in a `.gitignore` file.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use gix_glob::Pattern;
@@ -66,6 +66,11 @@ impl Globs {
             |it: &Pattern| literal(&it.text).filter(|_| it.mode.contains(pattern::Mode::ABSOLUTE));
         let others = self.0.iter().filter(|it| path(it).is_none());
         (self.0.iter().filter_map(path).collect(), others.cloned().collect())
+    }
+
+    /// Gives the paths that a glob names exactly, each with whether it is taken in or taken back.
+    pub(crate) fn named_paths(&self) -> BTreeMap<Path, bool> {
+        self.0.iter().filter_map(|it| Some((literal(&it.text)?, !it.is_negative()))).collect()
     }
 
     /// Whether the last glob that names this very path takes it in, or takes it back with `!`.

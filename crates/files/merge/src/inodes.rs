@@ -151,7 +151,7 @@ impl<'a> Group<'a> {
 fn owner(row: &Row) -> Option<Side> {
     match row.outcome {
         // Two names that the source has linked would otherwise end with one time between them.
-        Outcome::Take(Side::Target) if row.unit_side == Some(Side::Target) => Some(Side::Target),
+        Outcome::Take(Side::Target) if row.bound_to == Some(Side::Target) => Some(Side::Target),
         Outcome::Take(side) if row.differs && (row.is_excluded || row.rule.is_some()) => Some(side),
         _ => None,
     }

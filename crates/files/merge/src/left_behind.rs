@@ -1,20 +1,24 @@
 //! What the preset left behind and what it cost the target, for the answer and for the record.
 //!
-//! A merge records the former among its exclusions. Those globs match every path that stayed behind
-//! and no other row. They may match other paths too, so a later merge lets them
-//! [cover](crate::exclusion) only what the preset could have left behind.
+//! A merge records the former among its exclusions. A scratch zone is recorded by its top. Ignored
+//! files lie among others, so their globs match every one that stayed behind and no other row. They
+//! may match other paths too, so a later merge lets them [cover](crate::exclusion) only ignored ones.
 
 use std::collections::{BTreeSet, HashSet};
 
 use forklog_core::{Error, Result};
-use forklog_protocol::api::{FilePath, Rule, steers_terminal};
+use forklog_protocol::api::{FilePath, steers_terminal};
 use forklog_tree::Tree;
 
+use crate::file::is_dir;
 use crate::git::{Git, Status};
 use crate::globs::quote;
-use crate::path::{Path, parents, split};
+use crate::path::{Path, is_within, parents, split};
+use crate::row::{Row, Rows};
+use crate::scratch::{Scratch, is_system_directory};
 use crate::table::Table;
-use crate::{Ancestry, ignored, in_batches, typed_globs};
+use crate::zones::Zones;
+use crate::{Ancestry, in_batches, typed_globs};
 
 /// Past this many paths, ignored files are named by their endings, as a build in the source tree needs.
 const PATHS_NAMED_MAX: usize = 64;
@@ -30,8 +34,12 @@ const PATHS_IN_A_NOTE: usize = 4;
 pub struct LeftBehind {
     /// Where the source's changes stay behind.
     pub paths: Vec<Path>,
-    /// Match those paths.
+    /// Match the ignored ones among those paths.
     pub globs: Vec<String>,
+    /// The scratch zones that hold the others, each as its top and then a `!` for what is no part of it.
+    pub scratch: Vec<String>,
+    /// The globs for the [witnesses](Zones::witnesses), which only the merge's link needs.
+    pub(crate) witnesses: Vec<String>,
     /// The ignored files that the target loses.
     pub lost: Vec<Path>,
     /// What a caller would type to name the shallowest of `paths`.
@@ -43,32 +51,39 @@ impl LeftBehind {
     pub(crate) async fn new(
         table: &Table<'_, impl Ancestry>,
         git: &Git,
+        zones: &Zones,
         base: &Tree,
     ) -> Result<Self> {
         if !table.policy.is_for_code() {
             return Ok(Self::default());
         }
-        let (paths, globs) = globs_for(table, git).await?;
-        let lost = ignored::lost(table, git).await?;
-        let mut first = shallowest(&paths, 1).next().map(|path| &path[..]);
-        // Nothing can come below a file of the target's. A glob for that removes it, so it must be scratch.
-        let is_in_the_way = |it: &&[u8]| table.rows[*it].result().is_some_and(|it| !it.is_dir());
-        if let Some(file) = first.and_then(|path| parents(path).find(is_in_the_way))
-            && table.policy.scratch().matches(file, true)
-            && git.repository_at(file, false).await?.is_none()
+        let rows = &table.rows;
+        let (paths, merged) = outermost_paths(rows);
+        let globs = globs_for_ignored(rows, &paths, &merged);
+        let scratch = table.policy.scratch().map_or(Vec::new(), |it| bounds_of_zones(rows, it));
+        let listed = BTreeSet::from_iter(paths.iter().cloned());
+        let witnesses = zones.witnesses.iter().filter(|it| !is_within(&listed, it));
+        let witnesses = Vec::from_iter(witnesses.map(|it| glob_of(it)));
+        let all = globs.iter().chain(&scratch).chain(&witnesses);
+        if all.clone().count() > GLOBS_MAX || all.map(String::len).sum::<usize>() > GLOBS_BYTES_MAX
         {
-            first = Some(file);
+            let (count, first) = (paths.len(), paths[0].escape_ascii());
+            return Err(Error::invalid(format!(
+                "{count} paths such as {first} would stay behind, more than a merge can record"
+            ))
+            .with_hint("name them with --exclude, or bring them with --take-source"));
         }
-        let suggestion = match first {
+        let suggestion = match shallowest(&paths, 1).next() {
             Some(path) => Some(typed_globs::naming(path, base).await?),
             None => None,
         };
-        Ok(Self { paths, globs, lost, suggestion })
+        let lost = lost_ignored_paths(rows, git).await?;
+        Ok(Self { paths, globs, scratch, witnesses, lost, suggestion })
     }
 
     /// The first of the lost paths, as the record names them.
     pub(crate) fn lost_globs(&self) -> impl Iterator<Item = String> {
-        shallowest(&self.lost, PATHS_NAMED_MAX).map(|path| format!("/{}", quote(path)))
+        shallowest(&self.lost, PATHS_NAMED_MAX).map(|path| glob_of(path))
     }
 
     /// A line for a person about each list that is not empty.
@@ -115,58 +130,78 @@ fn as_argument(glob: &str) -> String {
     }
 }
 
-/// The outermost paths that stay behind whole, and their globs.
-async fn globs_for(
-    table: &Table<'_, impl Ancestry>,
-    git: &Git,
-) -> Result<(Vec<Path>, Vec<String>)> {
-    let rows = &table.rows;
+fn glob_of(path: &[u8]) -> String {
+    format!("/{}", quote(path))
+}
+
+/// The outermost paths that stay behind whole, and the rows at or below which something merged.
+fn outermost_paths(rows: &Rows) -> (Vec<Path>, BTreeSet<&[u8]>) {
+    // The name of `/tmp` would not tell a reader that a result stays behind, so its entries are listed.
+    let stands_for_its_entries = |dir: &&[u8]| {
+        let row = &rows[*dir];
+        row.is_left_behind && !(is_system_directory(dir) && is_dir(&row.target))
+    };
     let (mut merged, mut whole) = (BTreeSet::new(), BTreeSet::new());
     for (path, row) in rows.iter().rev() {
         let dir = parents(path).next();
         let stays = row.is_left_behind && !row.changes_target();
         // The source has nothing below its file, so a glob for that hides no change that came.
-        if stays
-            && row.rule == Some(Rule::Exclude)
-            && row.source.as_ref().is_some_and(|it| !it.is_dir())
-        {
+        if row.stays_behind() && row.source.as_ref().is_some_and(|it| !it.is_dir()) {
             merged.remove(&path[..]);
         }
         if merged.contains(&path[..]) || !stays && !row.is_excluded {
             merged.insert(&path[..]);
             merged.extend(dir);
-        } else if stays && (row.rule == Some(Rule::Exclude) || whole.contains(&path[..])) {
+        } else if row.stays_behind() || stays && whole.contains(&path[..]) {
             whole.insert(&path[..]);
-            whole.extend(dir.filter(|dir| rows[*dir].is_left_behind));
+            whole.extend(dir.filter(stands_for_its_entries));
         }
     }
     let whole = &whole - &merged;
     let is_outermost = |path: &&&[u8]| parents(path).next().is_none_or(|it| !whole.contains(it));
-    let paths = Vec::from_iter(whole.iter().filter(is_outermost).map(|path| path.to_vec()));
-    let statuses = in_batches(&paths, |it| git.status(it, rows[it].is_dir_on_a_side())).await?;
+    (whole.iter().filter(is_outermost).map(|path| path.to_vec()).collect(), merged)
+}
 
-    let is_many = paths.len() > PATHS_NAMED_MAX;
+fn globs_for_ignored(rows: &Rows, paths: &[Path], merged: &BTreeSet<&[u8]>) -> Vec<String> {
+    let ignored = Vec::from_iter(paths.iter().filter(|path| !rows[*path].is_scratch));
+    let is_many = ignored.len() > PATHS_NAMED_MAX;
     let taken = merged.iter().filter(|_| is_many).flat_map(|path| endings(path));
     let taken = HashSet::<&[u8]>::from_iter(taken);
-    let glob = |(path, status): (&Path, Status)| {
+    let glob = |path: &Path| {
         let mut endings = endings(path);
         let name = endings.next().unwrap_or_default();
-        // Most scratch files merge, so an ending would also stand for some that did.
-        match (endings.next(), is_many && status == Status::Ignored) {
+        match (endings.next(), is_many) {
             (Some(ending), true) if !taken.contains(ending) => format!("*{}", quote(ending)),
             (None, true) if !taken.contains(name) => format!("**/{}", quote(name)),
-            _ => format!("/{}", quote(path)),
+            _ => glob_of(path),
         }
     };
-    let globs = Vec::from_iter(BTreeSet::from_iter(paths.iter().zip(statuses).map(glob)));
-    if globs.len() > GLOBS_MAX || globs.iter().map(String::len).sum::<usize>() > GLOBS_BYTES_MAX {
-        let (count, first) = (paths.len(), paths[0].escape_ascii());
-        return Err(Error::invalid(format!(
-            "{count} paths such as {first} would stay behind, more than a merge can record"
-        ))
-        .with_hint("name them with --exclude, or bring them with --take-source"));
-    }
-    Ok((paths, globs))
+    Vec::from_iter(BTreeSet::from_iter(ignored.into_iter().map(glob)))
+}
+
+/// A glob for each row at which a scratch zone that stays behind begins or ends. A later merge then
+/// goes by this one's test of membership, whatever has become a repository since.
+fn bounds_of_zones(rows: &Rows, scratch: &Scratch) -> Vec<String> {
+    let left = rows.iter().filter(|(_, row)| row.is_scratch && row.stays_behind());
+    let tops = BTreeSet::from_iter(left.filter_map(|(path, _)| scratch.top_of(path)));
+    let bound = |(path, row): (&Path, &Row)| {
+        let is_inside = split(path).is_some_and(|(dir, _)| rows[dir].is_scratch);
+        (row.is_scratch != is_inside && tops.contains(scratch.top_of(path)?))
+            .then(|| format!("{}{}", if is_inside { "!" } else { "" }, glob_of(path)))
+    };
+    rows.iter().filter_map(bound).collect()
+}
+
+/// The outermost ignored paths that the merge removes. Git could not bring them back.
+async fn lost_ignored_paths(rows: &Rows, git: &Git) -> Result<Vec<Path>> {
+    let is_removed = |row: &Row| row.changes_target() && row.result().is_none();
+    let rows =
+        Vec::from_iter(rows.iter().filter(|(_, row)| row.target.is_some() && is_removed(row)));
+    let found = in_batches(&rows, |(path, row)| git.status(path, row.is_dir_on_a_side())).await?;
+    let ignored = rows.iter().zip(found).filter(|(_, status)| *status == Status::Ignored);
+    let ignored = BTreeSet::from_iter(ignored.map(|((path, _), _)| &path[..]));
+    let is_outermost = |path: &&&[u8]| parents(path).next().is_none_or(|it| !ignored.contains(it));
+    Ok(ignored.iter().filter(is_outermost).map(|path| path.to_vec()).collect())
 }
 
 /// The last name of a path, and then each end of it that starts with a dot, longest first.

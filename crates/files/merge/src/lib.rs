@@ -3,9 +3,10 @@
 //! A merge is a table with one row for each path that may change, and passes over that table:
 //!
 //! 1. `table` finds the rows, and `verdict` decides each by itself, strictly.
-//! 2. `git` decides the insides of repositories, and `units` applies the policy.
-//! 3. `structure` makes sure that every path lies in a directory, and `units` that nothing which
-//!    must stay whole has been split.
+//! 2. `git` decides the insides of repositories, and `zones`, `lines`, `resolve` and `databases`
+//!    apply the policy.
+//! 3. `structure` makes sure that every path lies in a directory. A zone or a database that has been
+//!    split by then is a conflict.
 //! 4. `dates` chooses the files' times.
 //! 5. `inodes` gathers paths into inodes, and `write` turns those into edits of the target.
 //!
@@ -21,7 +22,6 @@ mod file;
 mod files;
 mod git;
 mod globs;
-mod ignored;
 mod inodes;
 mod left_behind;
 mod lineage;
@@ -36,9 +36,9 @@ mod stamp;
 mod structure;
 mod table;
 mod typed_globs;
-mod units;
 mod verdict;
 mod write;
+mod zones;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -49,6 +49,7 @@ use forklog_tree::{Chunks, Tree};
 use futures::future::BoxFuture;
 
 pub use ancestors::{Graph, Link, is_only_forked_from, last_links_among, newest_common_ancestors};
+pub use dates::ChosenTimes;
 pub use exclusion::Exclusion;
 pub use file::File;
 pub use git::{Record, Records, Staged, Status, WorkTrees};
@@ -60,12 +61,15 @@ pub use stamp::{choose_stamp, newest_time};
 pub use write::Rewrite;
 
 use crate::batches::in_batches;
+use crate::databases::Databases;
 use crate::dates::Dates;
 use crate::files::Files;
 use crate::git::Git;
 use crate::lineage::Lineage;
+use crate::path::Path;
 use crate::row::{Outcome, Row, Rows, Side};
 use crate::table::Table;
+use crate::zones::Zones;
 
 pub struct Inputs<'a, A> {
     pub chunks: &'a Chunks,
@@ -88,6 +92,7 @@ pub struct Plan {
     pub decided: Vec<Decision>,
     /// The merge must record it, so that what stays behind counts as excluded.
     pub left_behind: LeftBehind,
+    pub chosen_times: Option<ChosenTimes>,
     /// Set if the plan may outlast a move of the target.
     basis: Option<Basis>,
 }
@@ -109,7 +114,13 @@ pub enum Action {
 
 impl Plan {
     fn new(action: Action, decided: Vec<Decision>) -> Self {
-        Self { action, decided, left_behind: LeftBehind::default(), basis: None }
+        Self {
+            action,
+            decided,
+            left_behind: LeftBehind::default(),
+            chosen_times: None,
+            basis: None,
+        }
     }
 
     /// The plan for a later state of its target, if the records since then changed nothing that it
@@ -188,10 +199,10 @@ async fn run_passes(inputs: &Inputs<'_, impl Ancestry>) -> Result<Plan> {
     let ends_as_source = |row: &Row| row.rule.is_none() && row.ends_as(Side::Source);
     if target_is_ancestor
         && table.rows.values().all(ends_as_source)
-        && Box::pin(units::split(&table, &git)).await?.is_empty()
+        && Box::pin(split_paths(&table.rows, &git)).await?.is_empty()
         && !(policy.is_for_code() && git.is_in_mid_command(&table).await?)
     {
-        let left_behind = LeftBehind::new(&table, &git, &base).await?;
+        let left_behind = LeftBehind::new(&table, &git, &Zones::default(), &base).await?;
         return Ok(Plan { left_behind, ..fast_forward });
     }
 
@@ -199,26 +210,64 @@ async fn run_passes(inputs: &Inputs<'_, impl Ancestry>) -> Result<Plan> {
     if policy.is_for_code() {
         refused = git.merge_repositories(&mut table, source_session).await?;
     }
-    let origins = Box::pin(units::decide(&mut table, &git, job)).await?;
+    let zones = Box::pin(apply_policy(&mut table, &git, job)).await?;
     refused.extend(git.hidden_edits(&mut table).await?);
     structure::attach_orphans(&mut table.rows);
     if policy.is_for_code() {
         refused.extend(git.restore_removed(&mut table).await?);
     }
     structure::list_additions_below_conflicts(&mut table.rows);
-    refused.extend(Box::pin(units::split(&table, &git)).await?);
+    refused.extend(Box::pin(split_paths(&table.rows, &git)).await?);
     resolve::refuse(&mut table.rows, &refused);
 
     let (conflicts, decided) = report(&table.rows);
     if !conflicts.is_empty() {
         return Ok(Plan::new(Action::Refuse(conflicts), decided));
     }
-    let left_behind = LeftBehind::new(&table, &git, &base).await?;
+    let left_behind = LeftBehind::new(&table, &git, &zones, &base).await?;
     let base = Files::new(base, job.clone());
-    let dates = Dates::choose(&mut table, &git, &origins, &base).await?;
+    let dates = Dates::choose(&mut table, &git, &zones, &base).await?;
+    let chosen_times = dates.chosen.clone();
     let ancestor = table.usual_states()[0].snapshot.clone();
     let rewrite = Rewrite::new(&table.sides.target, table.rows, dates, ancestor).await?;
-    Ok(Plan { action: Action::Rewrite(Box::new(rewrite)), decided, left_behind, basis })
+    Ok(Plan {
+        action: Action::Rewrite(Box::new(rewrite)),
+        decided,
+        left_behind,
+        chosen_times,
+        basis,
+    })
+}
+
+/// A database is smaller than a zone, so it follows the zone that holds it, and only the caller's
+/// glob parts it from that.
+async fn apply_policy(
+    table: &mut Table<'_, impl Ancestry>,
+    git: &Git,
+    job: &Reservation,
+) -> Result<Zones> {
+    let (policy, mut zones) = (table.policy, Zones::default());
+    Databases::among(&table.rows, git).await?.share_globs(&mut table.rows, policy);
+    if policy.is_for_code() {
+        zones = Zones::decide(table, git).await?;
+    }
+    if policy.merges_lines() {
+        lines::merge_texts(&mut table.rows, git, policy, job).await?;
+    }
+    resolve::prefer_sides(&mut table.rows);
+    if policy.is_for_code() {
+        zones::keep_directories(&mut table.rows);
+    }
+    Databases::among(&table.rows, git).await?.settle(&mut table.rows, policy);
+    Ok(zones)
+}
+
+/// The paths at which a zone or a database is split. It reads only the rows as they will be
+/// written, so it must come after every pass that changes one.
+async fn split_paths(rows: &Rows, git: &Git) -> Result<Vec<Path>> {
+    let mut paths = Databases::among(rows, git).await?.mixed(rows);
+    paths.extend(zones::split(rows).cloned());
+    Ok(paths)
 }
 
 fn report(rows: &Rows) -> (Vec<Conflict>, Vec<Decision>) {

@@ -19,7 +19,7 @@ use crate::changes::are_identical;
 use crate::exclusion::{Cover, Covered, Exclusion, Surroundings};
 use crate::files::{Files, ITEM_BYTES, Memo};
 use crate::git::WorkTrees;
-use crate::globs::Matcher;
+use crate::scratch::Scratch;
 
 /// A session's files, and its position when it had them. A base is at position 0.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -172,7 +172,7 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
         path: &[u8],
         is_dir: bool,
         sides: &[WorkTrees; 2],
-        scratch: &Matcher,
+        scratch: Option<&Scratch>,
     ) -> Result<Arc<[Files]>> {
         let (mut answer, mut doubted) = (self.usual.clone(), Vec::<Files>::new());
         'classes: loop {

@@ -105,7 +105,8 @@ impl Merger<'_> {
 
     /// Attributes merge apart from the text, as a file's mode does in git.
     async fn merge_files(&self, versions: [&Arc<File>; 3], chunks: &Chunks) -> Result<Version> {
-        let attributes = |it: &Arc<File>| (it.inode.mode, it.ids(), it.xattrs.clone());
+        let attributes =
+            |it: &Arc<File>| (it.inode.mode, it.inode.uid, it.inode.gid, it.xattrs.clone());
         let [old, theirs, ours] = versions.map(attributes);
         if theirs != old && ours != old && theirs != ours {
             return Ok(None);
@@ -114,7 +115,6 @@ impl Merger<'_> {
         let File { inode, xattrs, .. } = &**versions[if ours == old { 1 } else { 2 }];
         (file.inode.mode, file.inode.uid, file.inode.gid) = (inode.mode, inode.uid, inode.gid);
         file.xattrs.clone_from(xattrs);
-        file.is_root_the_owner = versions.iter().any(|it| it.is_root_the_owner);
 
         let largest = versions.iter().map(|it| it.inode.size).max().unwrap_or(0);
         let _room = self.room.acquire_many(largest.max(ROOM_BYTES_MIN) as u32).await;

@@ -51,6 +51,13 @@ pub fn parents(path: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::successors(Some(path), |path| Some(split(path)?.0)).skip(1)
 }
 
+/// The directories on the way to a path, outermost first and without the root, and then the path.
+pub fn prefixes(path: &[u8]) -> impl Iterator<Item = &[u8]> {
+    (1..=path.len())
+        .filter(|end| path.get(*end).is_none_or(|it| *it == b'/'))
+        .map(|end| &path[..end])
+}
+
 /// Whether it is one of the `paths`, or lies under one.
 pub fn is_within(paths: &BTreeSet<Path>, path: &[u8]) -> bool {
     paths.contains(path) || parents(path).any(|dir| paths.contains(dir))

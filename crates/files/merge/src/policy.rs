@@ -6,7 +6,8 @@ use forklog_tree::Tree;
 
 use crate::globs::{Globs, Matcher};
 use crate::row::Side;
-use crate::{Exclusion, LeftBehind, scratch, typed_globs};
+use crate::scratch::Scratch;
+use crate::{Exclusion, LeftBehind, typed_globs};
 
 /// A policy is stored with its merge, and matched against the paths of later ones.
 const GLOBS_MAX: usize = 256;
@@ -18,7 +19,7 @@ pub struct Policy {
     take_source: Matcher,
     /// An image's directories for logs, caches and temporary files. Any merge needs them, to
     /// know what the preset may have left behind earlier.
-    scratch: Matcher,
+    scratch: Option<Scratch>,
 }
 
 impl Policy {
@@ -32,29 +33,25 @@ impl Policy {
         if count > GLOBS_MAX {
             return Err(Error::invalid(format!("a merge takes at most {GLOBS_MAX} globs")));
         }
-        Ok(Self::of(as_read, Globs::new([])))
+        Ok(Self::of(as_read, None))
     }
 
     /// The policy for sessions of this base. Only the base has a say, since no agent can change it.
     pub async fn for_base(self, base: &Tree) -> Result<Self> {
         let mut as_read = self.as_read;
-        let mut scratch = Globs::new([]);
         for glob in lists(&mut as_read).into_iter().flatten() {
             *glob = typed_globs::within_workspace(glob, base).await?;
         }
-        if base.image().await?.is_some() {
-            scratch = scratch::directories_of(base).await?;
-        }
-        Ok(Self::of(as_read, scratch))
+        Ok(Self::of(as_read, Scratch::of(base).await?))
     }
 
-    fn of(as_read: MergePolicy, scratch: Globs) -> Self {
+    fn of(as_read: MergePolicy, scratch: Option<Scratch>) -> Self {
         let globs = |list: &[String]| Globs::new(list.iter().map(String::as_str)).matcher();
         Self {
             exclude: globs(&as_read.exclude),
             keep_target: globs(&as_read.keep_target),
             take_source: globs(&as_read.take_source),
-            scratch: scratch.matcher(),
+            scratch,
             as_read,
         }
     }
@@ -63,18 +60,18 @@ impl Policy {
     /// ignored files that the target lost as won by the source.
     pub fn recorded_with(&self, left_behind: &LeftBehind) -> MergePolicy {
         let mut policy = self.as_read.clone();
-        policy.exclude.extend(left_behind.globs.iter().cloned());
+        policy.exclude.extend(left_behind.scratch.iter().chain(&left_behind.globs).cloned());
         policy.take_source.extend(left_behind.lost_globs());
         policy
     }
 
     /// What the link of a merge that left something out stores.
     pub fn exclusion_with(&self, left_behind: &LeftBehind) -> MergePolicy {
-        Exclusion::stored(&self.as_read.exclude, &left_behind.globs)
+        Exclusion::stored(&self.as_read.exclude, left_behind)
     }
 
-    pub(crate) fn scratch(&self) -> &Matcher {
-        &self.scratch
+    pub(crate) fn scratch(&self) -> Option<&Scratch> {
+        self.scratch.as_ref()
     }
 
     /// Matches at least the paths that the caller excludes.
@@ -89,7 +86,7 @@ impl Policy {
     /// Outside its repositories an image has the state of programs, such as a list of installed
     /// packages, whose lines depend on each other. Only an image has scratch directories.
     pub(crate) fn merges_lines_outside_repositories(&self) -> bool {
-        self.as_read.lines || self.scratch.is_empty()
+        self.as_read.lines || self.scratch.is_none()
     }
 
     pub(crate) fn is_for_code(&self) -> bool {

@@ -42,7 +42,7 @@ fn settle(rows: &mut Rows, path: &[u8], winner: Side) {
     let Outcome::Conflict(clash) = outcome else { return };
     for name in clash.new_names(winner.other()) {
         let row = rows.get_mut(name).expect("a conflict's new names have rows");
-        let is_spoken_for = [row.winner, row.unit_side].contains(&Some(winner.other()));
+        let is_spoken_for = [row.winner, row.bound_to].contains(&Some(winner.other()));
         if !row.is_conflict() && row.rule.is_none() && !is_spoken_for {
             row.overrule(winner);
         }

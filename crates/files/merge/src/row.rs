@@ -1,6 +1,6 @@
 //! One path of a merge.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use forklog_protocol::api::{ConflictKind, Rule};
@@ -24,10 +24,12 @@ pub struct Row {
     pub is_excluded: bool,
     /// Whether the preset keeps the target's, as if the caller had excluded the path.
     pub is_left_behind: bool,
-    /// The side that wins a conflict here, by the caller's globs or as its unit demands.
+    /// Whether the preset found it in a scratch zone.
+    pub is_scratch: bool,
+    /// The side that wins a conflict here, by the caller's globs or as its zone demands.
     pub winner: Option<Side>,
-    /// The side that its [unit](crate::units) comes from, once that is decided.
-    pub unit_side: Option<Side>,
+    /// The side that it must end as, since its zone or its database comes from there.
+    pub bound_to: Option<Side>,
     /// The trees that this path is merged against.
     pub ancestors: Arc<[Files]>,
     /// What the path named in those of them that have it. Only files need this.
@@ -176,12 +178,6 @@ impl Row {
         is_dir(&self.source) || is_dir(&self.target)
     }
 
-    /// Whether the path names one of these in the target, or did so in an ancestor. The target may have
-    /// written the same file anew.
-    pub fn had_one_of(&self, inos: &HashSet<Ino>) -> bool {
-        self.target.iter().map(|it| &it.ino).chain(&self.ancestor_inos).any(|it| inos.contains(it))
-    }
-
     pub fn has_a_file(&self) -> bool {
         self.source.iter().chain(&self.target).any(|file| file.is_regular())
     }
@@ -199,17 +195,22 @@ impl Row {
     /// Keeps the target's, as if the caller had excluded the path.
     pub fn leave_behind(&mut self) {
         self.is_left_behind = true;
-        (self.winner, self.unit_side) = (Some(Side::Target), Some(Side::Target));
+        (self.winner, self.bound_to) = (Some(Side::Target), Some(Side::Target));
         if self.is_changed_in_source() {
             (self.outcome, self.rule) = (Outcome::Take(Side::Target), Some(Rule::Exclude));
         }
     }
 
-    /// Takes the path from the side that its whole unit comes from.
-    pub fn follow_unit(&mut self, side: Side) {
+    /// Whether the preset has dropped a change of the source here.
+    pub fn stays_behind(&self) -> bool {
+        self.is_left_behind && self.rule == Some(Rule::Exclude)
+    }
+
+    /// Takes the path from the side that its zone or its database comes from.
+    pub fn bind(&mut self, side: Side) {
         self.overrule(side);
         self.is_left_behind &= side == Side::Target;
-        self.unit_side = Some(side);
+        self.bound_to = Some(side);
     }
 
     /// Gives the path to `side`, as the policy's doing.

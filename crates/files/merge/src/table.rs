@@ -12,7 +12,6 @@ use crate::changes::{all_below, changed_paths, directly_below, outermost_changes
 use crate::file::{File, Version, is_dir};
 use crate::files::Files;
 use crate::git::WorkTrees;
-use crate::globs::Globs;
 use crate::lineage::Lineage;
 use crate::path::{Path, check_count, parents, split};
 use crate::row::{Outcome, Row, Rows, Side};
@@ -86,18 +85,6 @@ impl<'a, A: Ancestry> Table<'a, A> {
 
     pub async fn ancestors_of(&self, path: &[u8], is_dir: bool) -> Result<Arc<[Files]>> {
         self.lineage.of(path, is_dir, &self.work_trees, self.policy.scratch()).await
-    }
-
-    /// Whether an earlier merge left the row's path behind as scratch, and so gave it older ancestors.
-    pub async fn was_left_as_scratch(&self, path: &[u8]) -> Result<bool> {
-        let (row, nothing) = (&self.rows[path], Globs::new([]).matcher());
-        let others =
-            self.lineage.of(path, row.is_dir_on_a_side(), &self.work_trees, &nothing).await?;
-        Ok(!row.ancestors.iter().all(|own| others.iter().any(|it| Files::ptr_eq(it, own))))
-    }
-
-    pub fn may_have_been_excluded(&self, path: &[u8]) -> bool {
-        self.lineage.may_be_excluded(path)
     }
 
     /// Whether the caller's globs exclude it.

@@ -87,7 +87,11 @@ pub struct Merged {
     /// The outermost ignored paths that the preset removed from the target.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost: Vec<FilePath>,
-    /// A line for a person about each of those two lists, with how to bring what stayed behind.
+    /// Whether untracked files were dated before tracked ones that may not have been built from them.
+    /// A tracked output of an untracked input then needs a fresh build.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub times_chosen: bool,
+    /// A line for a person about each of those three fields, with how to bring what stayed behind.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub notes: Vec<String>,
 }

@@ -113,10 +113,10 @@ impl Git {
         Ok(one.max(other).unwrap_or_default())
     }
 
-    /// The top of the innermost repository or work tree that is or holds `path`.
+    /// The top of the innermost repository or work tree that is or holds `path` on either side.
     pub async fn repository_at(&self, path: &[u8], is_dir: bool) -> Result<Option<Path>> {
-        let entry = if is_dir { join(path, b".git") } else { path.to_vec() };
-        Ok(self.top(&entry).await?.max(self.dir_above(&entry).map(Vec::from)))
+        let in_source = self.source.repository_at(path, is_dir).await?;
+        Ok(in_source.max(self.target.repository_at(path, is_dir).await?))
     }
 
     /// Whether git itself would merge it line by line, or it is a file that people edit by hand.

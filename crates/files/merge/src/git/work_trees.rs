@@ -127,6 +127,12 @@ impl WorkTrees {
         Ok(dir.checkout.as_ref().map(|checkout| checkout.top.clone()))
     }
 
+    /// The top of the innermost work tree or git directory that is or holds `path`.
+    pub(crate) async fn repository_at(&self, path: &[u8], is_dir: bool) -> Result<Option<Path>> {
+        let entry = if is_dir { join(path, HEAD) } else { path.to_vec() };
+        Ok(self.top(&entry).await?.max(self.git_dir_of(&entry).await?))
+    }
+
     pub(crate) async fn has_dir(&self, path: &[u8]) -> Result<bool> {
         Ok(self.files.resolve(path).await?.is_some_and(|it| it.kind == Kind::Directory))
     }

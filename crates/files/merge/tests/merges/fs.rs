@@ -31,6 +31,8 @@ pub struct Fs {
     pub nodes: BTreeMap<u64, Node>,
     /// The time of each change, and the last inode number given out.
     pub clock: i64,
+    /// Those of its image, if it is one.
+    pub variables: Option<Vec<String>>,
 }
 
 pub fn parent(path: &str) -> &str {

@@ -1,13 +1,9 @@
 //! The preset takes all of a work tree's ignored files from one side.
 
-use forklog_protocol::api::{MergePolicy, Preset};
+use forklog_protocol::api::MergePolicy;
 
 use crate::fs::Fs;
-use crate::world::{MAIN, SOURCE, TARGET, World, globs};
-
-fn code() -> MergePolicy {
-    MergePolicy { preset: Some(Preset::Code), ..MergePolicy::default() }
-}
+use crate::world::{MAIN, SOURCE, TARGET, World, code, globs};
 
 /// Writes each `path=text`, and removes each path that has no text.
 fn change(fs: &mut Fs, changes: &str) {
@@ -129,6 +125,18 @@ async fn what_stays_behind_keeps_its_ancestor_and_can_be_brought_whole() {
 }
 
 #[tokio::test]
+async fn a_repeat_finds_a_change_of_the_target_that_the_source_has_too() {
+    for (target, take_source) in [("b.o=s", &[][..]), ("b.o=t", &["b.o"]), ("c.o=t", &["[bc].o"])] {
+        let mut world = diverged("a.o=s b.o=s", target).await;
+        let policy = MergePolicy { take_source: globs(take_source), ..code() };
+        for _ in 0..2 {
+            assert_eq!(world.merge_with(SOURCE, TARGET, &policy).await.left_behind, ["/a.o"]);
+            assert_eq!(files(&world, TARGET), "a=0 b.o=s out/x=0 out/y=0", "{target}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_rule_that_only_one_side_has_leaves_nothing_behind() {
     let mut world = diverged("new/x=s", "new/y=t").await;
     world.edit(TARGET, |fs| fs.write(".gitignore", "new/\n")).await;
@@ -139,7 +147,7 @@ async fn a_rule_that_only_one_side_has_leaves_nothing_behind() {
 #[tokio::test]
 async fn ignored_files_do_not_keep_a_directory_from_being_deleted() {
     for (source, target, expected) in
-        [("d/cache/z=s", "d", ""), ("d", "d/cache/z=t", "d/cache/z=t")]
+        [("d/cache/z=s", "d", "d/cache/z=s"), ("d", "d/cache/z=t", "d/cache/z=t")]
     {
         let mut world = diverged("", "").await;
         world.edit(MAIN, |fs| change(fs, "a out d/m=0")).await;

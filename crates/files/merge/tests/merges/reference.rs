@@ -71,6 +71,10 @@ pub fn check(
     policy: &MergePolicy,
     actual: Result<&Fs, BTreeSet<String>>,
 ) {
+    // The preset has laws of its own.
+    if policy.preset.is_some() {
+        return;
+    }
     let [source, target] = tips.map(|tip| &records[tip].fs);
     let paths: BTreeSet<&String> = records.iter().flat_map(|it| it.fs.names.keys()).collect();
     let (mut merged, mut conflicts) = (BTreeMap::new(), BTreeSet::new());
@@ -115,7 +119,7 @@ pub fn check(
     }
 
     let only_excludes = MergePolicy { exclude: policy.exclude.clone(), ..MergePolicy::default() };
-    let is_modelled = *policy == only_excludes || (conflicts.is_empty() && policy.preset.is_none());
+    let is_modelled = *policy == only_excludes || conflicts.is_empty();
     match actual {
         Err(actual) if is_modelled => assert_eq!(actual, conflicts),
         Ok(actual) if is_modelled => {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use forklog_core::{Edits, Snapshot, Timestamp};
-use forklog_tree::{Entry, Extent, Ino, Inode, Key, KeyRange, Kind, PackWriter, Tree};
+use forklog_tree::{Entry, Extent, ImageConfig, Ino, Inode, Key, KeyRange, Kind, PackWriter, Tree};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -48,6 +48,7 @@ fn structure(fs: &Fs) -> BTreeMap<Bytes, Bytes> {
             put(Key::Xattr { ino: Ino(ino), name: XATTR.into() }, xattr.clone().into());
         }
     }
+    items.extend(fs.variables.clone().map(|env| ImageConfig { env, ..Default::default() }.item()));
     items
 }
 
@@ -121,7 +122,7 @@ async fn cut(writer: &PackWriter, rng: &mut StdRng, bytes: &[u8]) -> Vec<(u64, E
 
 /// Reads a tree from its root, and checks that it holds no key more or less than it should.
 pub async fn load(tree: &Tree) -> Fs {
-    let mut fs = Fs::default();
+    let mut fs = Fs { variables: tree.image().await.unwrap().map(|it| it.env), ..Fs::default() };
     let mut keys = everything(tree).await;
     keys.remove(&Key::NextNumber.encode());
     let mut numbered = BTreeMap::new();

@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 
 use forklog_core::{Edits, Position, Reservation, Result, SessionId, Snapshot};
-use forklog_merge::{Action, Ancestry, Exclusion, Graph, Inputs, Link, Plan, Policy, State};
-use forklog_protocol::api::{MergePolicy, Point};
+use forklog_merge::{
+    Action, Ancestry, Exclusion, Graph, Inputs, LeftBehind, Link, Plan, Policy, State,
+};
+use forklog_protocol::api::{MergePolicy, Point, Preset};
 use forklog_tree::testing::{MemoryPacks, upload};
 use forklog_tree::{PackWriter, Tree};
 use rand::SeedableRng;
@@ -47,7 +49,10 @@ pub struct Answer {
     pub conflicts: Vec<String>,
     /// Each as `path rule`.
     pub decided: Vec<String>,
+    /// The globs that the record has for what stayed behind.
     pub left_behind: Vec<String>,
+    /// The paths that the answer lists for it.
+    pub listed: Vec<String>,
     pub is_fast_forward: bool,
     /// Whether a plan for an earlier state of the target still held.
     pub has_followed: bool,
@@ -61,6 +66,10 @@ pub const TARGET: usize = 2;
 
 pub fn globs(globs: &[&str]) -> Vec<String> {
     globs.iter().map(|glob| glob.to_string()).collect()
+}
+
+pub fn code() -> MergePolicy {
+    MergePolicy { preset: Some(Preset::Code), ..MergePolicy::default() }
 }
 
 impl World {
@@ -120,6 +129,19 @@ impl World {
         self.append(session, None, fs, snapshot);
     }
 
+    /// Appends a merge as an earlier release stored it: `exclude` is its link's, and `edit` its change.
+    pub async fn record_merge(
+        &mut self,
+        source: usize,
+        target: usize,
+        exclude: &[&str],
+        edit: impl FnOnce(&mut Fs),
+    ) {
+        self.edit(target, edit).await;
+        let policy = MergePolicy { exclude: globs(exclude), ..MergePolicy::default() };
+        self.records[self.heads[target]].parents.push((self.heads[source], Some(policy)));
+    }
+
     /// Stores a session's newest files as one root.
     pub async fn compact(&mut self, session: usize) {
         let snapshot = &mut self.records[self.heads[session]].snapshot;
@@ -155,7 +177,9 @@ impl World {
         let mut exclusion = Policy::new(policy).unwrap().exclusion_with(&plan.left_behind);
         exclusion.exclude.retain(|glob| !self.has_old_links || !glob.is_empty());
         let exclusion = plan.excludes().then_some(exclusion);
-        answer.left_behind.clone_from(&plan.left_behind.globs);
+        let LeftBehind { paths, scratch, globs, .. } = &plan.left_behind;
+        answer.left_behind = [&scratch[..], globs].concat();
+        answer.listed = paths.iter().map(|it| String::from_utf8_lossy(it).into()).collect();
         let snapshot = match plan.action {
             Action::Refuse(conflicts) => {
                 for it in &conflicts {
@@ -197,13 +221,14 @@ impl World {
         policy: &MergePolicy,
         may_fast_forward: bool,
     ) -> Plan {
+        let base = Tree::open(self.writer.chunks().clone(), &self.records[0].snapshot);
         let inputs = Inputs {
             chunks: self.writer.chunks(),
             job: &Reservation::unlimited().into(),
             source: &state(source),
             target: &state(target),
             ancestry: &Tips { world: self, tips: [source.point, target.point] },
-            policy: &Policy::new(policy).unwrap(),
+            policy: &Policy::new(policy).unwrap().for_base(&base).await.unwrap(),
             source_session: source.point.session,
             may_fast_forward,
             base: &self.records[0].snapshot,

@@ -180,7 +180,8 @@ impl Draft {
     }
 
     async fn carry_out(&self, plan: Plan, job: &Reservation) -> Result<Prepared> {
-        let (excludes, Plan { action, decided, left_behind, .. }) = (plan.excludes(), plan);
+        let excludes = plan.excludes();
+        let Plan { action, decided, left_behind, chosen_times, .. } = plan;
         let Shared { dry_run, policy, sources, .. } = &*self.shared;
         let exclusion = excludes.then(|| policy.exclusion_with(&left_behind));
         let applied = !dry_run && !matches!(action, Action::Refuse(_));
@@ -203,7 +204,12 @@ impl Draft {
             decided,
             left_behind: paths(&left_behind.paths),
             lost: paths(&left_behind.lost),
-            notes: left_behind.notes(),
+            times_chosen: chosen_times.is_some(),
+            notes: left_behind
+                .notes()
+                .into_iter()
+                .chain(chosen_times.map(|it| it.note()))
+                .collect(),
         };
         let listed = merged.conflicts.iter().map(|it| &it.path);
         let listed = listed.chain(merged.decided.iter().map(|it| &it.path));

@@ -1,0 +1,376 @@
+//! The files that `--preset code` takes whole from one side.
+//!
+//! A tool may trust its own record of what it built or cached, and a store's files depend on each
+//! other, so two sides' files of that kind are never mixed. A *zone* is all of a work tree's ignored
+//! files, or a [scratch](crate::scratch) place without the repositories in it.
+//!
+//! 1. A zone is the target's if the target changed it, and otherwise the source's. What the source
+//!    changed then stays behind as if the caller had excluded it, so a later merge can bring it.
+//! 2. `--take-source` copies what it matches, and repairs nothing around that.
+//! 3. No move is undone. One that would leave a file under neither name is a conflict, and so is
+//!    anything else that would split a zone.
+//!
+//! No rule here looks at which paths conflict, so a repeat and a merge back decide alike. Each
+//! rule that repaired a special case has made new faults: see `journal/merge-zones.md`.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use forklog_core::Result;
+use forklog_protocol::api::ConflictKind;
+use forklog_tree::Ino;
+use futures::FutureExt;
+
+use crate::files::Files;
+use crate::git::{Git, Status};
+use crate::path::{Path, is_within, parents};
+use crate::row::{Clash, Outcome, Renames, Row, Rows, Side};
+use crate::structure::orphans;
+use crate::table::Table;
+use crate::{Ancestry, Policy, in_batches};
+
+/// Each is named by its top.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Zone {
+    Ignored(Path),
+    Scratch(Path),
+}
+
+/// The rows of each zone.
+type Members = BTreeMap<Zone, BTreeSet<Path>>;
+
+/// What the later passes need to know of the zones. By default all are the target's.
+#[derive(Default)]
+pub struct Zones {
+    /// The tops of the work trees that have the source's ignored files.
+    from_source: BTreeSet<Path>,
+    /// The ignored paths that `--take-source` brings into the others.
+    asked_for: BTreeSet<Path>,
+    /// Ignored paths that end as the source has them, each the only sign that the target changed
+    /// its zone. A repeat would miss that change unless the path kept its earlier ancestor.
+    pub witnesses: Vec<Path>,
+}
+
+impl Zone {
+    /// The one test of membership.
+    async fn of(path: &[u8], is_dir: bool, git: &Git, policy: &Policy) -> Result<Option<Self>> {
+        let status = git.status(path, is_dir).await?;
+        let ignored_in = match status {
+            Status::Ignored => Some(git.project(path).await?),
+            _ => None,
+        };
+        let is_gits = status == Status::Internal || (status == Status::Tracked && !is_dir);
+        let top = policy.scratch().and_then(|it| it.top_of(path)).filter(|_| !is_gits);
+        // A work tree's outputs stay together, although a scratch place may lie among them.
+        if let Some(top) = top
+            && ignored_in.as_ref().is_none_or(|project| project.len() >= top.len())
+            && git.repository_at(path, is_dir).await?.is_none_or(|it| it.len() < top.len())
+        {
+            return Ok(Some(Self::Scratch(top.to_vec())));
+        }
+        Ok(ignored_in.map(Self::Ignored))
+    }
+
+    fn top(&self) -> &Path {
+        let (Self::Ignored(top) | Self::Scratch(top)) = self;
+        top
+    }
+}
+
+impl Zones {
+    /// Gives every row of a zone to that zone's side.
+    pub async fn decide(table: &mut Table<'_, impl Ancestry>, git: &Git) -> Result<Self> {
+        let mut members = find_members(table, git).await?;
+        // Where both sides took a file out of a zone, each in its own way, the zone has no change to bring.
+        for path in members.values().flatten() {
+            let row = row_mut(&mut table.rows, path);
+            if !row.differs && row.is_conflict() {
+                row.outcome = Outcome::Take(Side::Target);
+            }
+        }
+        // The target is the side of a zone that brings nothing, although the source may have linked
+        // its files anew.
+        let brings_nothing = |_: &Zone, paths: &mut BTreeSet<Path>| {
+            !paths.iter().any(|path| table.rows[path].is_changed_in_source())
+        };
+        for (_, paths) in Vec::from_iter(members.extract_if(.., brings_nothing)) {
+            for path in paths {
+                row_mut(&mut table.rows, &path).bound_to = Some(Side::Target);
+            }
+        }
+        let TargetChanges { witnesses, undone } = TargetChanges::find(table, git, &members).await?;
+        let row_count = table.rows.len();
+        table.add(undone).await?;
+        add_old_names(table).await?;
+        if table.rows.len() > row_count {
+            let mut all = find_members(table, git).await?;
+            all.retain(|zone, _| members.contains_key(zone));
+            members = all;
+        }
+
+        let mut zones = Self::default();
+        for (zone, paths) in members {
+            match witnesses.get(&zone) {
+                Some(witness) => zones.keep_targets(&zone, &paths, witness, &mut table.rows),
+                None => zones.take_sources(zone, &paths, &mut table.rows),
+            }
+        }
+        for mover in Side::BOTH {
+            refuse_lost_moves(&mut table.rows, mover, table.policy);
+        }
+        Ok(zones)
+    }
+
+    fn take_sources(&mut self, zone: Zone, paths: &BTreeSet<Path>, rows: &mut Rows) {
+        for path in paths {
+            let row = row_mut(rows, path);
+            if !row.is_excluded {
+                row.bound_to = Some(Side::Source);
+            }
+        }
+        if let Zone::Ignored(top) = zone {
+            self.from_source.insert(top);
+        }
+    }
+
+    fn keep_targets(
+        &mut self,
+        zone: &Zone,
+        paths: &BTreeSet<Path>,
+        witness: &Path,
+        rows: &mut Rows,
+    ) {
+        let (mut first_copied, mut files_left) = (None, BTreeSet::new());
+        for path in paths {
+            let row = row_mut(rows, path);
+            if row.is_excluded {
+                continue;
+            }
+            // The source has nothing to copy below a file of its own that stays behind.
+            if row.is_asked_for() && !is_within(&files_left, path) {
+                first_copied = first_copied.or(row.is_changed_in_source().then_some(path));
+                row.bind(Side::Source);
+                self.asked_for.extend(matches!(zone, Zone::Ignored(_)).then(|| path.clone()));
+            } else {
+                row.leave_behind();
+                if row.stays_behind() && row.source.as_ref().is_some_and(|it| !it.is_dir()) {
+                    files_left.insert(path.clone());
+                }
+            }
+        }
+        if matches!(zone, Zone::Ignored(_))
+            && paths.iter().any(|path| rows[path].stays_behind())
+            && let Some(row) = rows.get(witness).filter(|row| row.ends_as(Side::Source))
+        {
+            self.witnesses.extend(if row.differs { first_copied } else { Some(witness) }.cloned());
+        }
+    }
+
+    pub fn has_source(&self) -> bool {
+        !self.from_source.is_empty()
+    }
+
+    /// The side whose ignored files lie beside `path`.
+    pub async fn side(&self, git: &Git, path: &[u8]) -> Result<Side> {
+        let is_source = self.has_source() && self.from_source.contains(&git.project(path).await?);
+        Ok(if is_source { Side::Source } else { Side::Target })
+    }
+
+    pub fn is_asked_for(&self, path: &[u8]) -> bool {
+        self.asked_for.contains(path)
+    }
+}
+
+/// A directory that holds rows of something else, such as a repository, merges as any path does.
+async fn find_members(table: &mut Table<'_, impl Ancestry>, git: &Git) -> Result<Members> {
+    let (rows, policy) = (Vec::from_iter(&table.rows), table.policy);
+    let zones =
+        in_batches(&rows, |(path, row)| Zone::of(path, row.is_dir_on_a_side(), git, policy))
+            .await?;
+    let (mut members, mut mixed) = (Members::new(), BTreeSet::new());
+    for ((path, row), zone) in table.rows.iter_mut().zip(zones).rev() {
+        row.is_scratch = matches!(zone, Some(Zone::Scratch(_)));
+        match zone.filter(|_| !mixed.contains(&path[..])) {
+            Some(zone) => _ = members.entry(zone).or_default().insert(path.clone()),
+            None if row.source.is_none() && row.target.is_none() => {}
+            None => mixed.extend(parents(path).next()),
+        }
+    }
+    Ok(members)
+}
+
+/// What the target did in the zones that the source changed.
+#[derive(Default)]
+struct TargetChanges {
+    /// One path that it changed, for each zone that has any.
+    witnesses: BTreeMap<Zone, Path>,
+    /// The changes that `--take-source` is about to undo.
+    undone: BTreeSet<Path>,
+}
+
+impl TargetChanges {
+    async fn find(
+        table: &mut Table<'_, impl Ancestry>,
+        git: &Git,
+        members: &Members,
+    ) -> Result<Self> {
+        // Two builds mostly write the same files, so the rows often show that the target changed a
+        // zone. Its own changes are listed only for the other zones, and for those that are asked for.
+        let (mut found, mut to_list) = (Self::default(), BTreeMap::new());
+        for (zone, paths) in members {
+            let rows = paths.iter().map(|path| (path, &table.rows[path]));
+            let mut suspects =
+                Vec::from_iter(rows.filter(|(_, row)| row.outcome != Outcome::Take(Side::Source)));
+            // The best witness still differs from the source's after the merge.
+            suspects.sort_by_key(|(_, row)| (row.is_asked_for(), !row.differs));
+            for (path, _) in suspects {
+                if table.has_target_changed(path).await? {
+                    found.witnesses.insert(zone.clone(), path.clone());
+                    break;
+                }
+            }
+            if !found.witnesses.contains_key(zone)
+                || paths.iter().any(|path| table.rows[path].is_asked_for())
+            {
+                to_list.insert(zone, paths);
+            }
+        }
+        for (path, is_dir) in list_changes(table, git, &to_list).await? {
+            let zone = Zone::of(&path, is_dir, git, table.policy).await?;
+            let Some(zone) = zone.filter(|it| to_list.contains_key(it)) else { continue };
+            let is_undone = table.policy.winner(&path, is_dir) == Some(Side::Source);
+            let is_better = |old: &Path| !is_undone && found.undone.contains(old);
+            if found.witnesses.get(&zone).is_none_or(is_better)
+                && table.has_target_changed(&path).await?
+            {
+                found.witnesses.insert(zone, path.clone());
+            }
+            found.undone.extend(is_undone.then_some(path));
+        }
+        Ok(found)
+    }
+}
+
+/// The target's changes in these zones, and the directories on the way to them.
+async fn list_changes(
+    table: &mut Table<'_, impl Ancestry>,
+    git: &Git,
+    zones: &BTreeMap<&Zone, &BTreeSet<Path>>,
+) -> Result<BTreeMap<Path, bool>> {
+    if zones.is_empty() {
+        return Ok(BTreeMap::new());
+    }
+    let mut ancestors = table.usual_ancestors().to_vec();
+    for tree in zones.values().copied().flatten().flat_map(|it| table.rows[it].ancestors.iter()) {
+        if !ancestors.iter().any(|it| Files::ptr_eq(it, tree)) {
+            ancestors.push(tree.clone());
+        }
+    }
+    let tops = &BTreeSet::from_iter(zones.keys().map(|zone| zone.top().clone()));
+    let above = &BTreeSet::from_iter(tops.iter().flat_map(|top| parents(top).chain([&top[..]])));
+    let policy = table.policy;
+    let is_wanted = |path: Path, is_dir: bool| {
+        let answer = async move {
+            if is_dir && above.contains(&path[..]) {
+                return Ok(true);
+            } else if !is_within(tops, &path) {
+                return Ok(false);
+            }
+            Ok(match Zone::of(&path, is_dir, git, policy).await? {
+                Some(zone) => zones.contains_key(&zone),
+                None => is_dir && git.status(&path, true).await? != Status::Internal,
+            })
+        };
+        answer.boxed()
+    };
+    table.target_changes_where(&ancestors, is_wanted).await
+}
+
+/// The file that `side` has here, if the path is a new name of it.
+fn arrival(row: &Row, side: Side) -> Option<Ino> {
+    let file = row.version(side).as_ref().filter(|it| row.differs && !it.is_dir())?;
+    (!row.ancestor_inos.contains(&file.ino)).then_some(file.ino)
+}
+
+/// Adds rows for the old names of the files that the target moved to where `--take-source` replaces
+/// them. The source may have left those paths alone, and yet they may conflict.
+async fn add_old_names(table: &mut Table<'_, impl Ancestry>) -> Result<()> {
+    let replaced = table.rows.values().filter(|row| row.is_asked_for());
+    let inos = Vec::from_iter(replaced.filter_map(|row| arrival(row, Side::Target)));
+    let mut names = BTreeSet::new();
+    // Only an ancestor has the inode, if the source has written the same file anew.
+    for tree in table.usual_ancestors().iter().chain([&table.sides.source]) {
+        names.extend(in_batches(&inos, |ino| tree.paths_of(*ino)).await?.into_iter().flatten());
+    }
+    table.add(names).await
+}
+
+/// Makes a conflict of each old name of a file that both sides have, if `mover` moved it to a place
+/// in a zone that comes from the other side. A new file of its kind under the old name is an edit
+/// that kept a backup, and no move.
+fn refuse_lost_moves(rows: &mut Rows, mover: Side, policy: &Policy) {
+    let mut new_names = HashMap::<Ino, Vec<Path>>::new();
+    for (path, row) in rows.iter().filter(|(_, row)| row.bound_to == Some(mover.other())) {
+        if let Some(ino) = arrival(row, mover) {
+            new_names.entry(ino).or_default().push(path.clone());
+        }
+    }
+    for kept in rows.values().filter_map(Row::result) {
+        new_names.remove(&kept.ino);
+    }
+    let renames = |(ino, names)| match mover {
+        Side::Source => (ino, Arc::new(Renames::new(names, Vec::new()))),
+        Side::Target => (ino, Arc::new(Renames::new(Vec::new(), names))),
+    };
+    let lost = HashMap::<Ino, _>::from_iter(new_names.into_iter().map(renames));
+
+    for (path, row) in rows.iter_mut().filter(|(_, row)| row.outcome == Outcome::Take(mover)) {
+        let Some(old) = row.version(mover.other()).as_ref().filter(|_| !row.is_excluded) else {
+            continue;
+        };
+        if row.result().is_some_and(|new| new.inode.kind == old.inode.kind) {
+            continue;
+        }
+        // The other side may have written the same file anew, so only an ancestor has the inode.
+        let moved = lost.get(&old.ino).or(row.ancestor_inos.iter().find_map(|ino| lost.get(ino)));
+        if let Some(renames) = moved.cloned() {
+            let clash = Clash { kind: ConflictKind::RenameEdit, renames: Some(renames) };
+            (row.outcome, row.rule) = (Outcome::Conflict(clash), None);
+            // The caller may settle this either way, even inside a zone.
+            (row.bound_to, row.is_left_behind) = (None, false);
+            row.winner = policy.preferred(path, row.is_dir_on_a_side());
+        }
+    }
+}
+
+/// A zone's file keeps the directories above it although the other side removed them, as an ignored
+/// file does after `git merge`. Only the caller's globs can settle it if a file is in the way.
+pub fn keep_directories(rows: &mut Rows) {
+    for path in Vec::from_iter(orphans(rows).into_iter().cloned()) {
+        let is_file_kept = |row: &Row| {
+            row.winner == Some(Side::Target) && row.result().is_some_and(|it| !it.is_dir())
+        };
+        let is_displaced = parents(&path).any(|dir| is_file_kept(&rows[dir]));
+        let row = row_mut(rows, &path);
+        match row.bound_to.filter(|_| row.rule.is_none()) {
+            Some(Side::Target) if row.is_asked_for() => row.bind(Side::Source),
+            Some(Side::Source) if is_displaced => row.leave_behind(),
+            Some(side) => row.award(side),
+            None => {}
+        }
+    }
+}
+
+/// The paths at which a later pass has split a zone. A directory may come back for the sake of a
+/// file that is no part of the zone.
+pub fn split(rows: &Rows) -> impl Iterator<Item = &Path> {
+    let has_strayed = |row: &Row| {
+        row.bound_to.is_some_and(|side| !row.ends_as(side))
+            && !row.result().is_some_and(|it| it.is_dir())
+    };
+    rows.iter().filter(move |(_, row)| has_strayed(row)).map(|(path, _)| path)
+}
+
+fn row_mut<'a>(rows: &'a mut Rows, path: &[u8]) -> &'a mut Row {
+    rows.get_mut(path).expect("zones are made of rows")
+}

@@ -1,0 +1,88 @@
+"""No move is undone, so one that would leave a file of both sides under neither name conflicts."""
+
+import pytest
+
+from harness import Cluster, promise
+from merges.test_merged_units import CODE, merge, paths
+from merges.test_suggested_globs import sides
+from merges.units import files_of
+
+NAMES = ["data/a", "notes", "log"]
+
+
+def merged(cluster: Cluster, top: str, theirs: str, ours: str, *flags: str) -> dict[str, bytes]:
+    """The files in `top`, where both scripts run, or the conflicts. Both sides write to `$out`."""
+    start = f"out=$PWD/tmp/out; mkdir -p $out ./{top}; cd ./{top}"
+    first = f"mkdir data; echo old | tee {' '.join(NAMES)}"
+    first += "; git init -q; git add notes" * (top == "repository/")
+    scripts = [first, f"{theirs}; echo a > $out/clash", f"{ours}; echo b > $out/clash"]
+    source, target = sides(cluster, *(f"{start}; {it}" for it in scripts))
+    if conflicts := paths(merge(cluster, source, target, CODE, *flags), "conflicts"):
+        return {path.removeprefix(top): b"conflict" for path in conflicts}
+    files = files_of(cluster, target)
+    return {name: files[top + name].strip() for name in NAMES if top + name in files}
+
+
+@pytest.mark.parametrize("top", ["", "repository/", "srv/"])
+def test_a_move_into_a_zone_that_stays_is_the_callers_to_settle(cluster: Cluster, top: str) -> None:
+    def found(flag: str = "") -> dict[str, bytes]:
+        globs = [f"{flag}=/{top}{name}" for name in ("data", "notes") if flag]
+        return merged(cluster, top, "mv data notes log $out; echo new > log", ":", *globs)
+
+    promise(found() == {"data/a": b"conflict", "notes": b"conflict"})
+    promise(found("--take-source") == {"log": b"new"})
+    promise(found("--keep-target") == {"data/a": b"old", "notes": b"old", "log": b"new"})
+
+
+def test_a_move_within_a_zone_goes_with_the_zone(cluster: Cluster) -> None:
+    found = merged(cluster, "tmp/", "mv data notes log $out; echo new > log", ":")
+    promise(found == dict.fromkeys(NAMES, b"old"), found)
+
+
+@pytest.mark.parametrize(
+    ("theirs", "ours", "flags"),
+    [
+        ("mv notes $out", "sed -i s/absent/x/ notes", []),
+        ("mv notes $out; ln -s ../tmp/out/notes .", ":", []),
+        ("mv notes $out; mkdir notes", ":", []),
+        (":", "mv notes $out", ["--take-source=/tmp/out"]),
+        ("sed -i s/absent/x/ notes", "mv notes $out", ["--take-source=/tmp/out"]),
+    ],
+)
+def test_a_move_is_known_whoever_made_it_and_whatever_took_its_name(
+    cluster: Cluster, theirs: str, ours: str, flags: list[str]
+) -> None:
+    found = merged(cluster, "srv/", theirs, ours, *flags)
+    promise(found == {"notes": b"conflict"}, found)
+
+
+def test_the_conflict_names_the_new_place_and_a_glob_for_that_brings_it(cluster: Cluster) -> None:
+    first, theirs = "mkdir -p d tmp/out; touch d/a", "mv d/a tmp/out"
+    source, target = sides(cluster, first, theirs, "touch tmp/own")
+    expected = {"path": "d/a", "kind": "rename/edit", "renamed_in_source": [{"path": "tmp/out/a"}]}
+    promise(merge(cluster, source, target, CODE)["conflicts"] == [expected])
+    promise(merge(cluster, source, target, CODE, "--take-source=/tmp/out")["applied"])
+    files = files_of(cluster, target)
+    promise({"tmp/out/a", "tmp/own"} <= files.keys() and "d/a" not in files)
+
+
+def test_an_old_name_that_the_caller_took_goes_and_the_new_one_can_follow(cluster: Cluster) -> None:
+    first, theirs = "mkdir -p d tmp/out; touch d/a", "mv d/a tmp/out; echo a > tmp/out/clash"
+    source, target = sides(cluster, first, theirs, "echo b > tmp/out/clash")
+    words = ["merge", source, "--into", target, CODE]
+    assert cluster.call(*words, "--take-source=/d")["left_behind"] == [{"path": "tmp/out"}]
+    assert "d/a" not in files_of(cluster, target)
+    cluster.call(*words, "--take-source=/tmp/out")
+    promise("tmp/out/a" in files_of(cluster, target))
+
+
+@pytest.mark.parametrize("place", ["b", "tmp"])
+def test_an_ignored_file_that_the_source_only_moved_is_not_lost(
+    cluster: Cluster, place: str
+) -> None:
+    first = "for it in a b; do git init -q $it; echo .env > $it/.gitignore; done; touch a/.env"
+    ours = f"echo own > {place}/.env"
+    source, target = sides(cluster, f"mkdir -p tmp; {first}", f"mv a/.env {place}", ours)
+    promise(paths(merge(cluster, source, target, CODE), "conflicts") == ["a/.env"])
+    promise(merge(cluster, source, target, CODE, "--keep-target=/a/.env")["applied"])
+    promise("a/.env" in files_of(cluster, target))
