@@ -35,6 +35,38 @@ def test_a_live_directory_comes_whole_with_no_save(cluster: Cluster) -> None:
     promise(sh(DESCRIBE, Path("out")) == sh(DESCRIBE, Path("copy")))
 
 
+@pytest.mark.parametrize(
+    "change",
+    [
+        # The size and the time stay as they were, as they do after a write to a mapped page.
+        "for f in a b; do echo 2 | dd of=$f conv=notrunc; touch -d @1 $f; done",
+        "rm a; echo 2 | dd of=b conv=notrunc; touch -d @1 . b",
+        "echo 2 > c; echo 2 | dd of=b conv=notrunc; touch -d @1 . b",
+    ],
+    ids=["overwritten", "removed", "added"],
+)
+def test_a_directory_that_changes_comes_as_it_was_at_one_moment(
+    cluster: Cluster, change: str
+) -> None:
+    add_task(cluster, "true")
+    # The small file comes with the listing, and the large one after the change.
+    before = "mkdir data; cd data; seq 9 > a; seq 99999 > b; touch -d @1 . a b"
+    body = f"""
+        await environment.exec({before!r}, cwd="/work")
+        servers = environment.workspace._client._servers
+        call = servers.call
+        async def changing(name, *more, **options):
+            if name == "get":
+                del servers.call
+                await environment.exec({change!r}, cwd="/work/data")
+            return await call(name, *more, **options)
+        servers.call = changing
+        await environment.download_dir("/work/data", "copy")"""
+    trial = harbor_trial(cluster, TASK, "", agent(body))
+    assert not trial["exception_info"], trial
+    sh(f"{before}; {change}; diff -r . ../copy", Path())
+
+
 @pytest.mark.usefixtures("ahead_of_others")
 def test_the_save_for_a_large_directory_is_not_the_agents_time(cluster: Cluster) -> None:
     add_task(cluster, "test -e /tmp/done")

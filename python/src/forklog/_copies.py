@@ -1,16 +1,17 @@
 """Files in and out of a trial's container, as `docker cp` moves them.
 
-A download needs no room or packing tool in the container, and gives one version of each file. It
-reads the live mount, or a saved position if a file is changing or a directory is large. It leaves
-out whatever could lead a framework astray on this machine: FIFOs, paths that are too long, and
-symlinks that may point out of the destination. It also leaves out files that would fill the disk,
-which would take the agent's score away.
+A download needs no room or packing tool in the container, and gives a directory as it was at one
+moment. It reads the live mount, or a saved position if anything is changing or the directory is
+large. It leaves out whatever could lead a framework astray on this machine: FIFOs, paths that are
+too long, and symlinks that may point out of the destination. It also leaves out files that would
+fill the disk, which would take the agent's score away.
 """
 
 import asyncio
 import base64
 import contextlib
 import errno
+import hashlib
 import os
 import shlex
 import shutil
@@ -18,7 +19,7 @@ import stat
 import tarfile
 import tempfile
 from collections import defaultdict, deque
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from decimal import Decimal
 from pathlib import Path, PurePosixPath
 from typing import IO, Any, cast
@@ -252,9 +253,46 @@ async def _copy_live(session: DisposableSession, top: str, target: Path) -> list
 async def _pack_live(
     session: DisposableSession, top: PurePosixPath, archive: IO[bytes], room: Room
 ) -> None:
+    """Raises `Invalid` unless a second reading finds all as the first did.
+
+    Files are read at different times, so a database and its log might not match. Two equal readings
+    show what the directory held between them. Sizes and times would not be enough to compare, since
+    a write to a mapped page moves neither.
+    """
+    digests, writing = set[bytes](), asyncio.Lock()
+
+    async def pack(header: bytes, data: bytes) -> None:
+        digests.add(await asyncio.to_thread(_digest, header, data))
+        parts = header, data, bytes(-len(data) % tarfile.BLOCKSIZE)
+        async with writing:
+            await asyncio.to_thread(archive.writelines, parts)
+
+    async def compare(header: bytes, data: bytes) -> None:
+        if (digest := await asyncio.to_thread(_digest, header, data)) not in digests:
+            raise Invalid(f"{top} changed while it was read")
+        digests.remove(digest)
+
+    await _read_live(session, top, room, pack)
+    await _read_live(session, top, room, compare)
+    if digests:
+        raise Invalid(f"{top} lost files while it was read")
+    archive.write(bytes(2 * tarfile.BLOCKSIZE))
+
+
+def _digest(header: bytes, data: bytes) -> bytes:
+    return hashlib.sha256(header).digest() + hashlib.sha256(data).digest()
+
+
+async def _read_live(
+    session: DisposableSession,
+    top: PurePosixPath,
+    room: Room,
+    take: Callable[[bytes, bytes], Awaitable[None]],
+) -> None:
+    """Gives `take` the tar header and the content of each file below `top`."""
     servers, lease = session.client._servers, session.workspace.lease
     size, large, links = 0, list[tuple[FileInfo, int]](), list[tarfile.TarInfo]()
-    firsts, writing = dict[int, str](), asyncio.Lock()
+    firsts = dict[int, str]()
 
     def reserve(more: int) -> None:
         nonlocal size
@@ -264,9 +302,7 @@ async def _pack_live(
 
     async def add(member: tarfile.TarInfo, data: bytes = b"") -> None:
         member.size = len(data)
-        parts = member.tobuf(), data, bytes(-len(data) % tarfile.BLOCKSIZE)
-        async with writing:
-            await asyncio.to_thread(archive.writelines, parts)
+        await take(member.tobuf(), data)
 
     async def fetch(info: FileInfo, inode: int) -> None:
         path = top / info.path
@@ -302,7 +338,6 @@ async def _pack_live(
             raise failure
     for member in links:
         await add(member)
-    archive.write(bytes(2 * tarfile.BLOCKSIZE))
 
 
 async def _copy_saved(session: DisposableSession, at: Point, top: str, target: Path) -> list[Path]:
