@@ -15,6 +15,7 @@ from harbor.models.verifier.result import VerifierResult
 from harbor.trial import errors
 from harbor.trial.trial import Trial
 
+from . import _harbor_jobs
 from ._disturbance import Disturbance, EntrypointEnded
 from ._recipes import BuildFailed
 
@@ -65,6 +66,7 @@ class Oversight:
         }
         for name, wrapper in wrappers.items():
             setattr(trial, name, functools.partial(wrapper, getattr(trial, name)))
+        _harbor_jobs.watch(trial)
 
     @classmethod
     def of_caller(cls) -> Self | None:
