@@ -72,6 +72,12 @@ impl Layers {
         self.copy(file, like, &copy).map(|()| copy)
     }
 
+    /// Makes a file with the owner and the mode of `like`.
+    pub fn make_file(&mut self, content: &[u8], like: &Metadata) -> io::Result<PathBuf> {
+        let file = self.fresh_name();
+        self.write(content, like, &file).map(|_| file)
+    }
+
     /// Returns whether `dir` now has a copy of `entry`.
     pub fn copy_small_file(&mut self, entry: &DirEntry, dir: &Path) -> bool {
         let room = COPIED_FILE_BYTES_MAX.min(COPIED_BYTES_MAX - self.copied_bytes);
@@ -84,13 +90,17 @@ impl Layers {
     }
 
     fn copy(&self, file: &Path, like: &Metadata, to: &Path) -> io::Result<()> {
-        let (mut original, flags) = (File::open(file)?, OFlags::WRONLY | OFlags::CREATE);
-        let mut copy = File::from(openat(&self.root, to, flags | OFlags::CLOEXEC, Mode::RUSR)?);
+        self.write(File::open(file)?, like, to)?.set_modified(like.modified()?)
+    }
+
+    fn write(&self, mut content: impl io::Read, like: &Metadata, to: &Path) -> io::Result<File> {
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC;
+        let mut file = File::from(openat(&self.root, to, flags, Mode::RUSR)?);
         give_owner(&self.root, to, like);
-        io::copy(&mut original, &mut copy)
-            .and_then(|_| copy.set_permissions(like.permissions()))
-            .and_then(|()| copy.set_modified(like.modified()?))
-            .inspect_err(|_| _ = unlinkat(&self.root, to, AtFlags::empty()))
+        io::copy(&mut content, &mut file)
+            .and_then(|_| file.set_permissions(like.permissions()))
+            .inspect_err(|_| _ = unlinkat(&self.root, to, AtFlags::empty()))?;
+        Ok(file)
     }
 
     fn fresh_name(&mut self) -> PathBuf {

@@ -7,6 +7,7 @@
 //! A copy is read-only before it is attached anywhere, unless a rule shares it. Whatever is writable
 //! lies on top of such a copy, so a step that is passed over leaves its path read-only.
 
+mod credentials;
 mod home;
 mod layer_disks;
 mod layers;
@@ -117,7 +118,7 @@ impl View {
                 && (rules.follows_machine(it) || rules.nearest(it) == (it, Rule::Hidden))
         };
         let watched = secrets.named.iter().chain(&secrets.own).filter(is_watched);
-        let watched = watched.map(|it| Name::of(it)).collect();
+        let watched = watched.chain(&rules.credentials).map(|it| Name::of(it)).collect();
         let resolver = fs::read_to_string(RESOLVER_SETTINGS).ok().filter(|_| !sharing.net);
         let view = Self::follow(rules, machine, Some(Layers::new(disk)?), mount, at)?;
         let resolver_settings = resolver.as_deref().and_then(resolver_settings);

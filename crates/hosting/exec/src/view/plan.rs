@@ -16,6 +16,7 @@ use forklog_fuse::{mount_dir_of, mount_table};
 use rustix::fs::{FileType, mkdirat, mknodat, symlinkat};
 use rustix::io::Errno;
 
+use super::credentials::blank_for;
 use super::layers::{LATER_LAYERS, Layers};
 use super::rules::{Rule, Rules, is_writable};
 use super::{DIRECTORY_MODE, run_dir, unless_out_of_reach};
@@ -112,6 +113,11 @@ impl<'a> Plan<'a> {
             Rule::ReadOnly => self.copy(path, Access::ReadOnly)?,
             Rule::Shared => self.copy(path, Access::Unchanged)?,
             Rule::Layered => self.layer(path)?,
+            Rule::Empty if path.is_file() => {
+                let like = path.metadata()?;
+                let file = self.layers().make_file(blank_for(path), &like)?;
+                self.add_source(Source::InLayers(file), path);
+            }
             Rule::Empty => {
                 // A home that has no `.cache` gets one like itself.
                 let like = path.ancestors().find(|dir| dir.exists()).unwrap_or(path);

@@ -6,6 +6,7 @@ use std::{fs, io};
 
 use rustix::io::Errno;
 
+use super::credentials::credentials_in;
 use super::home::{cache_of, make_cache, real_home};
 use super::plan::can_stand_in;
 use super::run_dir::RUN;
@@ -36,6 +37,7 @@ pub enum Rule {
     Shared,
     /// The machine's files, under a writable layer that ends with the lease.
     Layered,
+    /// A directory or a file of the lease's own, which has nothing of the machine's.
     Empty,
     /// A secret, which is empty but for what the rules below it put there.
     Hidden,
@@ -51,6 +53,8 @@ pub enum Rule {
 pub struct Rules {
     by_path: BTreeMap<PathBuf, Rule>,
     pub secrets: BTreeSet<PathBuf>,
+    /// Those of the homes that nobody has asked for. Each has the rule [`Rule::Empty`].
+    pub credentials: Vec<PathBuf>,
     /// Directories whose names must be the view's own: to gain the fixed path, where this user cannot
     /// make that, or so that nothing can take the place of a secret or the fixed path.
     pub stand_ins: BTreeSet<PathBuf>,
@@ -60,10 +64,10 @@ pub struct Rules {
 pub fn hidden_paths(at: &Path, sharing: &Sharing, secrets: &Secrets) -> io::Result<Vec<PathBuf>> {
     // Another's sandbox has only plain binds, and a root of its own.
     let keeps_names = |dir: &Path| dir.parent().is_none();
-    let Rules { by_path, secrets, .. } =
+    let Rules { by_path, secrets, credentials, .. } =
         Rules::with(at, sharing, secrets, &BTreeSet::new(), keeps_names)?;
     let holders = by_path.into_iter().filter(|it| it.1 == Rule::Hidden).map(|it| it.0);
-    Ok(secrets.into_iter().chain(holders).filter(|it| it.exists()).collect())
+    Ok(secrets.into_iter().chain(holders).chain(credentials).filter(|it| it.exists()).collect())
 }
 
 impl Rules {
@@ -119,6 +123,16 @@ impl Rules {
         for &home in &homes {
             if !is_hidden(&rules, home) {
                 rules.add_home(home.clone(), sharing);
+            }
+        }
+        for path in homes.iter().flat_map(|home| credentials_in(home)) {
+            // A link may lead anywhere, even to a directory that commands cannot do without.
+            let is_needed = homes.iter().any(|home| home.starts_with(&path))
+                || path.parent().is_none_or(|dir| dir.parent().is_none());
+            let is_shown = rules.follows_machine(&path) && !is_hidden(&rules, &path);
+            if is_shown && !is_needed && !rules.by_path.contains_key(&path) {
+                rules.by_path.insert(path.clone(), Rule::Empty);
+                rules.credentials.push(path);
             }
         }
         let resolver = fs::canonicalize(RESOLVER_SETTINGS).ok().filter(|it| it.starts_with(RUN));
