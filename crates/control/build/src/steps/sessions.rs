@@ -6,7 +6,7 @@ use std::time::Duration;
 use forklog_client::Client;
 use forklog_core::{Error, LeaseId, Result, SessionId};
 use forklog_protocol::api::{BuildEventKind, Create, Delete, Fsync, Labels, ListSessions, Wait};
-use forklog_protocol::api::{Network, Resume, Show};
+use forklog_protocol::api::{Limits, Network, Resume, Show};
 use forklog_server::BaseFiles;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -83,7 +83,9 @@ pub struct Session<'a> {
 
 impl<'a> Session<'a> {
     pub async fn create(builder: &'a Builder<'a>, base: &BaseFiles) -> Result<Self> {
-        let (labels, limits) = (builder.sessions.labels.clone(), builder.limits());
+        // Nobody needs a step's path, and in a sealed session not even `syncfs` waits for the store.
+        let sealed = Limits { sealed: Some(true), ..Limits::default() };
+        let (labels, limits) = (builder.sessions.labels.clone(), builder.limits().or(&sealed));
         let create = Create { labels, limits, ..Client::create_call(base.id) };
         builder.sessions.deletions.lock().get_or_insert_default();
         Ok(Self { id: builder.client.call(&create).await?.session, builder })
@@ -92,7 +94,7 @@ impl<'a> Session<'a> {
     /// In a full cluster it waits its turn, for as long as the build's caller does.
     pub async fn mount(&self) -> Result<LeaseId> {
         let resume = Resume {
-            // A step that loses its host starts afresh, so no program's `fsync` is worth a wait.
+            // A step that loses its host starts afresh, so even in an open session no `fsync` is worth a wait.
             fsync: Fsync::Background,
             // A trial may be waiting for its verifier's image. A step waits for no other lease, so it
             // always gives a kept place back.
