@@ -69,15 +69,24 @@ class Mount:
     def __init__(self, resumed: Resumed) -> None:
         self.session = resumed.session
         self.host = resumed.host
-        self.path = Path(resumed.path)
-        """On `host`, which may be another machine. A link under it can lead anywhere there, so
-        use `write_file` and `read_file` for a workspace that an agent has touched."""
+        self._path = resumed.path
+        self.sealed = resumed.path is None
+        """Whether only its container can reach its files."""
         self.lease = resumed.lease
         self.epoch = resumed.epoch
         self.position = resumed.position
         """The position at which it was mounted."""
         self.ended = resumed.ended
         """Whether the lease had ended before a repeated `spawn` gave this. It then has no mount."""
+
+    @property
+    def path(self) -> Path:
+        """On `host`, which may be another machine. A link under it can lead anywhere there, so
+        use `write_file` and `read_file` for a workspace that an agent has touched."""
+        if self._path is None:
+            hint = "use `exec`, or fork it with `sealed=False`"
+            raise Invalid("the session is sealed, so only its container can reach its files", hint)
+        return Path(self._path)
 
     def command(self, *words: StrPath, **options: Unpack[EnterOptions]) -> list[str]:
         """The arguments for `subprocess` that run `words` in this lease's sandbox.
@@ -96,7 +105,8 @@ class Mount:
         return [program, "enter", str(self.path), *_flags(options)]
 
     def __repr__(self) -> str:
-        return f"<workspace {self.session} on {self.host} at {self.path}>"
+        place = "sealed" if self.sealed else f"at {self._path}"
+        return f"<workspace {self.session} on {self.host} {place}>"
 
 
 class _Pausing:
