@@ -4,11 +4,14 @@ import os
 import signal
 import socket
 import stat
+import threading
+import time
 from pathlib import Path
 
+import forklog
 import pytest
 
-from harness import PATIENCE, Cluster, Result, Scene, eventually, promise
+from harness import PATIENCE, Cluster, Request, Result, Scene, eventually, promise
 
 from .slow_saves import NEAR, SAVE, WRITE, SlowSaves
 
@@ -79,3 +82,31 @@ def test_the_gate_outlasts_an_upgrade_of_the_host(own_network: None, scene: Scen
             assert link.recv(9) == b"told\n"
             cluster.call("cluster", "kill", "host-0")
     promise(saves.survives_takeover())
+
+
+def test_python_says_why_a_sealed_workspace_has_no_path(cluster: Cluster) -> None:
+    with cluster.client() as client:
+        workspace = client.resume(client.create(cluster.image(), sealed=True))
+        assert workspace.sealed and workspace.exec("echo", "text").stdout == b"text\n"
+        with pytest.raises(forklog.Invalid, match="sealed"):
+            workspace.run("true")
+        with client.spawn(workspace.lease, 1, sealed=False) as (opened,):
+            assert not opened.sealed and (opened.path / "bin/sh").exists()
+
+
+def test_a_poll_outlasts_its_timeout_while_the_save_advances(scene: Scene) -> None:
+    cluster, proxy = scene.up_behind_proxy("--runtime=runc")
+    lease = cluster.cli("resume", cluster.create(cluster.image(), "--sealed"))
+    cluster.cli("exec", lease, "--", "true")
+    # One upload at a time takes about half a minute in all, which is twice the caller's timeout.
+    turn = threading.Lock()
+
+    def pace(request: Request) -> None:
+        if request.method == "PUT" and "/packs/" in request.path:
+            with turn:
+                time.sleep(len(request.body) / (1 << 20))
+
+    proxy.rule = pace
+    script = "dd if=/dev/urandom of=file bs=1M count=32 conv=fsync status=none; echo told"
+    result = cluster.run("--timeout=16", "exec", lease, "--", "sh", "-c", script)
+    promise((result.code, result.out) == (0, "told\n"), result)
