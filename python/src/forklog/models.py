@@ -44,7 +44,8 @@ class Point(Model):
 class Resumed(Model):
     session: str
     host: str
-    path: str
+    path: str | None = None
+    """A sealed lease has none."""
     lease: str
     epoch: int
     position: int
