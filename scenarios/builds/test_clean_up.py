@@ -13,7 +13,7 @@ def test_a_fork_of_a_step_outlives_the_build(cluster: Cluster) -> None:
     running = cluster.start("build", context(f"FROM busybox\n{GATE}"), "--name=built")
     with cluster.client() as client:
         step = waiting_step(client)
-        fork = cluster.resume(cluster.cli("fork", *stored(cluster)["sessions"]))
+        fork = cluster.resume(cluster.cli("fork", "--no-sealed", *stored(cluster)["sessions"]))
         client.write_file(step.lease, "/go", "")
     Result.of(running).ok()
     assert stored(cluster)["sessions"] == [fork.session]

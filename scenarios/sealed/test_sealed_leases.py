@@ -8,9 +8,9 @@ import threading
 import time
 from pathlib import Path
 
-import forklog
 import pytest
 
+import forklog
 from harness import PATIENCE, Cluster, Request, Result, Scene, eventually, promise
 
 from .slow_saves import NEAR, SAVE, WRITE, SlowSaves
