@@ -68,6 +68,7 @@ def test_a_file_that_one_side_edits_merges_after_a_crossing(cluster: Cluster) ->
     promise(done.code == 0, done)
 
 
+@pytest.mark.usefixtures("ahead_of_others")
 @pytest.mark.parametrize("caller", ["command", "python"])
 def test_a_slow_merge_outlasts_the_timeout(cluster: Cluster, caller: str) -> None:
     files = "for it in $(seq 300); do head -c 60000 /dev/urandom | od -An -tx1 > $it; done"
