@@ -202,7 +202,7 @@ async fn the_row_of_a_startup_is_frozen() -> Result<()> {
     };
     forklog_ledger::startup::record(txn, [session], startup.clone());
     let rows = txn.scan(Bytes::new()..Bytes::from_static(&[0xff]), usize::MAX).await?;
-    assert_frozen(&rows, "6601010401010d 01010161016201012f00010164010163000100 01010164");
+    assert_frozen(&rows, "6601010401010d 01010161016201012f0001016401016300010001010164");
     assert_eq!(forklog_ledger::startup::of(txn, session).await?, startup);
     Ok(())
 }
