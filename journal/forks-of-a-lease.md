@@ -11,7 +11,7 @@ The server cannot refuse that fork, because the user of lease 4 sends the same r
 | option | verdict |
 |---|---|
 | `sync` by lease, and then fork the position | Right, and what the adapters do. But it takes two round trips and two commits, where a fork of a bare session shares one with its save. People who have a one-step call use that. |
-| A field `lease` in each request | It would be needed in `fork`, `spawn`, `merge`, each source of `merge-many`, `commit` and five reads, each with a flag and a keyword, and each must be kept out of old keys' hashes. |
+| A field `lease` in each request | It would be needed in `fork`, `spawn`, `merge`, each source of `merge-many` and `commit`, each with a flag and a keyword, and each must be kept out of old keys' hashes. |
 | **A lease's id as a spelling of a position** | Chosen. All those calls parse one type and settle it in one function, so they gain it together, and no old request changes. |
 
 ## What it means
@@ -24,6 +24,8 @@ A lease that was lost with nothing unsaved is `fenced` too, since no server can 
 
 The lease is part of the request that a key names. A repeat of a fork that succeeded gets its first answer even after the lease is lost.
 
+The calls that read files take no lease. They did at first, but they also take a base's name, and a base may be named like a lease. Forbidding such names broke a test, and would have let a lease hide a base that was already stored. A reader can `sync` its lease and read that position.
+
 ## Cost
 
-Two more reads of the session's row, which the call has in its cache anyway. A base can no longer be given a name that looks like a lease's id.
+Two more reads of the session's row, which the call has in its cache anyway.

@@ -15,7 +15,7 @@ def test_a_fork_of_a_lease_has_its_unsaved_writes_or_is_fenced(scene: Scene) -> 
         promise(cluster.run("cat", child, "file").out == "first")
         (mount.path / "file").write_text("second")
         with client.spawn(mount.lease, 1, wait=True) as (fork,):
-            promise(cluster.run("cat", fork.lease, "file").out == "second")
+            promise(cluster.run("cat", fork.session, "file").out == "second")
 
         (mount.path / "file").write_text("third")
         cluster.call("cluster", "kill", "host-0")

@@ -23,9 +23,7 @@ impl Client {
     /// Makes a bare session an exact position. Its holder's save is waited for while it advances,
     /// where a long call would also wait for one that is stuck.
     pub async fn settle(&self, at: Subject) -> Result<Subject> {
-        let Subject::Session(At { session, when: When::Latest | When::Lease(_) }) = at else {
-            return Ok(at);
-        };
+        let Subject::Session(At { session, when: When::Latest }) = at else { return Ok(at) };
         Ok(self.call_saving(&OpenFiles { at }, session).await?.at)
     }
 

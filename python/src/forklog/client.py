@@ -31,7 +31,8 @@ from .workspace import AsyncWorkspace, AsyncWorkspaces, Fsync
 At = str | Point
 """`S`, `S@saved`, `S@POSITION` or a `Point`. Where files are only read, also a base.
 
-A workspace's `lease` stands for its session, and raises `Fenced` if that lease has lost any write.
+In a fork, a merge or a commit, a workspace's `lease` stands for its session, and raises `Fenced` if
+that lease has lost any write.
 """
 Labels = Mapping[str, str]
 

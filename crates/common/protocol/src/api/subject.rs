@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::At;
 
-/// Whose files: `S`, `S@saved`, `S@POSITION`, the id of a lease, or the id or name of a base.
+/// Whose files: `S`, `S@saved`, `S@POSITION`, or the id or name of a base.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum Subject {
@@ -34,7 +34,7 @@ impl FromStr for Subject {
     fn from_str(text: &str) -> Result<Self> {
         match text.split('@').next().map(SessionId::from_str) {
             Some(Ok(_)) => text.parse().map(Self::Session),
-            _ => Ok(text.parse().map_or_else(|_| Self::Base(text.to_owned()), Self::Session)),
+            _ => Ok(Self::Base(text.to_owned())),
         }
     }
 }

@@ -65,10 +65,7 @@ pub fn check_base_name(name: &str) -> Result<()> {
             "a base's name has 1 to {NAME_BYTES_MAX} bytes, with no spaces or control characters"
         )));
     }
-    if name.parse::<BaseId>().is_ok()
-        || name.parse::<forklog_core::SessionId>().is_ok()
-        || name.parse::<forklog_core::LeaseId>().is_ok()
-    {
+    if name.parse::<BaseId>().is_ok() || name.parse::<forklog_core::SessionId>().is_ok() {
         return Err(Error::invalid(format!("the name {name:?} would be mistaken for an id")));
     }
     // Its row would be stored under a spelling of another name, and would hide that name's row.

@@ -15,8 +15,8 @@ fn fork(rig: &Rig, lease: LeaseId) -> Fork {
     Fork { from: lease.into(), ..rig.fork(lease.session, 1) }
 }
 
-/// How a fork, a spawn, a merge into each target, a commit and a read of `lease` are refused.
-async fn refusals(rig: &Rig, lease: LeaseId, targets: [SessionId; 2]) -> [Option<ErrorKind>; 6] {
+/// How a fork, a spawn, a merge into each target and a commit of `lease` are refused.
+async fn refusals(rig: &Rig, lease: LeaseId, targets: [SessionId; 2]) -> [Option<ErrorKind>; 5] {
     let from = At::from(lease);
     let merge = |into| Merge { from, ..rig.merge(lease.session, into) };
     let commit = Commit { from, name: rig.key(), image: Default::default(), key: rig.key() };
@@ -26,7 +26,6 @@ async fn refusals(rig: &Rig, lease: LeaseId, targets: [SessionId; 2]) -> [Option
         rig.call(merge(targets[0])).await.err(),
         rig.call(merge(targets[1])).await.err(),
         rig.call(commit).await.err(),
-        rig.call(OpenFiles { at: lease.to_string().parse().unwrap() }).await.err(),
     ]
     .map(|error| error.map(|it| it.kind))
 }
@@ -40,19 +39,19 @@ async fn a_lease_is_a_source_unless_it_has_lost_writes() {
     let targets = [rig.child(session).await, rig.create(base).await];
 
     let paused = rig.mount(session).await.lease;
-    assert_eq!(refusals(&rig, paused, targets).await, [None; 6]);
-    assert!(rig.host("a", |host| host.flushes) >= 6, "each call has the holder save");
+    assert_eq!(refusals(&rig, paused, targets).await, [None; 5]);
+    assert!(rig.host("a", |host| host.flushes) >= 5, "each call has the holder save");
     rig.ok(Pause { lease: paused }).await;
-    assert_eq!(refusals(&rig, paused, targets).await, [None; 6]);
+    assert_eq!(refusals(&rig, paused, targets).await, [None; 5]);
 
     let lost = rig.mount(session).await.lease;
     rig.ok(Resume { takeover: true, ..rig.resume(session, Some("b")) }).await;
     rig.ok(rig.fork(session, 1)).await;
-    assert_eq!(refusals(&rig, lost, targets).await, [Some(Fenced); 6]);
-    assert_eq!(refusals(&rig, paused, targets).await, [None; 6]);
+    assert_eq!(refusals(&rig, lost, targets).await, [Some(Fenced); 5]);
+    assert_eq!(refusals(&rig, paused, targets).await, [None; 5]);
 
     for epoch in [Epoch(0), Epoch(9)] {
-        assert_eq!(refusals(&rig, LeaseId { session, epoch }, targets).await, [Some(NotFound); 6]);
+        assert_eq!(refusals(&rig, LeaseId { session, epoch }, targets).await, [Some(NotFound); 5]);
     }
 }
 
