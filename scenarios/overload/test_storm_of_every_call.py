@@ -69,6 +69,7 @@ def largest_calls(cluster: Cluster, registry: PacedRegistry) -> dict[str, dict |
         "exec/control": {**command, "id": "i", "signal": 18},
         "exec/kill": command,
         "services": {"lease": container.lease},
+        "processes": {"lease": container.lease},
         "forward": {"lease": container.lease, "port": 80},
         "put": {**lease, "key": key, "files": [{"path": "new", "data_base64": piece}]},
         "get": {**lease, "path": "large", "offset": PIECE_BYTES},
