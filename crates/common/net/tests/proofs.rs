@@ -85,7 +85,7 @@ impl Cluster {
             Listener::bind(&ListenArgs { listen, advertise: None, credentials }).unwrap();
         let (mut router, throttle) = (Router::default(), Throttle::default());
         same_store.register(&mut router);
-        router.on(async |ToHost| Ok(()));
+        router.on(async |ToHost| Ok(())).answer_as_run(1);
         let (router, address) = (Arc::new(router), listener.address().clone());
         let net = connect_node(&same_store, listener.credentials(), &throttle);
         let routes = same_store.guard(routes(router.clone(), listener.credentials(), &throttle));

@@ -43,7 +43,7 @@ pub struct Router {
     handlers: BTreeMap<&'static str, (Served, Handler)>,
     resolver: Option<Resolver>,
     vetter: Option<Vetter>,
-    host_run: u64,
+    host_run: Option<u64>,
 }
 
 impl Router {
@@ -86,9 +86,10 @@ impl Router {
         self.vetter = Some(Box::new(move |token| vet(token).boxed()));
     }
 
-    /// Sets the run that each [`HostAnswer`] names.
+    /// Makes this a host's router, which names its run in each [`HostAnswer`]. A shim is passed some
+    /// calls under the same names, and answers them plainly.
     pub fn answer_as_run(&mut self, run: u64) {
-        self.host_run = run;
+        self.host_run = Some(run);
     }
 
     fn add<C: Call>(&mut self, handler: impl Fn(C) -> Answer + Send + Sync + 'static) -> &mut Self {
@@ -159,9 +160,9 @@ impl Router {
             }
             Err(_) => return Err(Error::unavailable("the node is shutting down")),
         };
-        match HostAnswer::is_used_for(name) {
-            true => Ok(HostAnswer { run: self.host_run, reply }.encode()),
-            false => reply,
+        match self.host_run.filter(|_| HostAnswer::is_used_for(name)) {
+            Some(run) => Ok(HostAnswer { run, reply }.encode()),
+            None => reply,
         }
     }
 }
