@@ -343,14 +343,15 @@ impl HostFailureDetector {
         let lapsed =
             |lapse| Assessment { status: Status::Lapsed(lapse), probes: Probes::default() };
 
-        // An answer shows a restart only if nothing has come from the old run since it was asked for.
-        let heard = host.heard.map(|(_, last)| last).max(lease.claimed);
+        // Runs have no order. So an answer shows a restart only if it was asked for when the lease
+        // already existed, and nothing has come from the lease's run since.
+        let claimed = lease.claimed.map_or(lease.led_since, |at| at.max(lease.led_since));
+        let heard = host.heard.map_or(claimed, |(_, last)| last.max(claimed));
         let successor = self.successor(lease.host);
-        if successor.is_some_and(|it| Some(it.asked) >= heard) {
+        if successor.is_some_and(|it| it.asked >= heard) {
             return lapsed(Lapse::Restarted);
         }
 
-        let claimed = lease.claimed.map_or(lease.led_since, |at| at.max(lease.led_since));
         let is_unclaimed = now - claimed >= LEASE_TERM && !lease.is_being_offered;
         let last_probe = host.probe_within(now, PROBE_LASTS);
         let is_omitted = is_unclaimed

@@ -169,6 +169,18 @@ fn the_answer_of_an_earlier_run_shows_no_restart() {
     assert!(!rig.detector.has_successor(&rig.host));
 }
 
+/// This server was cut off while the host restarted and another leader granted the lease.
+#[test]
+fn an_answer_from_before_a_leader_took_office_shows_no_restart() {
+    let mut rig = Rig::new();
+    let address = rig.host.address.clone();
+    rig.detector.on_answer(rig.now, &address, RUN - 1, rig.now);
+    rig.now += SECOND;
+    let now = rig.now;
+    let doubt = rig.assess_with(|lease| lease.led_since = now);
+    assert_eq!((doubt.status, doubt.probes.host), (Status::Live, true));
+}
+
 #[test]
 fn a_lease_that_a_live_host_leaves_out_lapses_after_a_term_whatever_its_timeout() {
     let mut rig = Rig { timeout: HOUR, ..just_heard() };
