@@ -126,9 +126,8 @@ impl Rules {
             }
         }
         for path in homes.iter().flat_map(|home| credentials_in(home)) {
-            // A link may lead anywhere, even to a directory that commands cannot do without.
-            let is_needed = homes.iter().any(|home| home.starts_with(&path))
-                || path.parent().is_none_or(|dir| dir.parent().is_none());
+            // A link may lead anywhere, even to a home or to the root.
+            let is_needed = homes.iter().any(|home| home.starts_with(&path));
             let is_shown = rules.follows_machine(&path) && !is_hidden(&rules, &path);
             if is_shown && !is_needed && !rules.by_path.contains_key(&path) {
                 rules.by_path.insert(path.clone(), Rule::Empty);
