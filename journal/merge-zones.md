@@ -73,10 +73,13 @@ We ran each twice, in a fresh home at the same path, and compared the homes.
 
 pip's trouble is not in the home. Bytecode holds its source's time, so two installations of one package
 differ in each `__pycache__`. Each such directory is now a zone, unless git ignores it. Python checks
-bytecode against its source, so either side's is safe. Go's module cache and telemetry, Maven's repository
+bytecode against its source, so either side's is safe. Go's telemetry differed too, in the runs below. Go's module cache, Maven's repository
 and Gradle's other directories are on the list from what those tools are known to keep, and did not differ or appear
 in these runs. A tool's caches are separate zones, so that a target which only built does not keep out the crates
 that the source fetched. Docker's images for Rust and Go move these directories, so the image's variables count.
+
+On a cluster, two forks then ran the same command. A strict merge had 283 conflicts after Go, 24 after Gradle and
+10 after pip, and the preset had none, in either direction. `scenarios/merges/test_tools_in_homes.py` keeps npm, pip and cargo under test.
 
 ## The laws
 
