@@ -88,6 +88,15 @@ that shares no code with the merge. Each zone equals one side's. A path outside 
 result. What is listed stayed behind, and what stayed is listed. No file is under neither name. A repeat changes
 nothing. A merge back leaves the source all that stayed behind, and gives it the rest.
 
+| stories that break a law | 0.7's rules | zones |
+|---|---|---|
+| of 1,000 with two forks, a repeat and a merge back | 169 | 0 |
+| of 200 in which three sessions go on merging | 43 | 0 |
+| of 300 with a side that wins everywhere | 3 | 0 |
+| of 500 with a glob for what stayed behind | 4 | 0 |
+
+Many of 0.7's are only its different rule, by which two sides' files in `/tmp` were mixed on purpose.
+
 The stories found two faults in the first build of the zones.
 - A repository that both sides had removed still made its directory merge by itself, so a repeat removed that.
 - Where both sides had taken one file out of a zone in different ways, the answer said that something stayed

@@ -73,7 +73,7 @@ fn is_missing(row: &Row) -> bool {
 }
 
 /// The paths that have such a row above them. Each asks only its own directory, which came earlier.
-fn below_any(rows: &Rows, is_chosen: impl Fn(&Row) -> bool) -> BTreeSet<&Path> {
+pub fn below_any(rows: &Rows, is_chosen: impl Fn(&Row) -> bool) -> BTreeSet<&Path> {
     let mut found = BTreeSet::new();
     let mut last = None;
     for path in rows.keys() {

@@ -25,7 +25,7 @@ use crate::files::Files;
 use crate::git::{Git, Status};
 use crate::path::{Path, is_within, parents};
 use crate::row::{Clash, Outcome, Renames, Row, Rows, Side};
-use crate::structure::orphans;
+use crate::structure::{below_any, orphans};
 use crate::table::Table;
 use crate::{Ancestry, Policy, in_batches};
 
@@ -346,11 +346,11 @@ fn refuse_lost_moves(rows: &mut Rows, mover: Side, policy: &Policy) {
 /// A zone's file keeps the directories above it although the other side removed them, as an ignored
 /// file does after `git merge`. Only the caller's globs can settle it if a file is in the way.
 pub fn keep_directories(rows: &mut Rows) {
-    for path in Vec::from_iter(orphans(rows).into_iter().cloned()) {
-        let is_file_kept = |row: &Row| {
-            row.winner == Some(Side::Target) && row.result().is_some_and(|it| !it.is_dir())
-        };
-        let is_displaced = parents(&path).any(|dir| is_file_kept(&rows[dir]));
+    let is_file_kept =
+        |row: &Row| row.winner == Some(Side::Target) && row.result().is_some_and(|it| !it.is_dir());
+    let displaced = below_any(rows, is_file_kept);
+    let orphans = orphans(rows).into_iter().map(|path| (path.clone(), displaced.contains(path)));
+    for (path, is_displaced) in Vec::from_iter(orphans) {
         let row = row_mut(rows, &path);
         match row.bound_to.filter(|_| row.rule.is_none()) {
             Some(Side::Target) if row.is_asked_for() => row.bind(Side::Source),
