@@ -78,6 +78,17 @@ impl Merged {
         self.answer.listed.iter().any(|it| is_within(path, it))
     }
 
+    /// A listed directory may hold a repository in which the source changed nothing. That is no part
+    /// of the directory's zone, and neither are its ignored files.
+    fn is_in_a_listed_zone(&self, path: &str, listed: &[String]) -> bool {
+        let sides = [&self.source, &self.target];
+        let is_own = |top: &String| {
+            let mut repositories = sides.into_iter().filter_map(|fs| repository(fs, path));
+            is_within(path, top) && !repositories.any(|it| is_within(it, top))
+        };
+        zone(path, sides).is_some() && listed.iter().any(is_own)
+    }
+
     fn check_that_each_zone_is_one_sides(&self) {
         for (zone, paths) in self.zones(&self.target).into_iter().filter(|it| it.0.is_some()) {
             let is_as = |side| agree(&self.result, side, &paths);
@@ -165,10 +176,8 @@ impl Merged {
         };
         back.check_that_each_zone_is_one_sides();
         for path in paths(&[source, result, &back.result]) {
-            // A listed directory does not stand for a repository that only the target has in it.
-            let stayed =
-                self.is_listed(path) && repository(source, path) == repository(result, path);
-            let stays = (stayed || back.is_listed(path)) && zone(path, [source, result]).is_some();
+            let stays =
+                [self, &back].iter().any(|it| it.is_in_a_listed_zone(path, &it.answer.listed));
             let expected = if stays { source } else { result };
             assert_eq!(file(&back.result, path), file(expected, path), "{path} after a merge back");
         }
@@ -314,8 +323,7 @@ async fn a_glob_copies_what_stayed_behind_and_nothing_else() {
         tally.count("copied", second.is_ok());
         let Ok(second) = second else { return };
         for path in paths(&[&first.source, &first.result, &second.result]) {
-            let is_copied =
-                is_within(path, wanted) && zone(path, [&first.source, &first.result]).is_some();
+            let is_copied = second.is_in_a_listed_zone(path, std::slice::from_ref(wanted));
             let expected = if is_copied { &first.source } else { &first.result };
             assert_eq!(file(&second.result, path), file(expected, path), "{path} after {wanted}");
         }
