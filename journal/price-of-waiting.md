@@ -1,5 +1,7 @@
 # The price of waiting
 
+This was the rule until 0.7. [One rule](one-rule-for-time-limits.md) has replaced it.
+
 ## Problem
 
 A command's clock stopped only while the host believed that a service was failing ([outcomes](outcomes.md)). That belief was wrong in both directions.

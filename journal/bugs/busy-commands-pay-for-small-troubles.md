@@ -11,3 +11,5 @@
 Such a gift is harmless only if no command can bring it about. But a command chooses the size and the rate of its uploads. So it can cause [a silence of large uploads](buffered-packs-show-no-progress.md), a store that is slow under its own load, and its share of the slow answers and errors that every store gives. The thresholds mark what it cannot cause. To lower them moves the wrong answers from a rare fault to any agent that wants one.
 
 **Test.** `test_a_slightly_slow_store_times_no_busy_command_out` in `scenarios/outcomes/test_unexcused_waits.py` is an expected failure. `test_slow_saves_buy_no_time_for_a_computation_beside_them` runs the second command.
+
+**How it ended.** Under [one rule](../one-rule-for-time-limits.md), threads are not sampled, so a busy command is treated as an idle one is. In a sealed session neither waits for a save, which `test_a_slow_store_times_no_sealed_command_out` checks. In an open one both pay in full.

@@ -26,3 +26,5 @@ Each run read for 45 s through a queue of 2 s each way, on a busy machine.
 **Tests.** `a_request_that_a_full_link_starves_is_only_silent` in `crates/common/core/src/outages.rs`, and `lost_probes_show_a_full_link_only_while_it_carries_data` in `crates/cli/src/nodes/silence_probes.rs`. `test_a_commands_own_reads_do_not_pass_for_an_outage` has its limit of 20 s and its three tries back, and a fourth at 1 Mbit/s. It stays an expected failure that may pass.
 
 **Cost.** Two bare connections a second to the store, for as long as a link has traffic and a round trip of over 250 ms. If only new connections to the store hang, a dead server can pass for a queue for up to 42 s.
+
+**How it ended.** Under [one rule](../one-rule-for-time-limits.md), a request that is given up no longer outweighs the signs of a full link. The test is a plain one at 8 Mbit/s, with queues of 0.8 s and 2 s. A queue so long that nothing gets through in time is [a limit](../one-rule-for-time-limits.md#no-exact-rule-exists), which `test_a_link_that_carries_nothing_in_time_is_a_stall` shows.

@@ -29,3 +29,5 @@ These rules for the grace were weighed later, and not built. Each passes that te
 | the saver is another command's, or outlives this one | any client of a database | one that starts and stops its own |
 
 **Tests.** In `scenarios/outcomes/test_unexcused_waits.py`, `test_a_daemons_saves_extend_no_time_limit` is an expected failure, and `test_a_command_that_sleeps_until_a_daemon_has_saved_is_not_timed_out` is its twin.
+
+**How it ended.** The proof holds, but its premise went. A sealed session's `fsync` waits for nothing, so the right solution needs no excuse, and under [one rule](../one-rule-for-time-limits.md) a slow save stops no clock. `grace` is gone too. All three tests are now plain ones, and the twin runs in a sealed session.

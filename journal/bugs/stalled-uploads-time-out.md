@@ -13,3 +13,5 @@
 **Test.** `test_a_store_that_stalls_only_large_uploads_stops_the_clock` in `scenarios/outcomes/test_command_clocks.py`.
 
 **Cost.** The bug on a very narrow link was open again, until [the small writes came back with a bound](../silence-and-errors.md).
+
+**How it ended.** Under [one rule](../one-rule-for-time-limits.md), a store that answers small requests is not stalled, since a narrow link looks the same. That is now a limit, which `test_a_store_that_holds_only_large_uploads_is_taken_for_a_narrow_link` shows.

@@ -11,3 +11,5 @@
 **What is left.** About the first second is charged. The first version [took other threads for such ones](sleeper-passes-for-sync.md). No test has another lease of the same host in an outage of the store.
 
 **Test.** `test_a_sync_that_waits_for_another_host_is_not_timed_out` in `scenarios/mounts/test_frozen_syncs.py`. It runs in a virtual machine.
+
+**How it ended.** Threads are no longer sampled. Under [one rule](../one-rule-for-time-limits.md), a `sync` that waits in a stall of any lease of its own host stops the clock. The wait for another host on the same machine counts, as that for another container's stalled disk does under Docker. The test is now `test_a_sync_that_waits_for_another_host_counts`.

@@ -16,3 +16,5 @@
 That leaves the promise itself, which only the user may waive: `fsync=background`.
 
 **Test.** `test_a_tasks_own_limit_is_not_charged_for_fsync` in `scenarios/adapters/test_waits_for_forklog.py`, an expected failure.
+
+**How it ended.** The adapters seal their sessions, whose `fsync` does not wait. The test is a plain one.

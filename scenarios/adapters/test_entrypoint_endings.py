@@ -140,18 +140,15 @@ def test_harbor_does_not_blame_the_agent_for_a_kill_from_outside(
     promise((trial["reward_valid"], error) == (False, "RuntimeRequestError"), trial)
 
 
-@pytest.mark.parametrize("late", ["start_services", "DisposableSession._note_services"])
-def test_no_command_is_scored_that_ran_after_the_entrypoints_end(
-    cluster: Cluster, late: str
-) -> None:
+def test_no_command_is_scored_that_ran_after_the_entrypoints_end(cluster: Cluster) -> None:
     cluster.image("", "--name=task", Cmd=["sh", "-c", UNTIL_TOLD])
     Path("compose.yaml").write_text("services: {default: {image: task, network_mode: none}}")
-    program = f"""
+    program = """
         import asyncio, forklog._disposable as adapter
-        call = adapter.{late}
+        call = adapter.start_services
         async def slower_than_a_command(*arguments):
             return await asyncio.sleep(3, await call(*arguments))
-        adapter.{late} = slower_than_a_command
+        adapter.start_services = slower_than_a_command
         async def work(state):
             box = sandbox().as_type(forklog.inspect_ai.ForklogSandbox)
             await box.workspace.exec("sh", "-c", "touch /tmp/end; sleep 999")
@@ -164,9 +161,6 @@ def test_an_entrypoints_end_after_an_outage_is_not_the_agents_doing(cluster: Clu
     cluster.image("", "--name=task", Cmd=["sh", "-c", UNTIL_TOLD])
     Path("compose.yaml").write_text("services: {default: {image: task, network_mode: none}}")
     program = """
-        import forklog._probes
-        # As in a long back-off, the probe does not ask again.
-        forklog._probes.PROBE_INTERVAL = 999
         async def work(state):
             tell("freeze", "host-0")
             await asyncio.sleep(5)

@@ -9,6 +9,8 @@ from pathlib import Path
 
 import pytest
 
+from forklog._disturbance import Disturbance
+from forklog._stalls import Delay
 from harness import TRIGGER, Cluster, Reply, Request, Scene, eventually, promise, sh
 from harness.labs import harbor_trial, reward_of, verifier, with_programs
 
@@ -128,25 +130,49 @@ def test_an_agents_timeout_spares_its_daemon(cluster: Cluster) -> None:
     promise(reward_of(trial) == 1, trial["exception_info"])
 
 
-def test_an_outage_before_the_agents_timeout_spoils_only_a_trial_that_times_out(
-    cluster: Cluster,
-) -> None:
-    """No command is running when the time runs out, and the verifier is not disturbed."""
+def test_calls_that_fail_for_two_seconds_take_the_score_away(cluster: Cluster) -> None:
+    """No limit runs out, and the agent catches the error."""
     add_task(cluster, "true")
-    outage = """
-        forklog("cluster", "freeze", "server-0")
+    body = """
+        forklog("cluster", "kill", "server-0")
         command = asyncio.create_task(environment.exec("true"))
-        while not environment._disturbance.held_up:
+        while environment._disturbance.stalled < 2:
             await asyncio.sleep(0.1)
-        forklog("cluster", "thaw", "server-0")
-        await command
-        """
-    assert harbor_trial(cluster, TASK, "", agent(outage))["reward_valid"]
-    sh("rm -r jobs", Path())
-    # Harbor takes this for the end of the agent's time.
-    trial = harbor_trial(cluster, TASK, "", agent(f"{outage}raise TimeoutError"))
-    assert "time ran out after outages" in trial["exception_info"]["exception_message"]
+        forklog("cluster", "restart", "server-0")
+        await asyncio.gather(command, return_exceptions=True)"""
+    trial = harbor_trial(cluster, TASK, "", agent(body))
+    assert "outages kept it waiting" in trial["exception_info"]["exception_message"]
     assert not trial["reward_valid"]
+
+
+@pytest.mark.parametrize(
+    ("events", "is_void"),
+    [
+        ("stall", False),
+        ("limit", False),
+        ("queue", False),
+        ("stall limit", True),
+        ("limit stall", True),
+        ("queue limit", True),
+        ("limit queue", False),
+        ("stall command", False),
+        ("command stall", False),
+        ("stall stall", True),
+    ],
+)
+def test_a_brief_stall_spoils_only_a_trial_whose_time_runs_out(events: str, is_void: bool) -> None:
+    trial = Disturbance()
+    for number, event in enumerate(events.split()):
+        match event:
+            case "stall":
+                trial.note_lease(f"lease-{number}", 1.5)
+            case "queue":
+                trial.note_delay(30, Delay.QUEUED)
+            case "limit":
+                trial.time_ran_out()
+            case "command":
+                trial.time_ran_out(since=trial.held_up)
+    assert (trial.failure is not None) == is_void
 
 
 @pytest.mark.parametrize("start", ['exec "$@"', 'exec "$@" > /tmp/log', "exec sleep infinity"])
@@ -257,7 +283,7 @@ def test_an_outage_that_fails_no_call_is_not_the_agents_timeout(cluster: Cluster
         forklog("cluster", "faults")
         raise TimeoutError"""
     trial = harbor_trial(cluster, TASK, "", agent(body), WAITING)
-    assert "time ran out after outages" in trial["exception_info"]["exception_message"]
+    assert "outages kept it waiting" in trial["exception_info"]["exception_message"]
     assert not trial["reward_valid"]
 
 
@@ -285,35 +311,26 @@ def test_an_outage_of_the_host_alone_is_not_the_agents_timeout(scene: Scene) -> 
         os.remove("cut")
         raise TimeoutError"""
     trial = harbor_trial(cluster, TASK, "", agent(body), WAITING)
-    assert "outages kept its processes waiting" in trial["exception_info"]["exception_message"]
+    assert "outages kept it waiting" in trial["exception_info"]["exception_message"]
     assert not trial["reward_valid"]
 
 
-@pytest.mark.heavy
-def test_an_outage_between_two_probes_is_not_the_agents_timeout(cluster: Cluster) -> None:
-    """It begins as a probe is answered, and lasts for 2.75 s in which the event loop is on time."""
+@pytest.mark.parametrize("node", ["server-0", "store"])
+@pytest.mark.parametrize("call", ['exec("true")', 'download_file("/etc/passwd", "copy")'])
+def test_a_freeze_that_fails_no_call_is_not_the_agents_timeout(
+    cluster: Cluster, node: str, call: str
+) -> None:
+    """It ends before the client would give its server up, and no process waits in the mount."""
     add_task(cluster, "true")
     body = f"""
-        import signal, time
-        servers, is_answered = environment._running.client._servers, asyncio.Event()
-        call = servers.call_unnoticed
-        async def call_and_note(name, body):
-            try:
-                return await call(name, body)
-            finally:
-                is_answered.set()
-        servers.call_unnoticed = call_and_note
-        await is_answered.wait()
-        os.kill({cluster.pid("server-0")}, signal.SIGSTOP)
-        ticks = 0
-        while ticks < 11:
-            began = time.monotonic()
-            await asyncio.sleep(0.25)
-            ticks += time.monotonic() - began < 0.5
-        os.kill({cluster.pid("server-0")}, signal.SIGCONT)
+        import signal
+        await environment.{call}
+        os.kill({cluster.pid(node)}, signal.SIGSTOP)
+        threading.Timer(2.75, os.kill, [{cluster.pid(node)}, signal.SIGCONT]).start()
+        await environment.{call}
         raise TimeoutError"""
     trial = harbor_trial(cluster, TASK, "", agent(body))
-    assert "time ran out after outages" in trial["exception_info"]["exception_message"]
+    assert "outages" in trial["exception_info"]["exception_message"]
     assert not trial["reward_valid"]
 
 
@@ -333,8 +350,8 @@ def test_an_outage_is_not_the_tasks_own_timeout(cluster: Cluster, rest: str) -> 
     promise_reward(harbor_trial(cluster, TASK, "", agent(body), WAITING), 1)
 
 
-def test_a_slow_store_is_not_the_agents_timeout(cluster: Cluster) -> None:
-    """No process waits in the mount, but each call waits for the store."""
+def test_a_slow_store_takes_no_zero_away(cluster: Cluster) -> None:
+    """Each call waits for the store, as it would for a slow disk."""
     add_task(cluster, "true")
     body = f"""
         await asyncio.sleep(2)
@@ -344,7 +361,7 @@ def test_a_slow_store_is_not_the_agents_timeout(cluster: Cluster) -> None:
         forklog("cluster", "faults")
         if {TRIGGER}:
             raise TimeoutError"""
-    promise(harbor_trial(cluster, TASK, "", agent(body))["reward_valid"] != TRIGGER)
+    promise(harbor_trial(cluster, TASK, "", agent(body))["reward_valid"])
 
 
 @pytest.mark.usefixtures("ahead_of_others")
@@ -395,42 +412,18 @@ def test_an_outage_starts_no_task_before_its_entrypoint_is_done(cluster: Cluster
     promise(reward_of(trial) == 1 or (TRIGGER and not trial["reward_valid"]), trial)
 
 
-@pytest.mark.parametrize("latency", [0, 400])
-@pytest.mark.usefixtures("ahead_of_others")
-def test_a_busy_event_loop_is_no_outage_and_hides_none(cluster: Cluster, latency: int) -> None:
+@pytest.mark.parametrize(("blocks", "seconds"), [(100, 0.07), (1, 7)], ids=["busy", "blocked"])
+def test_an_agent_that_holds_up_the_event_loop_causes_no_stall(
+    cluster: Cluster, blocks: int, seconds: float
+) -> None:
     add_task(cluster, "true")
     body = f"""
         import time
-        await asyncio.sleep(3)
-        forklog("cluster", "faults", "--latency-ms={latency}")
-        before = environment._disturbance.held_up
-        for _ in range(400):
-            time.sleep(0.07)
+        command = asyncio.create_task(environment.exec("touch /begun; sleep 2"))
+        await environment.exec("until [ -e /begun ]; do sleep 0.1; done")
+        for _ in range({blocks}):
+            time.sleep({seconds})
             await asyncio.sleep(0)
-        open("held-up", "w").write(str(environment._disturbance.held_up - before))
-        forklog("cluster", "faults")"""
-    harbor_trial(cluster, TASK, "", agent(body))
-    held_up = float(Path("held-up").read_text())
-    assert held_up >= 1 if latency else held_up < 14
-
-
-@pytest.mark.usefixtures("ahead_of_others")
-def test_an_agent_that_blocks_the_event_loop_is_not_held_up(cluster: Cluster) -> None:
-    """The block begins while a probe waits, and outlasts the limit on that call."""
-    add_task(cluster, "true")
-    body = """
-        import time
-        servers, is_probing = environment._running.client._servers, asyncio.Event()
-        send = servers._send
-        async def note_and_send(url, name, body):
-            is_probing.set()
-            await asyncio.sleep(0.01)
-            return await send(url, name, body)
-        servers._send = note_and_send
-        await is_probing.wait()
-        before = environment._disturbance.held_up
-        time.sleep(27)
-        await asyncio.sleep(1)
-        open("held-up", "w").write(str(environment._disturbance.held_up - before))"""
-    harbor_trial(cluster, TASK, "", agent(body))
-    assert float(Path("held-up").read_text()) < 10
+        await command
+        raise TimeoutError"""
+    promise((trial := harbor_trial(cluster, TASK, "", agent(body)))["reward_valid"], trial)

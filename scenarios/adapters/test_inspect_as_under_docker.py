@@ -94,9 +94,6 @@ def test_a_lost_fork_voids_the_score_although_nobody_calls_it(scene: Scene) -> N
 def test_no_score_overtakes_the_news_of_an_outage(cluster: Cluster) -> None:
     cluster.image("", "--name=task")
     program = """
-        import forklog._probes
-        # As in a long back-off, the probe does not ask again before the score is given.
-        forklog._probes.PROBE_INTERVAL = 999
         async def work(state):
             await asyncio.sleep(1)
             tell("freeze", "host-0")

@@ -158,7 +158,7 @@ def test_an_outage_is_not_a_time_limit_that_comes_between_commands(
         async def judge(state):
             return False
         answer = str(score_of(work, judge, time_limit=15, sandbox_cleanup={cleans_up}))"""
-    assert in_lab(cluster, INSPECT, SCORING, program) == ("None" if cleans_up else "nan")
+    assert in_lab(cluster, INSPECT, SCORING, program) == "None"
 
 
 def test_a_program_that_may_not_be_run_raises_as_under_docker(cluster: Cluster) -> None:

@@ -1,12 +1,10 @@
 """A directory is downloaded from its live mount, or else with a save that is not charged."""
 
-import asyncio
 from pathlib import Path
 
 import pytest
 
 from adapters.test_harbor_scores import TASK, add_task, agent
-from forklog._clock import Clock
 from harness import Cluster, promise, sh
 from harness.labs import harbor_trial, reward_of
 
@@ -101,41 +99,3 @@ def test_a_link_that_appears_during_a_download_is_not_followed(cluster: Cluster)
     trial = harbor_trial(cluster, TASK, "", agent(body))
     assert not trial["exception_info"], trial
     promise(not list(Path("copy").iterdir()))
-
-
-@pytest.mark.usefixtures("ahead_of_others")
-def test_a_copy_counts_as_latency_unless_a_command_runs_beside_it(cluster: Cluster) -> None:
-    add_task(cluster, "true", "echo 42 > work/file")
-    body = """
-        servers, clock = environment.workspace._client._servers, environment._disturbance.clock
-        call, counted = servers.call, []
-        async def slow(name, *more, **options):
-            if name in ("get", "walk", "put"):
-                before = clock.latency
-                await asyncio.sleep(1)
-                # The count that was due meanwhile comes first.
-                await asyncio.sleep(0.2)
-                counted.append(f"{name}:{clock.latency - before >= 0.9}")
-            return await call(name, *more, **options)
-        # Only the copies are to move the clock.
-        environment._running._clock.note_report = lambda *_: None
-        servers.call = slow
-        await environment.download_file("/work/file", "file")
-        await environment.download_dir("/work", "copy")
-        await environment.upload_file("file", "/tmp/file")
-        command = asyncio.create_task(environment.exec("touch /begun; sleep 999"))
-        await environment.exec("until [ -e /begun ]; do sleep 0.1; done")
-        await environment.download_file("/work/file", "file")
-        command.cancel()
-        await asyncio.wait([command])
-        del servers.call
-        open("counted", "w").write(" ".join(dict.fromkeys(counted)))"""
-    trial = harbor_trial(cluster, TASK, "", agent(body))
-    assert not trial["exception_info"], trial
-    promise((seen := Path("counted").read_text()) == "get:True walk:True put:True get:False", seen)
-
-
-def test_a_brief_copy_counts_as_latency_too() -> None:
-    clock = Clock()
-    asyncio.run(clock.as_latency(asyncio.sleep(0.01)))
-    promise(clock.latency > 0.009)

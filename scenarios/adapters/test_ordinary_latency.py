@@ -8,7 +8,7 @@ import pytest
 
 from adapters.test_harbor_zeroes import TASK, TOOLS
 from forklog._clock import Clock
-from harness import TRIGGER, Cluster, Scene, known_issue, promise, sh
+from harness import TRIGGER, Cluster, Scene, promise, sh
 from harness.labs import INSPECT, harbor_trial, in_lab, reward_of, verifier
 
 pytestmark = pytest.mark.usefixtures("ahead_of_others")
@@ -72,58 +72,24 @@ def test_each_of_inspects_limits_ends_an_endless_loop_of_saves(scene: Scene) -> 
     promise(len(answer) == 3 and max(answer.values()) < 30, answer)
 
 
-def test_latency_puts_a_limit_off_by_nine_times_its_length_at_most() -> None:
-    clock = Clock()
-    with clock.stopped():
-        left_of = clock.start_timer()
-        clock.latency += 50
-        promise([round(left_of(it)) for it in (2, 10)] == [20, 60])
+@pytest.mark.parametrize("fsync", ["", "wait"], ids=["sealed", "open"])
+def test_saves_in_the_background_buy_a_sleeper_no_time(scene: Scene, fsync: str) -> None:
+    cluster, beside = with_latency(scene), ENDLESS if TRIGGER else ":"
+    cluster.environment |= {"FORKLOG_FSYNC": fsync} if fsync else {}
+    program = f"""
+        from forklog.mini_swe_agent import ForklogEnvironment
+        environment = ForklogEnvironment(image="task", network="none", timeout=6)
+        answer = environment.execute({{"command": "({beside}) & sleep 10; kill $!"}})"""
+    promise((answer := in_lab(cluster, program))["returncode"] == -1, answer)
 
 
-def test_a_slow_store_uses_up_the_same_grace_and_a_queue_does_not(
+def test_a_wait_for_room_puts_a_limit_off_and_nothing_else_does(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     now = 0
     monkeypatch.setattr("forklog._clock.time", SimpleNamespace(monotonic=lambda: now))
     clock = Clock()
-    left_of = clock.start_timer()
-    with clock.stopped():
+    with clock.stopped(), clock.stopped():
         now += 500
     now += 30
-    clock.excuse(10, 20)
-    promise([left_of(it) for it in (1, 3, 10)] == [-19, 0, 10])
-
-
-def test_a_store_that_takes_longer_than_the_price_extends_no_grace(scene: Scene) -> None:
-    cluster = with_latency(scene)
-    cluster.call("cluster", "faults", "--latency-ms=150")
-    with cluster.client() as client, pytest.raises(TimeoutError) as end:
-        client.resume(client.create("task")).exec("sh", "-c", ENDLESS, time_limit=1, grace=20)
-    promise(end.value.waited_seconds - end.value.outage_seconds < 20.01, end.value.waited_seconds)
-
-
-@known_issue(
-    harm="wrong answer",
-    text="Under the adapters, a command that only sleeps or waits for its model gets up to ten"
-    " times its limit on a healthy store, if a program beside it keeps saving.",
-    is_race=True,
-)
-def test_saves_in_the_background_buy_a_sleeper_no_time(scene: Scene) -> None:
-    """On a starved machine the loop counts as busy, and so buys nothing."""
-    beside = ENDLESS if TRIGGER else ":"
-    program = f"""
-        from forklog.mini_swe_agent import ForklogEnvironment
-        environment = ForklogEnvironment(image="task", network="none", timeout=6)
-        answer = environment.execute({{"command": "({beside}) & sleep 10; kill $!"}})"""
-    promise((answer := in_lab(with_latency(scene), program))["returncode"] == -1, answer)
-
-
-def test_grace_buys_no_time_for_a_computation_beside_saves(scene: Scene) -> None:
-    with with_latency(scene).client() as client:
-        workspace = client.resume(client.create("task"))
-        try:
-            workspace.exec("sh", "-c", f"({ENDLESS}) & while :; do :; done", time_limit=5, grace=99)
-        except TimeoutError as end:
-            promise(end.waited_seconds - end.outage_seconds < 2, end.waited_seconds)
-        else:
-            promise(False, "it was not timed out")
+    promise(clock.read() == 30)

@@ -97,11 +97,9 @@ def add_swe_rex(cluster: Cluster, more: str = "") -> None:
 def test_swe_rex_raises_a_fault_under_a_command(cluster: Cluster, fault: str) -> None:
     add_swe_rex(cluster)
     program = f"""
-        import asyncio, forklog, forklog._probes, os, subprocess
+        import asyncio, forklog, os, subprocess
         from forklog.swe_rex import ForklogDeployment
         from swerex.runtime.abstract import Command
-        # The command's answer then comes before the next probe for certain.
-        forklog._probes.PROBE_INTERVAL = 999
         async def main():
             await (deployment := ForklogDeployment("task", network="none")).start()
             lease = deployment.runtime.session.workspace.lease

@@ -1,4 +1,4 @@
-"""An `fsync` is a save, and a trial waits for room. Neither is charged to a framework's limits."""
+"""Neither a sealed trial's `fsync` nor its wait for room is charged to a framework's limits."""
 
 import json
 import time
@@ -9,13 +9,13 @@ import pytest
 
 from adapters.test_harbor_scores import agent
 from adapters.test_harbor_zeroes import SEPARATE, TASK, TOOLS, rewards_of
-from harness import TRIGGER, Cluster, Request, Scene, eventually, known_issue, promise, sh
+from harness import TRIGGER, Cluster, Request, Scene, eventually, promise, sh
 from harness.labs import INSPECT, harbor_trial, in_lab, reward_of, verifier
 
 pytestmark = pytest.mark.usefixtures("ahead_of_others")
 
 SAVE = "dd if=/dev/urandom of=/tmp/f bs=200k count=1 conv=fsync 2> /dev/null"
-# If each upload takes 0.7 s, these take over 28 s, and their price is about one.
+# If each upload takes 0.7 s, these take over 28 s in an open session.
 SAVES = f"for n in $(seq 40); do {SAVE}; done"
 LIMIT = 20
 
@@ -55,6 +55,12 @@ def test_harbors_limits_leave_out_the_waits_in_fsync(scene: Scene) -> None:
     }
     rewards = rewards_of(cluster, tasks)
     promise(rewards == {"agent": 1, "verifier": 1, "busy": None}, rewards)
+
+
+def test_an_open_trial_pays_for_each_fsync_and_says_so(scene: Scene) -> None:
+    task = f"[agent]\ntimeout_sec = {LIMIT}\n", f"{SAVES}; touch /tmp/done", "test -e /tmp/done"
+    rewards = rewards_of(with_slow_uploads(scene, 0.7), {"agent": task}, "--ek=fsync=wait")
+    promise(rewards == {"agent": 0}, rewards)
     promise("for saves, as in fsync" in next(Path("jobs").glob("*/agent*/trial.log")).read_text())
 
 
@@ -70,7 +76,6 @@ def test_a_daemon_that_saves_buys_its_agent_no_time_to_think(scene: Scene) -> No
 
 def test_inspects_limits_leave_out_the_waits_in_fsync(scene: Scene) -> None:
     cluster = with_slow_uploads(scene, 0.7)
-    cluster.environment["FORKLOG_FSYNC"] = "wait"
     program = f"""
         answer = []
         async def work(state):
@@ -141,11 +146,6 @@ def test_the_download_of_a_directory_is_not_charged_for_a_save(cluster: Cluster)
     promise(reward_of(trial) == 1, trial["exception_info"])
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A time limit inside a task, such as `timeout 8`, counts the store's latency in each"
-    " `fsync`, so a right solution can get 0 unless the trial has `fsync=background`.",
-)
 def test_a_tasks_own_limit_is_not_charged_for_fsync(scene: Scene) -> None:
     cluster = with_slow_uploads(scene, 0.7 * TRIGGER)
     task = "", "", f"timeout 8 sh -c '{SAVES}'"

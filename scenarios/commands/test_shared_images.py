@@ -28,8 +28,10 @@ def image_with_data(scene: Scene, cluster: Cluster) -> tuple[str, bytes, str]:
     return image, data[12 << 20 :][:32], hashlib.md5(data).hexdigest()
 
 
-def holding(scene: Scene, mark: bytes) -> tuple[Callable[[Request], Reply], Event, Event]:
-    """A rule that holds back the reads of packs that have `mark`, and its two events."""
+def holding(
+    scene: Scene, mark: bytes, *, refuses: bool = False
+) -> tuple[Callable[[Request], Reply], Event, Event]:
+    """A rule that holds back or refuses the reads of packs that have `mark`, and its two events."""
     is_held, may_go = Event(), Event()
     scene.cleanup.callback(may_go.set)
 
@@ -37,6 +39,8 @@ def holding(scene: Scene, mark: bytes) -> tuple[Callable[[Request], Reply], Even
         reply = request.forward()
         if request.method == "GET" and "packs/" in request.path and mark in reply.body:
             is_held.set()
+            if refuses and not may_go.is_set():
+                return Reply(503)
             may_go.wait()
         return reply
 
@@ -69,10 +73,10 @@ def test_an_image_is_kept_from_collection_until_its_users_are_deleted(scene: Sce
     eventually(lambda: cluster.call("gc") and mark not in fetches[0].forward().body)
 
 
-def test_a_wait_in_an_image_is_excused_and_outlasts_an_upgrade(scene: Scene) -> None:
+def test_a_stall_in_an_image_stops_the_clock_and_outlasts_an_upgrade(scene: Scene) -> None:
     cluster, proxy = scene.up_behind_proxy("--runtime=runc")
     image, mark, digest = image_with_data(scene, cluster)
-    proxy.rule, is_held, may_go = holding(scene, mark)
+    proxy.rule, is_held, may_go = holding(scene, mark, refuses=True)
     reader, sibling, flag = cluster.resume(), cluster.resume(), f"--image={image}"
     cluster.exec(sibling, "echo own > /etc/passwd; rm /data", flag).ok()
     script = "cat /data > /copy"
@@ -93,7 +97,7 @@ def test_a_siblings_wait_in_an_image_extends_no_time_limit(scene: Scene) -> None
     image, mark, _ = image_with_data(scene, cluster)
     reader, sleeper, flag = cluster.resume(), cluster.resume(), f"--image={image}"
     cluster.exec(sleeper, "true", flag).ok()
-    proxy.rule, is_held, _ = holding(scene, mark)
+    proxy.rule, is_held, _ = holding(scene, mark, refuses=True)
     if TRIGGER:
         cluster.start("exec", reader.lease, flag, "--", "md5sum", "/data")
         eventually(is_held.is_set)

@@ -63,10 +63,10 @@ def test_a_machine_wide_sync_waits_until_a_frozen_host_is_thawed(scene: Scene) -
 
 
 @pytest.mark.heavy
-def test_a_sync_that_waits_for_another_host_is_not_timed_out(scene: Scene) -> None:
+def test_a_sync_that_waits_for_another_host_counts(scene: Scene) -> None:
     layout = scene.directory / "layout"
     write_image(layout, [busybox_layer(scene.directory)], {"Env": ["PATH=/bin"]})
     said = in_guest(scene, TWO_HOSTS, TRIGGER, 10 if TRIGGER else 120, layout)
     (outcome,) = map(json.loads, re.findall(r"outcome (\{.*\})", said))
     assert TRIGGER or outcome.get("exit") == 0, outcome
-    promise(not outcome.get("timed_out"), outcome)
+    promise(outcome.get("timed_out", False) == TRIGGER, outcome)

@@ -1,10 +1,10 @@
-"""A time limit counts the command's own time, and none of forklog's waits."""
+"""Each way in which forklog can fail stops a command's clock, or takes its score away."""
 
 import os
 import signal
 import subprocess
+import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -18,7 +18,6 @@ from harness import (
     Result,
     Scene,
     eventually,
-    known_issue,
     promise,
     within,
 )
@@ -41,7 +40,7 @@ def is_timed_out(done: Result) -> bool:
     return bool(done.json.get("timed_out"))
 
 
-def test_an_outage_that_holds_input_stops_the_clock(cluster: Cluster) -> None:
+def test_an_outage_that_holds_input_times_no_command_out(cluster: Cluster) -> None:
     mount = cluster.container()
 
     def times_out() -> bool:
@@ -67,35 +66,27 @@ def test_input_that_never_comes_extends_no_time_limit(cluster: Cluster) -> None:
         time.sleep(15)
     caller.wait(120)
     done = Result.of(caller)
-    promise(is_timed_out(done) and within(10, lambda: not command.pids()), done)
+    is_ended = done.kind == "interrupted" if TRIGGER else is_timed_out(done)
+    promise(is_ended and within(10, lambda: not command.pids()), done)
 
 
-def test_input_that_is_never_read_extends_no_time_limit(cluster: Cluster) -> None:
-    done = past_an_outage(cluster, "sleep 16", b"input")
-    promise(is_timed_out(done), done)
-
-
+@pytest.mark.parametrize("given", [b"", b"input"])
 @pytest.mark.parametrize("script", ["sleep 16", "cat"])
-def test_an_outage_before_the_inputs_end_gives_no_wrong_outcome(
-    cluster: Cluster, script: str
+def test_a_limit_that_runs_out_while_an_outage_holds_input_is_not_scored(
+    cluster: Cluster, script: str, given: bytes
 ) -> None:
-    """Only the second has earned its time, and a pipe does not tell them apart."""
-    done = past_an_outage(cluster, script, b"")
-    is_unscored = done.kind == "interrupted" and "end of its input" in done.out
-    promise(is_unscored or done.code == (0 if script == "cat" else 124), done)
-
-
-def past_an_outage(cluster: Cluster, script: str, given: bytes) -> Result:
-    """Its input comes, and ends, after an outage that is longer than its limit."""
-    mount, stdin = cluster.container(), subprocess.PIPE if TRIGGER else subprocess.DEVNULL
+    """Only `cat` would have ended in time, and a pipe does not tell the two apart."""
+    mount = cluster.container()
     cluster.exec(mount, "cat; sleep 0").ok()
-    caller = start(cluster, mount, 8, "--", "sh", "-c", f"echo; {script}", stdin=stdin)
+    command = Marked(f"echo; {script}; :")
+    caller = start(cluster, mount, 8, *command.words, stdin=subprocess.PIPE)
     with cluster.frozen("server-0"):
-        time.sleep(11)
-    return Result.of(caller, given if TRIGGER else None)
+        eventually(lambda: not command.pids())
+    done = Result.of(caller, given)
+    promise(done.kind == "interrupted" and "its input" in done.out, done)
 
 
-def test_a_command_that_ends_past_its_limit_leaves_no_daemon_under_gvisor(scene: Scene) -> None:
+def test_a_command_that_an_outage_interrupts_leaves_no_daemon_under_gvisor(scene: Scene) -> None:
     cluster = scene.up("--runtime=runsc" if TRIGGER else "--runtime=runc")
     mount = cluster.container()
     daemon = "(setsid sh -c 'echo $$ > /dev/shm/{}; exec sleep 999' > /dev/null 2>&1 &)"
@@ -105,7 +96,7 @@ def test_a_command_that_ends_past_its_limit_leaves_no_daemon_under_gvisor(scene:
     with cluster.frozen("server-0"):
         time.sleep(11)
     caller.wait(120)
-    assert is_timed_out(Result.of(caller))
+    assert Result.of(caller).kind == "interrupted"
     look = "cd /dev/shm; for it in *; do kill -0 $(cat $it) && echo $it; done; :"
     promise(within(5, lambda: cluster.exec(mount, look).ok().out == "other\n"))
 
@@ -192,17 +183,8 @@ def test_a_paused_machine_stops_the_clock(cluster: Cluster) -> None:
     promise(not any(times_out() for _ in range(TRIES)))
 
 
-def test_a_slow_store_stops_the_clock(cluster: Cluster) -> None:
-    mount = cluster.container()
-    script = "for step in $(seq 30); do echo $step | dd of=step conv=fsync; done"
-    with cluster.faults(f"--latency-ms={400 * TRIGGER}"):
-        # The saves take at least 12 s, and their price is 3 s.
-        done = cluster.exec(mount, script, "--json", "--time-limit=6")
-    promise(not is_timed_out(done), done.out)
-
-
 @pytest.mark.parametrize("script", ["head -c 12000000 /dev/zero", "cat > /dev/null"])
-def test_a_slow_store_that_holds_up_a_stream_stops_the_clock(cluster: Cluster, script: str) -> None:
+def test_a_slow_store_holds_up_no_stream(cluster: Cluster, script: str) -> None:
     mount, data = cluster.container(), Path("data")
     data.write_bytes(bytes(12_000_000 * script.startswith("cat")))
     cluster.exec(mount, "head -c 1 /dev/zero | cat").ok()
@@ -283,38 +265,22 @@ def read_through_a_queue(
     return Result.of(caller)
 
 
-def test_a_commands_own_reads_do_not_pass_for_a_slow_store(scene: Scene) -> None:
-    """Only a busy command's clock asks whether the store is slow."""
-    settings = "rate 8mbit latency 800ms", "while :; do :; done", "--time-limit=25", "--timeout=8"
-    ends = (read_through_a_queue(scene, *settings) for _ in range(TRIES))
-    promise(any(is_timed_out(it) and it.json["waited_seconds"] < 8 for it in ends))
-
-
-def test_an_idle_commands_own_reads_do_not_pass_for_a_slow_store(scene: Scene) -> None:
-    settings = "rate 8mbit latency 800ms", "sleep 999", "--time-limit=25", "--timeout=8"
+@pytest.mark.parametrize("rest", ["sleep 999", "while :; do :; done"], ids=["idle", "busy"])
+@pytest.mark.parametrize("queue", ["800ms", "2s"])
+def test_a_commands_own_reads_do_not_pass_for_an_outage(
+    scene: Scene, queue: str, rest: str
+) -> None:
+    """The queue keeps some requests silent for seconds."""
+    settings = f"rate 8mbit latency {queue}", rest, "--time-limit=20", "--timeout=120"
     done = read_through_a_queue(scene, *settings)
-    promise(is_timed_out(done), done)
+    promise(is_timed_out(done) and "lease_outage_seconds" not in done.json, done)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A command whose own reads fill a narrow link can get `outage_seconds`, and so no score,"
-    " if they stretch its round trip to 3 s or more, at which connections are given up.",
-    is_race=True,
-)
-def test_a_commands_own_reads_do_not_pass_for_an_outage(scene: Scene) -> None:
-    """The queue keeps some requests silent for seconds, and the reads still pay their price."""
-    tries = [("8mbit", 300)] * TRIES + [("1mbit", 60)]
-
-    def read(link: tuple[str, int]) -> Result:
-        settings = f"rate {link[0]} latency 2s", "sleep 999", "--time-limit=20", "--timeout=120"
-        return read_through_a_queue(scene, *settings, lasts=link[1])
-
-    with ThreadPoolExecutor(len(tries)) as pool:
-        ends = list(pool.map(read, tries))
-    # Only on the narrowest link can the known issue cost a command its outcome.
-    assert all(map(is_timed_out, ends[:TRIES])), ends
-    promise(all(is_timed_out(it) and "outage_seconds" not in it.json for it in ends), ends)
+def test_a_link_that_carries_nothing_in_time_is_a_stall(scene: Scene) -> None:
+    """Its own reads fill the queue, but the host sees what it would see of a cut."""
+    settings = "rate 64kbit latency 30s", "sleep 999", "--time-limit=20", "--timeout=120"
+    done = read_through_a_queue(scene, *settings, lasts=40)
+    promise(done.kind == "interrupted" or done.json.get("outage_seconds"), done)
 
 
 def test_reads_that_advance_between_silences_are_timed_out(scene: Scene) -> None:
@@ -364,23 +330,19 @@ def test_exec_returns_when_its_container_cannot_start(scene: Scene) -> None:
     promise(has_returned)
 
 
-def test_a_store_that_stalls_only_large_uploads_stops_the_clock(scene: Scene) -> None:
+def test_a_store_that_holds_only_large_uploads_is_taken_for_a_narrow_link(scene: Scene) -> None:
     cluster, proxy = scene.up_behind_proxy("--runtime=runc")
     mount, save = cluster.container(), "dd if=/dev/urandom of=data bs=1M count=4 conv=fsync"
     cluster.exec(mount, save).ok()
-    # A second command's clock goes on asking the host while the first one's waits for an answer.
-    other = cluster.start("exec", mount.lease, "--", "sh", "-c", "echo; exec sleep 999")
-    assert other.stdout and other.stdout.readline()
+    is_over = threading.Event()
 
-    def is_in_time() -> bool:
-        end = time.monotonic() + 20 * TRIGGER
+    def hold(request: Request) -> None:
+        if len(request.body) > 1 << 16:
+            is_over.wait()
 
-        def stall(request: Request) -> None:
-            if request.method == "PUT" and len(request.body) > 2 << 20:
-                time.sleep(max(end - time.monotonic(), 0))
-
-        proxy.rule = stall
-        done = cluster.exec(mount, save, "--json", f"--time-limit={6 if TRIGGER else 60}")
-        return not done.json.get("timed_out")
-
-    promise(all(is_in_time() for _ in range(TRIES)))
+    proxy.rule = hold
+    try:
+        done = cluster.exec(mount, save, "--json", "--time-limit=6")
+    finally:
+        is_over.set()
+    promise(is_timed_out(done) and done.json["save_seconds"] > 3, done)

@@ -58,12 +58,9 @@ def test_a_queue_on_the_hosts_link_holds_no_trial_up(
     full = Path("full").resolve()
     link.watch = lambda _: setattr(link, "delay", delay * TRIGGER * full.exists())
     body = """
-        await asyncio.sleep(2)
-        before = environment._disturbance.held_up
         open("full", "w").close()
-        await asyncio.sleep(12)
-        open("held-up", "w").write(str(environment._disturbance.held_up - before))
-        os.remove("full")"""
-    harbor_trial(cluster, TASK, "", agent(body))
-    # A stall of this machine is a real outage. Were the queue one too, most of it would count.
-    promise(float(Path("held-up").read_text()) < 7)
+        for _ in range(3):
+            await environment.exec("sleep 1")
+        os.remove("full")
+        raise TimeoutError"""
+    promise((trial := harbor_trial(cluster, TASK, "", agent(body)))["reward_valid"], trial)

@@ -1,11 +1,19 @@
-"""A command is charged for none of forklog's waits, and gains no time from another's."""
+"""A sealed command waits for no save, and no command gains time from another's."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import TRIGGER, Request, Result, Scene, eventually, known_issue, promise
+import forklog
+from harness import TRIGGER, Cluster, Request, Result, Scene, eventually, promise
+
+
+def in_sealed_session(cluster: Cluster) -> forklog.Workspace:
+    client = cluster.scene.cleanup.enter_context(cluster.client())
+    workspace = client.resume(client.create(cluster.image(), sealed=True))
+    workspace.exec("sh", "-c", "sleep 0; seq 1 | dd of=step conv=fsync; sync .")
+    return workspace
 
 
 @pytest.mark.parametrize("first", ["echo", ":"])
@@ -45,64 +53,42 @@ def test_a_slow_log_store_times_no_busy_command_out(scene: Scene, save: str) -> 
         f"--server-arg=--log-store={proxy.url}/forklog/log",
     ]
     cluster = scene.up("--runtime=runc", *flags, env=store.keys)
-    mount = cluster.container()
+    workspace = in_sealed_session(cluster)
 
     def delay(_: Request) -> None:
         time.sleep(0.6 * TRIGGER)
 
     proxy.rule = delay
     saves = f"for n in $(seq 50); do {save}; done"
-    done = cluster.exec(mount, f"(while :; do :; done) & {saves}; kill $!", "--time-limit=10")
-    promise(done.code != 124, done)
+    done = workspace.exec("sh", "-c", f"(while :; do :; done) & {saves}; kill $!", time_limit=10)
+    promise(done.returncode == 0, done)
 
 
-@pytest.mark.heavy
-@known_issue(
-    harm="wrong answer",
-    text="A command that only sleeps can outlast its time limit and be scored, while another"
-    " process of its lease waits for slow saves.",
-)
-@pytest.mark.usefixtures("in_memory", "ahead_of_others")
-def test_a_daemons_saves_extend_no_time_limit(scene: Scene) -> None:
-    cluster = scene.up("--runtime=runc")
-    session = cluster.create(cluster.image())
+def test_a_daemons_saves_extend_no_time_limit(cluster: Cluster) -> None:
+    mount = cluster.container()
     with cluster.faults("--latency-ms=300"):
-        # A host that has never seen the store quicker counts no outage.
-        cluster.call("cluster", "restart", "host-0")
-        mount = cluster.resume(session)
         save = "dd if=/dev/urandom of=data bs=100k count=1 conv=fsync" if TRIGGER else "sleep 1"
         cluster.exec(mount, f"(while {save}; do :; done) > /dev/null 2>&1 & sleep 1").ok()
         done = cluster.exec(mount, "sleep 8", "--time-limit=6")
     promise(done.code == 124, done)
 
 
-@pytest.mark.heavy
-@pytest.mark.usefixtures("in_memory", "ahead_of_others")
-def test_a_command_that_sleeps_until_a_daemon_has_saved_is_not_timed_out(scene: Scene) -> None:
-    """Until its limit, a host sees the same of it as of the sleeper above."""
-    cluster = scene.up("--runtime=runc")
-    session = cluster.create(cluster.image())
+def test_a_command_that_sleeps_until_a_daemon_has_saved_is_not_timed_out(cluster: Cluster) -> None:
+    workspace = in_sealed_session(cluster)
     with cluster.faults(f"--latency-ms={300 * TRIGGER}"):
-        cluster.call("cluster", "restart", "host-0")
-        mount = cluster.resume(session)
         saves = "for n in $(seq 20); do dd if=/dev/urandom of=data bs=100k count=1 conv=fsync; done"
-        cluster.exec(mount, f"({saves}; touch saved) > /dev/null 2>&1 & sleep 1").ok()
-        script = "sleep 2; [ -e saved ] || sleep 6"
-        done = cluster.exec(mount, script, "--time-limit=6")
-    promise(done.code == 0, done)
+        daemon = f"({saves}; touch saved) > /dev/null 2>&1 &"
+        script = f"{daemon} until [ -e saved ]; do sleep 0.1; done"
+        promise(workspace.exec("sh", "-c", script, time_limit=6).returncode == 0)
 
 
-@pytest.mark.heavy
-@known_issue(
-    harm="wrong answer",
-    text="While a command keeps a thread busy, its waits in `fsync` count against every limit,"
-    " unless the store is failing, or is 250 ms slower than usual and has little to take.",
-)
-@pytest.mark.usefixtures("in_memory", "ahead_of_others")
-def test_a_slightly_slow_store_times_no_busy_command_out(scene: Scene) -> None:
-    cluster = scene.up("--runtime=runc")
-    mount = cluster.container()
-    saves = "for n in $(seq 50); do echo $n | dd of=step conv=fsync; done"
-    with cluster.faults(f"--latency-ms={120 * TRIGGER}"):
-        done = cluster.exec(mount, f"(while :; do :; done) & {saves}; kill $!", "--time-limit=3")
-    promise(done.code != 124, done)
+@pytest.mark.parametrize("beside", ["sleep 999", "while :; do :; done"], ids=["idle", "busy"])
+@pytest.mark.parametrize("latency", [120, 400])
+def test_a_slow_store_times_no_sealed_command_out(
+    cluster: Cluster, latency: int, beside: str
+) -> None:
+    workspace = in_sealed_session(cluster)
+    saves = "for n in $(seq 50); do echo $n | dd of=step conv=fsync 2> /dev/null; done"
+    with cluster.faults(f"--latency-ms={latency * TRIGGER}"):
+        done = workspace.exec("sh", "-c", f"({beside}) & {saves}; kill $!", time_limit=3)
+    promise(done.returncode == 0, done)

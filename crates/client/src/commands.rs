@@ -1,5 +1,7 @@
 //! Starts a command in a lease's container, and follows its output to its outcome.
 
+use std::time::Duration;
+
 use forklog_core::Result;
 use forklog_protocol::api::{
     EarlierInput, Exec, ExecOutcome, ExecProgress, PIECE_BYTES_MAX, Piece, ReadOutput,
@@ -15,9 +17,11 @@ pub struct RemoteCommand<'a> {
     /// The answer to `exec`, until it has been handed out.
     first: Option<ExecProgress>,
     earlier_input: Option<EarlierInput>,
-    /// The client's count of [`Client::silences`] before the latest call.
+    /// The client's count of [`Client::silences`] before this command.
     silences: u64,
     was_held_up: bool,
+    /// For how long the client's calls had been failing before this command.
+    failing_before: Duration,
 }
 
 /// What a command has done since the last look.
@@ -39,7 +43,7 @@ pub struct NewBytes {
 impl Client {
     /// Returns once the command has started, which may take as long as fetching its image does.
     pub async fn start(&self, call: &Exec) -> Result<RemoteCommand<'_>> {
-        let silences = self.silences();
+        let (silences, failing_before) = (self.silences(), self.time_failing());
         let mut first = self.call_long_until(call, |it| it.started).await?;
         let (lease, key) = (call.lease, call.key.clone());
         Ok(RemoteCommand {
@@ -49,6 +53,7 @@ impl Client {
             first: Some(first),
             silences,
             was_held_up: false,
+            failing_before,
         })
     }
 }
@@ -59,7 +64,7 @@ impl RemoteCommand<'_> {
         self.earlier_input.as_ref()
     }
 
-    /// Whether failing servers have kept a full piece of its output waiting.
+    /// Whether failing servers may have kept a full piece of its output waiting.
     pub fn was_held_up(&self) -> bool {
         self.was_held_up
     }
@@ -68,16 +73,21 @@ impl RemoteCommand<'_> {
     pub async fn next(&mut self) -> Result<Output> {
         let progress = match self.first.take() {
             Some(first) => first,
-            None => {
-                self.silences = self.client.silences();
-                self.client.call_long(&self.read).await?
-            }
+            None => self.client.call_long(&self.read).await?,
         };
         let stdout = NewBytes::of(&progress.stdout, &mut self.read.stdout_offset)?;
         let stderr = NewBytes::of(&progress.stderr, &mut self.read.stderr_offset)?;
+        // The answer that was held up may have left the host just before the output filled up.
         self.was_held_up |= self.client.silences() > self.silences
             && stdout.bytes.len().max(stderr.bytes.len()) >= PIECE_BYTES_MAX;
-        let ExecProgress { outcome, earlier_input, .. } = progress;
+        let ExecProgress { mut outcome, earlier_input, .. } = progress;
+        // The host cannot see that its caller's calls have failed.
+        let failing = (self.client.time_failing() - self.failing_before).as_millis() as f64 / 1e3;
+        if let Some(ExecOutcome { outage_seconds, .. }) = &mut outcome
+            && failing > outage_seconds.unwrap_or_default()
+        {
+            *outage_seconds = Some(failing);
+        }
         Ok(Output { stdout, stderr, outcome, earlier_input })
     }
 }

@@ -71,12 +71,12 @@ pub fn plain_spawn(parent: SessionId, count: u32) -> Spawn {
 pub struct Client {
     servers: Servers,
     timeout: Duration,
-    silences: std::sync::Arc<std::sync::atomic::AtomicU64>,
+    delays: std::sync::Arc<parking_lot::Mutex<patience::Delays>>,
 }
 
 impl Client {
     pub fn new(servers: Servers) -> Self {
-        Self { servers, timeout: DEFAULT_TIMEOUT, silences: Default::default() }
+        Self { servers, timeout: DEFAULT_TIMEOUT, delays: Default::default() }
     }
 
     /// Uses `FORKLOG_URL` with `FORKLOG_TOKEN`, or else the cluster in `FORKLOG_CLUSTER`.
@@ -135,7 +135,6 @@ impl Client {
             user: None,
             time_limit: None,
             timeout: None,
-            grace: None,
             spares_daemons: false,
             kills_daemons: false,
             no_services: false,

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use forklog_core::retry::{FOREVER, retry_while};
-use forklog_core::{Error, ErrorKind, LeaseId, Result, SessionId};
+use forklog_core::{Error, ErrorKind, LeaseId, Result, STALL_MIN, SessionId};
 use forklog_protocol::api::{
     ListBases, Merge, MergeMany, Merged, MergedMany, Pause, Saved, Show, ShowUnsaved,
 };
@@ -25,13 +25,25 @@ const LOOKS_PER_TIMEOUT: u32 = 5;
 const BACKLOGS_PER_CALL: u64 = 4;
 /// A merge that keeps failing reads the same things again, which is no progress.
 const MERGE_RESTARTS_MAX: u32 = 2;
-/// As for a host, failures are an outage once they have taken this long.
-const SILENCE_MIN: Duration = Duration::from_secs(2);
+
+/// What a client's long calls have lost to servers that failed or stalled.
+#[derive(Default)]
+pub(crate) struct Delays {
+    silences: u64,
+    failing: Duration,
+    /// Calls that fail side by side count once.
+    counted_until: Option<Instant>,
+}
 
 impl Client {
-    /// How often a long call has tried again after failures had kept it waiting.
+    /// How often a failing server or a stall of the cluster has kept a long call waiting.
     pub fn silences(&self) -> u64 {
-        self.silences.load(Ordering::Relaxed)
+        self.delays.lock().silences
+    }
+
+    /// For how long its long calls have been failing, in stretches of [`STALL_MIN`] or more.
+    pub(crate) fn time_failing(&self) -> Duration {
+        self.delays.lock().failing
     }
 
     /// For work of any length. An attempt gets no rival, and lasts for as long as the cluster can
@@ -77,17 +89,24 @@ impl Client {
         let attempt = || {
             let server = servers.next().expect("there is always a server");
             self.servers.ask(server, series).inspect(move |answer| {
-                if answer.as_ref().is_err_and(Error::is_retryable) && began.elapsed() > SILENCE_MIN
-                {
-                    self.silences.fetch_add(1, Ordering::Relaxed);
-                }
+                let lost = match answer {
+                    Err(error) if error.is_retryable() => began.elapsed(),
+                    _ => self.servers.net().0.stalled_in(began.elapsed()),
+                };
+                self.delays.lock().silences += u64::from(lost >= STALL_MIN);
             })
         };
         let should_repeat = |error: &Error| {
             error.is_retryable()
                 && first_failure.get_or_insert_with(Instant::now).elapsed() < self.timeout
         };
-        retry_while(attempt, should_repeat).await
+        let answer = retry_while(attempt, should_repeat).await;
+        if let Some(failed) = first_failure.filter(|it| it.elapsed() >= STALL_MIN) {
+            let delays = &mut *self.delays.lock();
+            let counted_until = delays.counted_until.replace(Instant::now());
+            delays.failing += counted_until.map_or(failed, |it| it.max(failed)).elapsed();
+        }
+        answer
     }
 
     /// Repeats `call` until a live holder has left. `Held` if it stays for

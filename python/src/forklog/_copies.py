@@ -165,8 +165,7 @@ async def upload(session: DisposableSession, source: Path, target: str) -> None:
         path, skipped = f"{place}/" if is_directory else place, owns.values()
         try:
             # The agent may have put something in the way, which would stop Docker too.
-            putting = _files.put_tree(servers, own.lease, source, path, None, None, skipped)
-            await session.disturbance.clock.as_latency(putting)
+            await _files.put_tree(servers, own.lease, source, path, None, None, skipped)
         except NotFound as cause:
             # This fails too if what has gone is the session, and not a directory of the agent's.
             await session.client.show(own.session)
@@ -240,10 +239,9 @@ async def download_directory(session: DisposableSession, source: str, target: Pa
 async def _copy_live(session: DisposableSession, top: str, target: Path) -> list[Path]:
     """Raises `TooLarge` or `Invalid`, with nothing written, if a saved position must be read."""
     room = Room.with_best_staging(session, target)
-    with room.new_archive() as archive, session._clock.awaited():
+    with room.new_archive() as archive:
         try:
-            packing = _pack_live(session, PurePosixPath("/", top), archive, room)
-            await session.disturbance.clock.as_latency(packing)
+            await _pack_live(session, PurePosixPath("/", top), archive, room)
         except NotFound as gone:
             # If it is the session that has gone, the save says so.
             raise Invalid(gone.message) from gone
@@ -485,7 +483,7 @@ async def download_file(session: DisposableSession, source: str, target: Path) -
         raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), str(target))
     wanted = PurePosixPath("/", source)
     with session.watching():
-        if await session.disturbance.clock.as_latency(_fetch_live(session, wanted, target)):
+        if await _fetch_live(session, wanted, target):
             return
     parent = await _find_directory(session, str(wanted.parent))
     if (path := str(PurePosixPath(parent, wanted.name))) in CONTAINERS_OWN:
@@ -554,9 +552,8 @@ async def _find_directory(session: DisposableSession, directory: str) -> str:
 async def _saved(session: DisposableSession, directory: str) -> Point:
     """Saves the workspace, which must then have that directory. Docker would need no save."""
     with session.watching():
-        at = await session.disturbance.clock.as_latency(
-            session.workspace.sync(), beside_commands=True
-        )
+        with session.disturbance.clock.stopped():
+            at = await session.workspace.sync()
         # It may just have been removed, or lie in `/dev`, from where Docker copies nothing.
         with contextlib.suppress(Invalid, NotFound):
             await anext(session.client.ls(at, directory, page_size=1), None)

@@ -7,6 +7,7 @@ limits, variables and user, its entrypoint running, and its health check passed.
 import asyncio
 import contextlib
 import dataclasses
+import math
 import os
 import time
 from collections.abc import Coroutine, Iterator, Mapping, Sequence
@@ -17,18 +18,16 @@ from typing import Any, Self, Unpack, cast
 import anyio
 
 from . import _recipes, _shared_client
-from ._clock import SessionClock, grace_for
 from ._config import key_or_fresh
 from ._disturbance import Disturbance, EntrypointEnded
 from ._exec import ExecOptions
 from ._output import CompletedCommand
-from ._probes import Probe
 from ._queue import GIVEN_UP, trial_wait
-from ._servers import ON_DELAY
+from ._stalls import ON_DELAY
 from ._startup import StartupOptions, start_services
 from ._task_startup import ENTRYPOINT, recordable
 from .client import AsyncClient, LimitOptions
-from .errors import Fenced, Interrupted, Invalid, NotFound, TimedOut, Usage
+from .errors import Fenced, ForklogError, Interrupted, Invalid, NotFound, TimedOut, Usage
 from .models import BaseInfo, Healthcheck, ImageInfo, Point, ProcessInfo, Service, ServiceList
 from .workspace import AsyncWorkspace, Fsync
 
@@ -124,10 +123,9 @@ class DisposableSession:
         self.save_seconds = 0.0
         """For how long its commands have waited for saves."""
         self._turns = asyncio.Semaphore(COMMANDS_AT_ONCE)
-        self._clock = SessionClock(disturbance.clock)
-        self.probe = Probe(client._servers, workspace, disturbance, self._clock)
+        # Stalls do not count until the task's own processes run.
+        self._stalled, self._stalled_before = 0.0, math.inf
         self._main: asyncio.Task[None] | None = None
-        self._probing: asyncio.Task[None] | None = None
         self._wanted, self._entrypoint = wanted, _entrypoint(wanted, image)
         self.has_entrypoint = self._entrypoint is not None
         self.has_ended, self._is_over = False, asyncio.Event()
@@ -176,18 +174,16 @@ class DisposableSession:
                 message = f"is for {found.image.architecture}, and not for {wanted.architecture}"
                 raise CannotStart(f"the image {wanted.base} {message}")
             startup = _recorded(wanted, found.image)
-            create = client.create(
-                found.base, labels=fitted, **startup, **with_host_addresses(wanted.limits)
-            )
+            limits = with_host_addresses(wanted.limits) | {"sealed": fsync is None}
+            create = client.create(found.base, labels=fitted, **startup, **limits)
             creating = asyncio.create_task(create)
             session = await asyncio.shield(creating)
             with disturbance.clock.stopped():
                 workspace = await client.resume(
-                    session, host="any", wait=wait, ttl=ttl, fsync=fsync
+                    session, host="any", wait=wait, ttl=ttl, fsync=fsync or "wait"
                 )
             started = cls(client, workspace, found.image, wanted, disturbance)
-            with started._clock.awaited():
-                await started._boot(wanted)
+            await started._boot(wanted)
         except BaseException:
             await clean_up(client, undo())
             raise
@@ -262,6 +258,7 @@ class DisposableSession:
             await self._is_over.wait()
             return
         self._is_running, self.has_ended = False, True
+        self.disturbance.forks.discard(self._hear_of_fork)
 
         async def finish() -> None:
             await self._stop_tasks()
@@ -282,7 +279,7 @@ class DisposableSession:
         """As `Disturbance.watching`, and charges the shared client's retries to this session."""
         if self.has_ended:
             raise Ended("the environment is not running")
-        outer = ON_DELAY.set(self._note_delay if self._is_running else None)
+        outer = ON_DELAY.set(self.disturbance.note_delay if self._is_running else None)
         try:
             with self.disturbance.watching():
                 try:
@@ -307,8 +304,7 @@ class DisposableSession:
         A wrapper has an `ending_signal`, at which it kills its child.
         """
         async with self._turns:
-            with self.disturbance.clock.running_command():
-                return await self._exec_within(patience, words, options, ending_signal)
+            return await self._exec_within(patience, words, options, ending_signal)
 
     async def _exec_within(
         self,
@@ -323,7 +319,7 @@ class DisposableSession:
             running = asyncio.create_task(self._exec(words, options))
             held_up = self.disturbance.held_up
             try:
-                async with self._clock.limit(patience):
+                async with asyncio.timeout(patience):
                     await asyncio.wait([running])
             except asyncio.CancelledError:
                 with anyio.CancelScope(shield=True):
@@ -348,13 +344,30 @@ class DisposableSession:
 
     async def hear_of_losses(self) -> None:
         """Raises if forklog or the machine has ever failed this session's processes."""
-        if (cause := (await self.workspace.services(defer=True)).interrupted) is not None:
+        if (cause := await self.hear_of_stalls()) is not None:
             raise Interrupted(cause, "do not score it")
+
+    async def hear_of_stalls(self) -> str | None:
+        """Only a daemon may have felt one, since the last command. It also returns any loss."""
+        found = await self.workspace.services(defer=True)
+        self._note_stalls(found.lease_outage_seconds)
+        return found.interrupted
 
     async def catch_up_with_main(self) -> None:
         """Call it before a score is final, since any result can overtake the news of an end."""
+        if self._is_scored:
+            await asyncio.gather(*(it() for it in self.disturbance.forks - {self._hear_of_fork}))
         if self._main is not None and self.disturbance.failure is None:
-            await self._note_services(await self.workspace.services())
+            self._note_services(await self.workspace.services())
+        elif self.disturbance.failure is None:
+            await self.hear_of_stalls()
+
+    async def _hear_of_fork(self) -> None:
+        """A fork that is lost might have been the winner, although nobody has called it since."""
+        try:
+            await self.hear_of_stalls()
+        except ForklogError as loss:
+            self._record(loss)
 
     def _check_entrypoint(self) -> None:
         """Under Docker its end is the container's, so nothing more can run here."""
@@ -365,36 +378,36 @@ class DisposableSession:
         if not self.has_ended:
             self.disturbance.record(_mend_hint(failure))
 
-    def _note_delay(self, seconds: float) -> None:
-        self.disturbance.held_up += seconds
+    def _note_stalls(self, total: float) -> None:
+        self._stalled = max(self._stalled, total)
+        if not self.has_ended:
+            self.disturbance.note_lease(self.workspace.lease, self._stalled - self._stalled_before)
 
-    async def _note_outcome(self, usage: Usage) -> None:
-        await self._note_waits(usage)
+    async def _note_outcome(self, usage: Usage, limit_ends: float) -> None:
+        self.save_seconds += usage.save_seconds or 0
+        self._note_stalls(usage.lease_outage_seconds)
+        # A stall may have decided the limit, whether the command was killed or was given the time.
+        if usage.outage_seconds and time.monotonic() >= limit_ends:
+            self._record(Interrupted(f"time ran out after outages of {usage.outage_seconds:.1f} s"))
+        self.disturbance.check()
         if usage.first_ended:
             await self.catch_up_with_main()
         self._check_entrypoint()
 
-    async def _note_waits(self, usage: Usage) -> None:
-        self.save_seconds += usage.save_seconds or 0
-        self._note_delay(usage.outage_seconds)
-        if self._probing is not None:
-            self.disturbance.processes_waited(usage.outage_seconds)
-            self.disturbance.check()
-            await self.probe.catch_up()
-
     async def _exec(self, words: Sequence[str], options: ExecOptions) -> CompletedCommand:
-        with self.watching(), self._clock.awaited():
+        limit_ends = time.monotonic() + (options.get("time_limit") or math.inf)
+        with self.watching():
             try:
                 done = await self.workspace.exec(*words, **options)
             except TimedOut as timeout:
-                await self._note_outcome(timeout)
+                await self._note_outcome(timeout, limit_ends)
                 raise
             except Invalid as refusal:
                 # Docker has no such limit, so this must not pass for the command's own failure.
                 if refusal.code == "too_many_commands":
                     raise Interrupted(refusal.message, "do not score it") from refusal
                 raise
-            await self._note_outcome(done)
+            await self._note_outcome(done, limit_ends)
             return done
 
     async def _cut_short(
@@ -432,15 +445,15 @@ class DisposableSession:
         if wanted.workdir:
             await self.require("mkdir", "-p", "--", wanted.workdir, **as_root)
         await self.require("/bin/sh", "-c", ":", **options)
-        # From here on the task's own processes run.
-        self._probing = asyncio.create_task(self.probe.run())
+        self._stalled_before = self._stalled
         await self._start_services(wanted)
         self.disturbance.check()
 
     async def _boot_fork(self, entrypoint: bool, hosts: bytes | None) -> None:
         """The agent has had these files, so a service that now fails is no reason not to score."""
         self._is_fork, self._is_running, self._is_scored = True, True, False
-        self._probing = asyncio.create_task(self.probe.run())
+        self._stalled_before = 0
+        self.disturbance.forks.add(self._hear_of_fork)
         if hosts is not None:
             # The agent may have written this shell. A process that it left could kill process 1.
             options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT, stdin=hosts)
@@ -473,7 +486,7 @@ class DisposableSession:
         await begun.wait()
         is_idle = READY in service.command[-1]
         with contextlib.suppress(TimeoutError):
-            async with self._clock.limit(ENTRYPOINT_WAIT if is_idle else COMMAND_WAIT):
+            async with asyncio.timeout(ENTRYPOINT_WAIT if is_idle else COMMAND_WAIT):
                 await ready.wait()
 
     async def _run_main(self, service: Service, begun: asyncio.Event, ready: asyncio.Event) -> None:
@@ -486,7 +499,7 @@ class DisposableSession:
         try:
             while self._entrypoints_end is None and self.disturbance.failure is None:
                 found = await start_services(servers, lease, revision, whole)
-                await self._note_services(found)
+                self._note_services(found)
                 begun.set()
                 # A script that traces its commands prints the word too, but no line break.
                 if any(f"{READY}\n" in it.output.replace("\r", "") for it in found.services):
@@ -498,15 +511,15 @@ class DisposableSession:
             else:
                 self._record(failure)
 
-    async def _note_services(self, found: ServiceList) -> None:
+    def _note_services(self, found: ServiceList) -> None:
         """The host says whose doing an end was, and says the same to every call."""
+        # The entrypoint may have given up in a stall, which is then recorded first.
+        self._note_stalls(found.lease_outage_seconds)
         if found.interrupted is not None:
             self._record(Interrupted(found.interrupted, "do not score it"))
             return
         for main in found.services:
             if main.name == ENTRYPOINT and main.exit is not None and self._entrypoint:
-                # It may have given up in an outage, which is then recorded first.
-                await self.probe.ask_host()
                 how = f"exited with {main.exit}: {main.output[-MESSAGE_BYTES_MAX:].strip()}"
                 self._note_entrypoints_end(f"its first command, {self._entrypoint.command}, {how}")
 
@@ -517,9 +530,9 @@ class DisposableSession:
             self._record(self._entrypoints_end if self._is_running else CannotStart(message))
 
     async def _stop_tasks(self) -> None:
-        for task in filter(None, (self._probing, self._main)):
-            task.cancel()
-            await asyncio.gather(task, return_exceptions=True)
+        if self._main is not None:
+            self._main.cancel()
+            await asyncio.gather(self._main, return_exceptions=True)
 
     async def _wait_until_healthy(self, check: Healthcheck, options: ExecOptions) -> None:
         """It asks more often than Docker does, and gives up no sooner."""
@@ -531,10 +544,9 @@ class DisposableSession:
             case _:
                 return
         options = options | {"time_limit": check.timeout, "output_limit": MESSAGE_BYTES_MAX}
-        options["grace"] = grace_for(check.timeout)
-        left_of, tries, longest = self._clock.start_timer(), 0, 0.0
+        began, tries, longest = time.monotonic(), 0, 0.0
         while True:
-            asked = self._clock.read()
+            asked = time.monotonic()
             try:
                 done = await self.exec(*words, **options)
                 if done.returncode == 0:
@@ -543,9 +555,9 @@ class DisposableSession:
             except TimedOut as timeout:
                 outcome = str(timeout)
             # Docker counts each interval from the end of the probe before.
-            tries, longest = tries + 1, max(longest, self._clock.read() - asked)
+            tries, longest = tries + 1, max(longest, time.monotonic() - asked)
             limit = check.start_period + check.retries * (check.interval + longest)
-            if tries >= check.retries and left_of(limit) < 0:
+            if tries >= check.retries and time.monotonic() > began + limit:
                 raise CannotStart(f"the container is not healthy: {outcome}")
             await asyncio.sleep(HEALTH_POLL_INTERVAL)
 
@@ -584,12 +596,12 @@ def _recorded(wanted: Container, image: ImageInfo) -> StartupOptions:
     )
 
 
-def _default_fsync() -> Fsync:
-    """A trial's session can be kept or forked, so only its user may waive what `fsync` promises."""
-    chosen = os.environ.get("FORKLOG_FSYNC") or "wait"
-    if chosen not in ("wait", "background"):
+def _default_fsync() -> Fsync | None:
+    """`None` seals the session. A trial has no use for a path, and waits would change its score."""
+    chosen = os.environ.get("FORKLOG_FSYNC") or None
+    if chosen not in (None, "wait", "background"):
         raise Invalid(f"FORKLOG_FSYNC must be `wait` or `background`, and is {chosen!r}")
-    return cast("Fsync", chosen)
+    return cast("Fsync | None", chosen)
 
 
 def _mend_hint(failure: Exception) -> Exception:

@@ -7,18 +7,14 @@ later call raises it again, and each adapter gives it to its framework before th
 import asyncio
 import contextlib
 import errno
-import math
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 
 from ._clock import Clock
+from ._stalls import STALL_MIN, Delay, Stalls
 from .errors import ForklogError, Interrupted, Invalid
 
-# An agent that runs out of time is scored, unless outages took this many seconds of it.
-HELD_UP_MIN = 1.0
-# As on a host, an answer that takes longer than this has met an outage and not mere latency.
-SILENCE_MAX = 2.0
-# So has a run of answers that all take this much longer than the quickest, and that lasts as long.
-EXCESS_MAX = 0.25
+# A task's own timeouts run on through stalls, so after this many seconds no result is sound.
+STALLED_MAX = 2.0
 # If there is no room for this much of a trial's downloads, the fault is the machine's.
 SMALL_BYTES = 64 << 20
 NO_SPACE = (errno.ENOSPC, errno.EDQUOT)
@@ -29,38 +25,26 @@ class EntrypointEnded(RuntimeError):
     """The task has no score. That is no disturbance, since its agent may have brought it about."""
 
 
-class Pace:
-    """Finds the time for which a call that is always the same has been slow."""
-
-    def __init__(self) -> None:
-        self._quickest = math.inf
-        self._spell: float | None = None
-        self._counted = 0.0
-
-    def is_slow(self, seconds: float) -> bool:
-        return seconds > self._quickest + EXCESS_MAX
-
-    def lost_by(self, asked: float, answered: float) -> float:
-        """The seconds that this answer adds. A spell is recognised late, and counted in full."""
-        self._quickest = min(self._quickest, answered - asked)
-        if not self.is_slow(answered - asked):
-            self._spell = None
-        elif self._spell is None or asked - self._counted > SILENCE_MAX * 2:
-            self._spell = self._counted = asked
-        elif answered - self._spell >= SILENCE_MAX:
-            lost, self._counted = answered - self._counted, answered
-            return lost
-        return 0.0
-
-
 class Disturbance:
     def __init__(self) -> None:
         self.failure: Exception | None = None
         self.on_failure: Callable[[Exception], object] | None = None
-        self.held_up = 0.0
-        """The seconds for which outages have kept the task waiting, on its host or on the way."""
         self.downloaded_bytes = 0
         self.clock = Clock()
+        self._calls, self._leases = Stalls(), dict[str, float]()
+        self.forks = set[Callable[[], Awaitable[None]]]()
+        """For each fork that is running, a call that records what its host has to tell."""
+        self._queued, self._has_run_out = 0.0, False
+
+    @property
+    def stalled(self) -> float:
+        """The seconds for which stalls have held up its calls, or its processes on their hosts."""
+        return self._calls.seconds + sum(self._leases.values())
+
+    @property
+    def held_up(self) -> float:
+        """The same, with the time for which its forks have waited for room."""
+        return self.stalled + self._queued
 
     def record(self, failure: Exception) -> None:
         """The first is kept, unless it is an entrypoint's end, which a disturbance may explain."""
@@ -70,18 +54,38 @@ class Disturbance:
             self.on_failure(self.failure)
 
     def check(self) -> None:
+        self._judge_stalls()
         if self.failure is not None:
             raise self.failure
 
-    def processes_waited(self, seconds: float) -> None:
-        """Clocks in the container run on through an outage, so a test may have failed of it."""
-        if seconds >= SILENCE_MAX:
-            self.record(Interrupted(f"outages kept its processes waiting for {seconds:.1f} s"))
+    def note_delay(self, seconds: float, delay: Delay) -> None:
+        """It is judged once the call has ended, whose own error would say more."""
+        if delay is Delay.QUEUED:
+            self._queued += seconds
+        else:
+            self._calls.add(seconds)
 
-    def time_ran_out(self, since: float = 0.0) -> None:
-        """No outage puts off a framework's own time limit. `since` is `held_up` at its start."""
-        if (seconds := self.held_up - since) >= HELD_UP_MIN:
+    def note_lease(self, lease: str, stalled: float) -> None:
+        """Takes a host's word for how long a lease has been stalled in all."""
+        self._leases[lease] = max(stalled, self._leases.get(lease, 0))
+        self._judge_stalls()
+
+    def time_ran_out(self, since: float | None = None) -> None:
+        """`since` is `held_up` at the start of a limit that was not the whole task's.
+
+        The hosts tell of some stalls only later, so the end of the whole task's is remembered.
+        """
+        self._has_run_out |= since is None
+        if (seconds := self.held_up - (since or 0)) >= STALL_MIN:
             self.record(Interrupted(f"time ran out after outages of {seconds:.1f} s"))
+
+    def _judge_stalls(self) -> None:
+        if self.failure is not None and not isinstance(self.failure, EntrypointEnded):
+            return
+        if self.stalled >= STALLED_MAX:
+            self.record(Interrupted(f"outages kept it waiting for {self.stalled:.1f} s"))
+        elif self._has_run_out and self.stalled >= STALL_MIN:
+            self.record(Interrupted(f"time ran out after outages of {self.stalled:.1f} s"))
 
     @contextlib.contextmanager
     def watching(self, *, is_start: bool = False) -> Iterator[None]:

@@ -11,12 +11,14 @@ import hashlib
 import math
 import os
 import sys
+import time
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from typing import Any, Literal, NamedTuple, Self, TypedDict
 
 from ._config import StrPath, check_keywords, key_or_fresh
 from ._output import OUTPUT_BYTES_MAX, CompletedCommand, Output, check_limits, conclude, gap
-from ._servers import BACKOFF_MAX, ON_DELAY, PIECE_BYTES_MAX, Series, Servers, encoded, new_series
+from ._servers import BACKOFF_MAX, PIECE_BYTES_MAX, Series, Servers, encoded, new_series
+from ._stalls import ON_DELAY, STALL_MIN, Delay, Stalls
 from .errors import ForklogError, Interrupted, Invalid, KeyReused, Unavailable
 
 Stream = Literal["stdout", "stderr"]
@@ -25,8 +27,6 @@ STREAMS: tuple[Stream, Stream] = ("stdout", "stderr")
 INLINE_INPUT_BYTES_MAX = 64 << 10
 # What a host takes the timeout to be. Leaving it out suits hosts that are not yet upgraded.
 HOSTS_TIMEOUT = 30
-# As for a host, failures are an outage once they have taken this many seconds.
-OUTAGE_MIN = 2.0
 DEFAULT_TERMINAL = (24, 80)
 
 
@@ -41,8 +41,6 @@ class StartOptions(TypedDict, total=False):
     image: str | None
     """The base to use as the root, if the workspace is no image. The first command fixes it."""
     time_limit: float | None
-    grace: float | None
-    """For up to so many seconds, the time limit leaves out even the store's ordinary latency."""
     spares_daemons: bool
     """Whether the time limit kills only its process group."""
     kills_daemons: bool
@@ -106,6 +104,8 @@ class AsyncProcess:
         # How often a call has failed after a long wait. Past the next, that held up the input.
         self._silences = 0
         self._harmless_silences = math.inf
+        # The time in which its calls were failing, and all in which they may have been held up.
+        self._failing, self._held, self._began = Stalls(), Stalls(), time.monotonic()
 
     @property
     def ended(self) -> bool:
@@ -263,8 +263,19 @@ class AsyncProcess:
             output.skip_to(progress[name]["offset"])
             output.add(data)
             parts.append(gap(dropped) + data)
-        self._outcome = progress["outcome"]
+        self._outcome = outcome = progress["outcome"]
+        if outcome and (lost := self._settle_delays(progress.get("ran_seconds", 0))):
+            outcome["outage_seconds"] = max(outcome.get("outage_seconds", 0), round(lost, 3))
         return Printed(*parts)
+
+    def _settle_delays(self, ran: float) -> float:
+        """A read waits anyway while its command runs, so it has lost no more than the rest."""
+        held = min(self._held.seconds, time.monotonic() - self._began - ran)
+        if held < STALL_MIN:
+            return self._failing.seconds
+        if (on_delay := ON_DELAY.get()) is not None:
+            on_delay(held, Delay.HELD)
+        return max(held, self._failing.seconds)
 
     async def _kill_for_good(self) -> None:
         """A kill that is not confirmed is sent again for as long as the client is open."""
@@ -288,19 +299,23 @@ class AsyncProcess:
     async def _call(self, name: str, body: Mapping[str, Any], series: Series | None = None) -> Any:
         lost, outer = 0.0, ON_DELAY.get()
 
-        def note_delay(seconds: float) -> None:
+        def note_delay(seconds: float, delay: Delay) -> None:
             nonlocal lost
             lost += seconds
-            self._silences += lost >= OUTAGE_MIN
-            if outer is not None:
-                outer(seconds)
+            self._silences += lost >= STALL_MIN
+            self._held.add(seconds)
+            if delay is Delay.FAILING:
+                self._failing.add(seconds)
+                if outer is not None:
+                    outer(seconds, delay)
 
         token, body = ON_DELAY.set(note_delay), {**self._names, **body}
         try:
             answer = await self._servers.call(name, body, long=True, series=series)
         finally:
             ON_DELAY.reset(token)
-        if lost >= OUTAGE_MIN and name in ("exec", "exec/read"):
+        # The answer that was held up may have left the host just before the output filled up.
+        if self._silences and name in ("exec", "exec/read"):
             sizes = [len(base64.b64decode(answer[it]["data_base64"])) for it in STREAMS]
             self._was_output_held_up |= max(sizes) >= PIECE_BYTES_MAX
         return answer
@@ -380,8 +395,6 @@ def _request(
     # An input that happens to be empty is still a pipe, and not `/dev/null`.
     if "stdin" in options:
         request["stdin_base64"] = encoded(stdin or b"")
-    if grace := options.get("grace"):
-        request["grace"] = grace
     if options.get("spares_daemons"):
         request["spares_daemons"] = True
     if options.get("kills_daemons"):

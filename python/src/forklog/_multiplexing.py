@@ -19,6 +19,7 @@ from h2.exceptions import H2Error
 from h2.settings import SettingCodes
 
 from ._config import Endpoint
+from ._stalls import HEADER
 from .errors import Unavailable
 
 # Any load balancer allows this many. `h2` also looks at every open stream when it opens one.
@@ -27,12 +28,16 @@ CALLS_AT_ONCE = 20_000
 # More than the largest reply, so that none waits for a round trip.
 WINDOW_BYTES = 4 << 20
 
+# A status, the header that lists stalls, and a body.
+Response = tuple[int, str, bytes]
+
 
 @dataclass(slots=True)
 class _Call:
     unsent: memoryview
     done: asyncio.Future[None]
     status: int = 0
+    stalls: str = ""
     reply: list[bytes] = field(default_factory=list)
 
 
@@ -59,7 +64,7 @@ class _Connection(asyncio.Protocol):
             self.is_usable, failure = False, str(cause)
         return failure
 
-    async def post(self, path: str, token: str, content: bytes) -> tuple[int, bytes]:
+    async def post(self, path: str, token: str, content: bytes) -> Response:
         self.users += 1
         if self._idling:
             self._idling.cancel()
@@ -72,7 +77,7 @@ class _Connection(asyncio.Protocol):
             if not self.users:
                 self._idling = asyncio.get_running_loop().call_later(self._idle_max, self.close)
 
-    async def _exchange(self, path: str, token: str, content: bytes) -> tuple[int, bytes]:
+    async def _exchange(self, path: str, token: str, content: bytes) -> Response:
         headers = [
             (":method", "POST"),
             (":scheme", self._url.scheme),
@@ -93,7 +98,7 @@ class _Connection(asyncio.Protocol):
             self._send(stream, call)
             self._flush()
             await call.done
-            return call.status, b"".join(call.reply)
+            return call.status, call.stalls, b"".join(call.reply)
         finally:
             # A server stops the work of a call that is reset, or reads no more of its body.
             if self._calls.pop(stream, None) and (call.done.cancelled() or call.unsent):
@@ -131,7 +136,9 @@ class _Connection(asyncio.Protocol):
         call = self._calls.get(getattr(event, "stream_id", 0))
         match event:
             case events.ResponseReceived() if call:
-                call.status = int(dict(event.headers)[b":status"])
+                headers = dict(event.headers)
+                call.status = int(headers[b":status"])
+                call.stalls = headers.get(HEADER.encode(), b"").decode()
             case events.DataReceived():
                 self._h2.acknowledge_received_data(event.flow_controlled_length, event.stream_id)
                 if call:
@@ -182,8 +189,8 @@ class Multiplexer:
         self._tls = ssl.create_default_context(cadata=_authorities(endpoint.tls))
         self._tls.set_alpn_protocols(["h2"])
 
-    async def post(self, url: str, path: str, content: bytes) -> tuple[int, bytes]:
-        """Makes one attempt, and gives the status and the body of its response."""
+    async def post(self, url: str, path: str, content: bytes) -> Response:
+        """Makes one attempt."""
         async with self._turns:
             connections = self._connections[url]
             has_room = (

@@ -93,6 +93,7 @@ def conclude(
 def _measured(ending: U, outcome: Mapping[str, Any]) -> U:
     ending.waited_seconds = outcome.get("waited_seconds", 0.0)
     ending.outage_seconds = outcome.get("outage_seconds", 0.0)
+    ending.lease_outage_seconds = outcome.get("lease_outage_seconds", 0.0)
     ending.cpu_seconds = outcome.get("cpu_seconds")
     ending.throttled_seconds = outcome.get("throttled_seconds")
     ending.read_seconds = outcome.get("read_seconds")

@@ -10,7 +10,8 @@ from collections.abc import Awaitable, Callable, Mapping
 from contextvars import ContextVar
 from typing import Any
 
-from ._servers import ON_DELAY, Servers
+from ._servers import Servers
+from ._stalls import ON_DELAY, Delay
 from .errors import ForklogError, Invalid, Unavailable
 
 # A wait that is shorter than this is not worth a line.
@@ -96,7 +97,7 @@ async def pause(seconds: float) -> None:
     """Sleeps between two tries, which is the one point at which a call can be given up cleanly."""
     # A trial that runs out of time after this must not be scored as if it had been slow.
     if (on_delay := ON_DELAY.get()) is not None:
-        on_delay(seconds)
+        on_delay(seconds, Delay.QUEUED)
     if (given_up := GIVEN_UP.get()) is None:
         await asyncio.sleep(seconds)
         return

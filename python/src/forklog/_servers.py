@@ -6,14 +6,15 @@ import itertools
 import json
 import random
 import time
+from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator, Mapping
 from contextlib import asynccontextmanager
-from contextvars import ContextVar
 from typing import TYPE_CHECKING, Any, TypeVar
 
 import aiohttp
 
 from ._config import Endpoint
+from ._stalls import HEADER, ON_DELAY, STALL_MIN, Delay, OnDelay, Span, overlap, spans_of
 from .errors import ForklogError, Internal, Unavailable, from_json
 
 if TYPE_CHECKING:
@@ -53,12 +54,11 @@ NUMBERED |= {"merge-many", "exec", "put", "pull", "cluster/drain", "label", "set
 # A key that was refused takes only a try that quotes the refusal, which no late copy can. The
 # second try does, and more are needed only beside other callers with the key.
 QUOTES_MAX = 4
+# So many calls may be cancelled between two answers, and still hear of the stalls that they met.
+CANCELLED_CALLS_MAX = 4096
 
 # Trainers seed the shared generator, and expect nothing else to draw from it.
 _chance = random.SystemRandom()
-
-# It gets the seconds that each failed attempt took, with the pause after it.
-ON_DELAY = ContextVar[Callable[[float], object] | None]("ON_DELAY", default=None)
 
 Series = Iterator[dict[str, int]]
 
@@ -97,6 +97,20 @@ class Servers:
         self._probes: dict[str, asyncio.Task[None]] = {}
         self._finishing: set[asyncio.Task[None]] = set()
         self._background: set[asyncio.Task[Any]] = set()
+        self._stalls: list[Span] = []
+        self._cancelled = deque[tuple[OnDelay, Span]](maxlen=CANCELLED_CALLS_MAX)
+
+    def stalled_since(self, began: float) -> float:
+        """For how long the cluster has stalled since then, as its latest answer said."""
+        return overlap(self._stalls, began, time.monotonic())
+
+    def _note_stalls(self, header: str | None) -> None:
+        self._stalls = spans_of(header)
+        # A time limit may have cancelled these, and they have had no answer of their own.
+        while self._cancelled:
+            on_delay, span = self._cancelled.popleft()
+            if held := overlap(self._stalls, *span):
+                on_delay(held, Delay.HELD)
 
     def cancel_at_close(self, task: asyncio.Task[Any]) -> None:
         self._background.add(task)
@@ -154,27 +168,13 @@ class Servers:
 
         if name in OPEN_ENDED:
             return await self.persist_open_ended(lambda url, _: attempt(url))
-        return await self.persist(attempt, key=body.get("key"), long=long)
+        # A call that waits for news of services is always open, and holds nothing up.
+        is_awaited = name != "services" or body["after"] is None
+        return await self.persist(attempt, key=body.get("key"), long=long, is_awaited=is_awaited)
 
     async def call_unnoticed(self, name: str, body: Mapping[str, Any]) -> Any:
         """As `call`, for one that nobody waits for, so that `ON_DELAY` is not told of it."""
         return await self.persist(lambda url: self._ask(url, name, body), is_awaited=False)
-
-    def time_apart(self, name: str, body: Mapping[str, Any], patience: float) -> float:
-        """The seconds that the server in use takes to answer. It needs a thread of its own."""
-
-        async def timed() -> float:
-            apart = Servers(self._endpoint, patience)
-            try:
-                began = time.monotonic()
-                await asyncio.wait_for(apart._ask(self._urls[0], name, body), patience)
-                return time.monotonic() - began
-            except (ForklogError, OSError):
-                return patience
-            finally:
-                await apart.close()
-
-        return asyncio.run(timed())
 
     async def ask(self, server: int, name: str, body: Mapping[str, Any]) -> Any:
         """Makes one attempt, on the server with this number."""
@@ -194,7 +194,8 @@ class Servers:
         content, waits = json.dumps(body).encode(), name in WAITING
         # A command whose output waits for a turn would be charged for a slow caller.
         if waits and (self._waiting_apart >= WAITING_CALLS_APART or self._turns.locked()):
-            status, reply = await self._multiplexed().post(url, f"/v1/{name}", content)
+            status, stalls, reply = await self._multiplexed().post(url, f"/v1/{name}", content)
+            self._note_stalls(stalls)
             if status != 200:
                 raise _error_of(f"{url}/v1/{name}", status, reply)
             return json.loads(reply)
@@ -224,6 +225,7 @@ class Servers:
                 self._session() as session,
                 session.post(url, headers=headers, allow_redirects=False, **request) as response,
             ):
+                self._note_stalls(response.headers.get(HEADER))
                 if response.status != 200:
                     raise _error_of(url, response.status, await response.read())
                 yield response
@@ -272,11 +274,16 @@ class Servers:
         failure.
         """
         deadline = None if long else time.monotonic() + self.timeout
-        backoff = BACKOFF_FIRST
+        backoff, delay = BACKOFF_FIRST, Delay.HELD
+        on_delay = ON_DELAY.get() if is_awaited else None
         while True:
             url, began = self._urls[0], time.monotonic()
             try:
                 return await self._while_alive(url, attempt(url), None if long else deadline)
+            except asyncio.CancelledError:
+                if on_delay is not None and time.monotonic() - began >= STALL_MIN:
+                    self._cancelled.append((on_delay, (began, time.monotonic())))
+                raise
             except Unavailable as error:
                 if error._queued is not None:
                     raise
@@ -285,13 +292,18 @@ class Servers:
                     self._urls.append(self._urls.pop(0))
                 deadline = deadline or time.monotonic() + self.timeout
                 pause = backoff * _chance.uniform(0.5, 1)
-                if is_awaited and (on_delay := ON_DELAY.get()) is not None:
-                    on_delay(time.monotonic() - began + pause)
                 if time.monotonic() + pause >= deadline:
                     error.key = key
                     raise
-            await asyncio.sleep(pause)
-            backoff = min(2 * backoff, BACKOFF_MAX)
+            finally:
+                if on_delay is not None and (held := self.stalled_since(began)):
+                    on_delay(held, Delay.HELD)
+            try:
+                await asyncio.sleep(pause)
+            finally:
+                if on_delay is not None:
+                    on_delay(time.monotonic() - began, delay)
+            backoff, delay = min(2 * backoff, BACKOFF_MAX), Delay.FAILING
 
     async def persist_open_ended(
         self, attempt: Callable[[str, Callable[[], None]], Awaitable[T]], *, key: str | None = None

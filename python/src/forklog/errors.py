@@ -98,9 +98,11 @@ class Usage:
     """What a command took, however it ended."""
 
     waited_seconds: float = 0.0
-    """For how long the clock of its time limit was stopped, for an outage or for slow requests."""
+    """For how long stalls stopped the clock of its time limit."""
     outage_seconds: float = 0.0
-    """For how long outages kept its lease waiting. Mere slowness is not counted."""
+    """The same, or for how long its calls were failing or held up, if that is longer."""
+    lease_outage_seconds: float = 0.0
+    """For how long its lease has been stalled since it began, between commands too."""
     cpu_seconds: float | None = None
     """The CPU time of its processes, apart from those that outlive it."""
     throttled_seconds: float | None = None

@@ -64,7 +64,7 @@ class ForklogOptions(EnvironmentOptions):
     )
     fsync: Fsync | None = Field(
         default=None,
-        description="With `background`, a program's fsync does not wait for the store.",
+        description="Leaves the session open, with this kind of fsync. By default it is sealed.",
     )
     offline: bool = Field(
         default=False, description="Give no network even to tasks that ask for one."

@@ -5,7 +5,6 @@ because Inspect wants them read and written with one user's permissions.
 """
 
 import contextlib
-import contextvars
 import errno
 import functools
 import inspect
@@ -14,7 +13,6 @@ import math
 import os
 import re
 import shlex
-import time
 import traceback
 from collections.abc import AsyncIterator
 from pathlib import Path, PurePosixPath
@@ -25,7 +23,6 @@ import yaml
 from inspect_ai._eval.task import run as task_run
 from inspect_ai._eval.task.run import _task_run_sample_attempt
 from inspect_ai._eval.task.sandbox import sandboxenv_context
-from inspect_ai._util.working import report_sample_waiting_time
 from inspect_ai.event import Event, SampleLimitEvent, ScoreEvent, SpanEndEvent
 from inspect_ai.log import transcript
 from inspect_ai.log._samples import sample_active
@@ -47,12 +44,10 @@ from inspect_ai.util import (
     sandboxenv,
     store,
 )
-from inspect_ai.util._limit import _TimeLimit, _WorkingLimit, time_limit_tree, working_limit_tree
 from inspect_ai.util._sandbox.docker.config import COMPOSE_DOCKERFILE_YAML, COMPOSE_GENERIC_YAML
 
 from . import _compose
 from ._chores import do_chore
-from ._clock import grace_for, left_out
 from ._disposable import Container, DisposableSession
 from ._disturbance import Disturbance
 from ._exec import ExecOptions
@@ -91,53 +86,11 @@ FILE_ERRORS = {
 }
 
 
-class _Limits:
-    """A sample's time limits, which are put off while forklog keeps its commands waiting."""
-
-    def __init__(self) -> None:
-        self._context = contextvars.copy_context()
-        # Each open limit has the time that was excused under it, and all that it has left out.
-        self._open = dict[_TimeLimit | _WorkingLimit, tuple[float, float]]()
-        self._unreported, self._reported_at = 0.0, time.monotonic()
-
-    def note_callers(self) -> None:
-        """Inspect shows its limits only to the code that runs under them."""
-        self._context = contextvars.copy_context()
-        for limit in (time_limit_tree.get(), working_limit_tree.get()):
-            while limit is not None:
-                self._open.setdefault(limit, (0.0, 0.0))
-                limit = limit.parent
-
-    def put_off(self, seconds: float, latency: float) -> None:
-        self._open = {it: counts for it, counts in self._open.items() if it._end_time is None}
-        due = {
-            it: max(left_out(it.limit, excused + seconds, given + seconds + latency) - given, 0)
-            for it, (excused, given) in self._open.items()
-        }
-        # Inspect keeps one count of waits for all the working limits of a sample.
-        working = [it for it in due if isinstance(it, _WorkingLimit) and it.limit is not None]
-        shared = min([seconds + latency, *(due[it] for it in working)])
-        self._report(shared)
-        for limit, (excused, given) in self._open.items():
-            more = shared if limit in working else due[limit]
-            self._open[limit] = excused + seconds, given + more
-            if isinstance(limit, _TimeLimit) and limit._start_time is not None:
-                limit._start_time += min(more, limit.usage)
-                limit._refresh_deadline()
-
-    def _report(self, seconds: float) -> None:
-        """Inspect takes a wait to have just ended, and drops what overlaps the one before."""
-        now, owed = time.monotonic(), self._unreported + seconds
-        if fitting := min(owed, now - self._reported_at):
-            self._context.run(report_sample_waiting_time, fitting)
-            self._unreported, self._reported_at = owed - fitting, now
-
-
 @sandboxenv(name="forklog")
 class ForklogSandbox(SandboxEnvironment):
-    def __init__(self, branch: Branch, container: Container, limits: _Limits) -> None:
+    def __init__(self, branch: Branch, container: Container) -> None:
         super().__init__()
-        self._branch, self._container, self._limits = branch, container, limits
+        self._branch, self._container = branch, container
         self._has_timeout: bool | None = None
         # A subtask has a store of its own, which can be seen only from inside it.
         self._stores = dict[int, Store]()
@@ -163,7 +116,7 @@ class ForklogSandbox(SandboxEnvironment):
         agent has live processes it raises `Invalid`, unless given `drop_processes`.
         """
         branches = await self._branch.fork(count, entrypoint, drop_processes=drop_processes)
-        return [type(self)(branch, self._container, self._limits) for branch in branches]
+        return [type(self)(branch, self._container) for branch in branches]
 
     async def restore(
         self,
@@ -212,9 +165,7 @@ class ForklogSandbox(SandboxEnvironment):
             # This ends the sample with the error, even if its solver catches that.
             session.disturbance.on_failure = sample.sentinel_failed
             transcript()._subscribe(functools.partial(_check_score, session.disturbance))
-        limits = _Limits()
-        session.disturbance.clock.on_excuse = limits.put_off
-        return {name: cls(Branch(session), container, limits)}
+        return {name: cls(Branch(session), container)}
 
     @classmethod
     async def sample_cleanup(
@@ -255,7 +206,6 @@ class ForklogSandbox(SandboxEnvironment):
             env=env,
             user=user,
             time_limit=timeout or None,
-            grace=grace_for(timeout),
             # Docker's provider runs the command under `timeout`, which ends a process group.
             spares_daemons=bool(timeout),
             # Half of it is for the start of a stream, and half for the end.
@@ -365,7 +315,6 @@ class ForklogSandbox(SandboxEnvironment):
         options["env"] = {**own.env, **(options.get("env") or {})}
         options["user"] = options.get("user") or own.user
         options["cwd"] = PurePosixPath(own.workdir, cwd or "") if own.workdir else cwd
-        self._limits.note_callers()
         self._stores[id(store())] = store()
         return await self._session.exec(*words, ending_signal=ending_signal, **options)
 

@@ -13,7 +13,6 @@ from typing import Any
 from minisweagent.environments.docker import DockerEnvironment, DockerEnvironmentConfig
 
 from . import _at_exit
-from ._clock import grace_for
 from ._disposable import NO_HEALTHCHECK, CannotStart, Container, DisposableSession
 from .blocking import CLEAN_UP_WAIT, _Facade
 from .client import LimitOptions
@@ -68,7 +67,6 @@ class ForklogEnvironment(DockerEnvironment):
             cwd=cwd or config.cwd,
             env=env,
             time_limit=seconds,
-            grace=grace_for(seconds),
             spares_daemons=True,
             output_limit=OUTPUT_BYTES_MAX,
         )

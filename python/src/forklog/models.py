@@ -157,6 +157,7 @@ class ServiceList(Model):
     services: list[ServiceInfo]
     interrupted: str | None = None
     """The first failure of forklog's or of the machine's that the lease's processes have met."""
+    lease_outage_seconds: float = 0.0
 
 
 class ProcessInfo(Model):
@@ -202,6 +203,7 @@ class ExecOutcome(Model):
     output_open: bool = False
     waited_seconds: float = 0.0
     outage_seconds: float = 0.0
+    lease_outage_seconds: float = 0.0
     cpu_seconds: float | None = None
     throttled_seconds: float | None = None
     read_seconds: float | None = None

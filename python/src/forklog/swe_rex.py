@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import logging
 import secrets
+import time
 from collections.abc import AsyncIterator, Coroutine, Mapping
 from typing import Any, TypeVar, Unpack
 
@@ -20,6 +21,7 @@ from swerex.runtime.remote import RemoteRuntime
 from . import _at_exit
 from ._disposable import NO_HEALTHCHECK, Container, DisposableSession
 from ._ports import AsyncForward
+from ._stalls import Delay
 from .blocking import _Facade
 from .client import LimitOptions
 from .errors import NotFound
@@ -118,11 +120,11 @@ class _Runtime(RemoteRuntime):
 
     async def is_alive(self, *, timeout: float | None = None) -> IsAliveResponse:
         """SWE-ReX takes every failure for the death of its server."""
-        earlier, held_up = self.forward.last_error, self.session.disturbance.held_up
+        earlier, began = self.forward.last_error, time.monotonic()
+        held_up = self.session.disturbance.held_up
         if not (answer := await super().is_alive(timeout=timeout)):
             self._note_reset(earlier)
-            self.session.disturbance.time_ran_out(since=held_up)
-            await _apart(self._check())
+            await _apart(self._check(unanswered=(began, held_up)))
         return answer
 
     def _note_reset(self, earlier: Exception | None) -> None:
@@ -144,12 +146,20 @@ class _Runtime(RemoteRuntime):
             raise
         await _apart(self._check())
 
-    async def _check(self) -> None:
-        """An answer can come before the probe has heard of the outage that spoiled it."""
+    async def _check(self, unanswered: tuple[float, float] | None = None) -> None:
+        """A forwarded answer says nothing of the stalls that may have spoiled it, so this asks.
+
+        `unanswered` is when a request began whose time has run out, and `held_up` at that moment.
+        """
+        disturbance = self.session.disturbance
         try:
             with self.session.watching():
-                await self.session.probe.ask_host()
                 await self.session.hear_of_losses()
+                if unanswered is not None:
+                    began, held_up = unanswered
+                    stalled = self.session.client._servers.stalled_since(began)
+                    disturbance.note_delay(stalled, Delay.HELD)
+                    disturbance.time_ran_out(since=held_up)
         except Exception:
             self.has_told = True
             raise

@@ -93,7 +93,6 @@ impl ExecArgs {
                 image,
                 stdin_base64: None,
                 stdin_open: has_input(),
-                grace: None,
                 spares_daemons: false,
                 kills_daemons: false,
                 no_services,

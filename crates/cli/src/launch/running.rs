@@ -71,7 +71,6 @@ impl Launcher<'_> {
             limits: Limits {
                 time_limit: self.flags.time_limit,
                 timeout: self.cx.timeout,
-                grace: Duration::ZERO,
                 spares_daemons: false,
             },
         };

@@ -46,7 +46,7 @@ impl BucketArgs {
         Ok(StoreAddress { main: address_of(&self.store)?, log })
     }
 
-    pub fn log_args(&self) -> Option<StoreArgs> {
+    fn log_args(&self) -> Option<StoreArgs> {
         Some(StoreArgs { store: self.log_store.clone()?, ..self.store.clone() })
     }
 }

@@ -13,6 +13,7 @@ use forklog_core::retry::retry;
 use forklog_core::{Env, Error, Result, text};
 use forklog_exec::{
     CgroupSweeper, ContainerMetrics, LayerDisks, LayerQuota, Registry, Relay, RuntimeArgs, Secrets,
+    StallWatch,
 };
 use forklog_fuse::{Fuse, MountArgs};
 use forklog_host::{Config, Host, HostState, Limits, Parts, Sandboxes};
@@ -281,8 +282,10 @@ impl HostArgs {
         let ports = super::ports::routes(host.clone(), mount_dir.clone(), credentials.clone());
         let mut router = Router::default();
         host.register(&mut router);
+        let stalls = StallWatch::start(host.clone(), &mount_dir)
+            .map_err(|cause| Error::unavailable(format!("cannot count stalls: {cause}")))?;
         let containers = Relay::new(host.clone(), mount_dir, runtime, chunks, lowers, is_signalled)
-            .register(store, self.store.first_hop()?, &mut router)?;
+            .register(&mut router)?;
         cache.serve(&mut router);
         same_store.register(&mut router);
         let routes = forklog_net::routes(router.into(), &credentials, &throttle);
@@ -290,7 +293,9 @@ impl HostArgs {
         let routes = forklog_web::bound_replies_of_shims(routes);
         let vitals = Arc::new(HostVitals { host: host.clone(), cache, containers });
         tokio::spawn(listener.serve(monitored(routes, vitals, metrics, credentials)));
-        signals.unless_stopped(upgrade.serve(&host, &servers, socket.as_fd(), patience)).await;
+        signals
+            .unless_stopped(upgrade.serve(&host, &stalls, &servers, socket.as_fd(), patience))
+            .await;
         tracing::info!("saving and releasing every mount");
         let told_again = async {
             tokio::time::sleep(patience).await;

@@ -17,6 +17,7 @@ use std::process::{Command, Output};
 use std::time::Duration;
 
 use forklog_core::{Error, Result, text};
+use forklog_exec::StallWatch;
 use forklog_fuse::FROZEN_FORMAT;
 use forklog_host::{Host, HostState, LEGACY_FORMAT};
 use forklog_net::Credentials;
@@ -114,6 +115,7 @@ impl LiveUpgrade {
     pub async fn serve(
         mut self,
         host: &Host,
+        stalls: &StallWatch,
         servers: &Servers,
         socket: BorrowedFd<'_>,
         patience: Duration,
@@ -121,7 +123,7 @@ impl LiveUpgrade {
         text::unpin();
         while self.requests.recv().await.is_some() {
             tracing::info!(program = %self.program.display(), "handing over");
-            let Err(cause) = self.hand_over(host, servers, socket, patience).await;
+            let Err(cause) = self.hand_over(host, stalls, servers, socket, patience).await;
             tracing::error!(%cause, "could not hand over; carrying on");
             host.note_failed_hand_over(cause);
         }
@@ -130,6 +132,7 @@ impl LiveUpgrade {
     async fn hand_over(
         &self,
         host: &Host,
+        stalls: &StallWatch,
         servers: &Servers,
         socket: BorrowedFd<'_>,
         patience: Duration,
@@ -143,6 +146,10 @@ impl LiveUpgrade {
         if self.versions_of_files() != tried {
             let message = "the program or its configuration has changed since it was tried";
             return Err(Error::invalid(message).with_hint("ask for the upgrade again"));
+        }
+        // A full disk must not stop an upgrade, and then only the counts start again.
+        if let Err(cause) = stalls.hand_over() {
+            tracing::warn!(%cause, "cannot pass on for how long leases have been stalled");
         }
         let exec = || {
             let file = file_of(&host_state.encode(), MemfdFlags::CLOEXEC)?;

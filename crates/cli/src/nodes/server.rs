@@ -7,7 +7,6 @@ use forklog_build::{Builds, describe_plan};
 use forklog_client::machine_name;
 use forklog_core::retry::FOREVER;
 use forklog_core::{Env, Result, WorkBudget, membership_thread};
-use forklog_exec::Pace;
 use forklog_net::{ListenArgs, Listener, SameStore, Throttle};
 use forklog_protocol::api::{ClusterStatus, Cpus, Limits, ListHosts, Memory, Network};
 use forklog_protocol::{Call, Caller, Incoming, Router};
@@ -104,7 +103,7 @@ impl ServerArgs {
         };
         tracing::info!(name = config.name, address = %config.address, "starting a server");
         let log_store = config.log_bucket.as_ref().map(|bucket| bucket.store.clone());
-        let same_store = SameStore::of_server(&config.name, store.clone(), log_store.clone());
+        let same_store = SameStore::of_server(&config.name, store.clone(), log_store);
         let net = forklog_net::connect_node(&same_store, &credentials, &throttle);
         let more_calls = |router: &mut Router| {
             same_store.register(router);
@@ -116,10 +115,6 @@ impl ServerArgs {
             same_store.tidy().await;
         }
         let Some(server) = started? else { return Ok(()) };
-        if let Some((log_store, args)) = log_store.zip(self.buckets.log_args()) {
-            let pace = Pace::watch_log(log_store, args.first_hop()?);
-            server.node().slow_log.get_or_init(|| Box::new(move || pace.present_spell()));
-        }
 
         let node = server.node().clone();
         let on_delay = move |call: &str| node.note_delayed(call);

@@ -6,6 +6,7 @@
 //! connection after a round trip that shows a long queue. Such a connection may itself be late, or be
 //! dropped. If other transfers advance meanwhile, the link is not cut, and so that shows a queue too.
 
+use std::os::fd::AsRawFd;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,8 +14,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_core::retry::retry;
 use forklog_core::{Condition, Env, Outages, Service, Store};
-use forklog_exec::round_trip;
 use futures::{StreamExt, stream};
+use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -100,6 +101,19 @@ async fn probe_link<F: Future<Output = Option<Duration>>>(
             }
         })
         .await;
+}
+
+/// The time that a connection takes, unless that is over `patience`. It is the kernel's figure, which a
+/// busy machine does not swell.
+async fn round_trip(address: &str, patience: Duration) -> Option<Duration> {
+    let socket = timeout(patience, TcpStream::connect(address)).await.ok()?.ok()?;
+    // SAFETY: zeroes are a valid record.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut len = size_of_val(&info) as libc::socklen_t;
+    let (fd, place) = (socket.as_raw_fd(), (&raw mut info).cast());
+    // SAFETY: the call writes at most `len` bytes.
+    unsafe { libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, place, &raw mut len) };
+    Some(Duration::from_micros(info.tcpi_rtt.into()))
 }
 
 #[cfg(test)]

@@ -166,6 +166,7 @@ pub fn unmeasured(mut outcome: Value) -> Value {
     for name in [
         "waited_seconds",
         "outage_seconds",
+        "lease_outage_seconds",
         "cpu_seconds",
         "throttled_seconds",
         "read_seconds",

@@ -72,8 +72,6 @@ struct State {
     /// Outages of several services at once count once.
     counted_until: Instant,
     lost_to_store_errors: Duration,
-    /// For how long leaders have found their log slow, and until when that is counted.
-    slow_log: (Duration, Instant),
     /// When a transfer was last seen halfway.
     last_traffic: Option<Instant>,
     /// When the node's link was last found to have no queue.
@@ -121,7 +119,6 @@ impl Outages {
             services: BTreeMap::new(),
             counted_until: Instant::now(),
             lost_to_store_errors: Duration::ZERO,
-            slow_log: (Duration::ZERO, Instant::now()),
             last_traffic: None,
             link_was_clear: None,
         });
@@ -225,19 +222,6 @@ impl Outages {
             let counted = self.0.count(&mut state.counted_until, lost);
             state.lost_to_store_errors += counted;
         }
-    }
-
-    /// Takes a leader's word that its log has been slow for the `last` so much time.
-    pub fn note_slow_log(&self, last: Duration) {
-        if !last.is_zero() {
-            let ((total, counted_until), now) = (&mut self.0.state.lock().slow_log, Instant::now());
-            *total += last.min(now - std::mem::replace(counted_until, now));
-        }
-    }
-
-    /// It is no part of the total, since it excuses only a lease that cannot have caused it.
-    pub fn slow_log_time(&self) -> Duration {
-        self.0.state.lock().slow_log.0
     }
 
     /// Counts a failure that somebody else has met.

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::http::HeaderValue;
+use axum::http::{HeaderMap, HeaderValue};
 use axum::middleware::map_response;
 use axum::response::Response;
 use forklog_core::STALL_MIN;
@@ -48,6 +48,18 @@ pub fn report_stalls(
         }
         std::future::ready(response)
     }))
+}
+
+/// The stalls that an answer has just listed.
+pub(crate) fn listed_in(headers: &HeaderMap) -> Vec<Range<Instant>> {
+    let now = Instant::now();
+    let moment = |ago: &str| now.checked_sub(Duration::try_from_secs_f64(ago.parse().ok()?).ok()?);
+    let span = |text: &str| {
+        let (began, ended) = text.trim().split_once('-')?;
+        Some(moment(began)?..moment(ended)?)
+    };
+    let list = headers.get(HEADER).and_then(|it| it.to_str().ok()).unwrap_or_default();
+    list.split(',').filter_map(span).collect()
 }
 
 #[derive(Default)]

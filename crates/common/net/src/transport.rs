@@ -1,6 +1,7 @@
 //! Carries calls over one HTTP/2 connection to each node.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -60,6 +61,8 @@ pub(crate) struct Http {
     membership_connections: Arc<Connections>,
     /// `None` for a client.
     same_store: Option<SameStore>,
+    /// The cluster's stalls, as the latest answer listed them.
+    stalls: Arc<Mutex<Vec<Range<std::time::Instant>>>>,
 }
 
 enum Answer {
@@ -88,6 +91,7 @@ fn connect_as(
         connections: Arc::default(),
         membership_connections: Arc::default(),
         same_store,
+        stalls: Arc::default(),
     }))
 }
 
@@ -106,6 +110,13 @@ impl Transport for Http {
             }
             Answer::Challenge(_) => Err(out_of_reach(to, "another process now answers there")),
         }
+    }
+
+    fn stalled_in(&self, last: Duration) -> Duration {
+        let overlap = |it: &Range<std::time::Instant>| {
+            it.start.elapsed().min(last).saturating_sub(it.end.elapsed())
+        };
+        self.stalls.lock().iter().map(overlap).max().unwrap_or_default()
     }
 
     async fn open(&self, to: &Address, name: &str, query: &str) -> Result<Stream> {
@@ -194,6 +205,9 @@ impl Http {
             }
         };
         self.throttle.received(reply.len()).await;
+        if self.same_store.is_none() {
+            *self.stalls.lock() = crate::stall_reports::listed_in(&head.headers);
+        }
         let status = head.status;
         let note = |at: &Mutex<_>| {
             if is_between_servers(name) {

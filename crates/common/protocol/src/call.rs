@@ -170,6 +170,11 @@ impl fmt::Display for Address {
 pub trait Transport: Send + Sync + 'static {
     async fn send(&self, to: &Address, name: &str, body: Bytes) -> Result<Bytes>;
 
+    /// For how long of the `last` so much time the cluster was stalled, as its latest answer said.
+    fn stalled_in(&self, _last: std::time::Duration) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
+
     /// Opens the stream at `GET /vN/{name}?{query}`.
     async fn open(&self, to: &Address, name: &str, query: &str) -> Result<crate::stream::Stream> {
         Err(Error::invalid(format!("this transport cannot carry the stream {to}/{name}?{query}")))

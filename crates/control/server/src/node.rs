@@ -25,8 +25,6 @@ pub struct Node {
     pub chunks: Chunks,
     pub net: Net,
     pub work: WorkBudget,
-    /// If the log has a bucket of its own, this says for how long that has been slow.
-    pub slow_log: std::sync::OnceLock<Box<dyn Fn() -> std::time::Duration + Send + Sync>>,
     /// Set it before the server takes calls.
     pub puller: std::sync::OnceLock<Puller>,
     /// Set it before the server takes calls.

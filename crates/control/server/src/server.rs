@@ -105,7 +105,6 @@ impl Server {
             stalled_renewals: Outages::after_silence(handlers::leases::lifetimes::STALL_MIN),
             builder: Default::default(),
             puller: Default::default(),
-            slow_log: Default::default(),
             leader_handlers: Default::default(),
             env,
             store,

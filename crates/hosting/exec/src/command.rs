@@ -144,15 +144,13 @@ impl Running {
     /// Waits for the command, and kills it at its time limit or at `stop`.
     pub async fn wait(&self, stop: impl Future<Output = ()>) -> Result<Ending> {
         let mut clock = Clock::start(self.registry.clone(), self.lease, self.limits, false);
-        clock.watch(Some(self.joiner));
-        let waits = clock.meter_waits();
         let helper = None::<fn(UnixStream) -> io::Result<()>>;
-        let ending =
-            self.supervisor.wait(&mut clock, Streams::default, async {}, stop, helper).await;
+        let ending = self.supervisor.wait(&mut clock, Streams::default, stop, helper).await;
         let mut ending = ending.inspect_err(|_| reap(self.joiner))?;
         match &mut ending {
             Ending::Exited(outcome) | Ending::Killed(outcome) | Ending::NotStarted(outcome, _) => {
-                *outcome = waits.stop().await.stamp(clock.stamp(*outcome));
+                clock.stop().await.inspect_err(|_| reap(self.joiner))?;
+                *outcome = clock.stamp(*outcome);
             }
             Ending::Unconfirmed(_) | Ending::Unknown => {}
         }

@@ -107,3 +107,12 @@ impl ErrorLog {
         io::Error::other(lines.find(|line| !is_warning(line)).unwrap_or("it stopped"))
     }
 }
+
+pub fn children(process: i32) -> Vec<i32> {
+    let threads =
+        std::fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
+    let lists = String::from_iter(
+        threads.flat_map(|it| std::fs::read_to_string(it.path().join("children"))),
+    );
+    lists.split_whitespace().flat_map(str::parse).collect()
+}

@@ -3,6 +3,7 @@
 //! ```text
 //! <mounts>/.sandboxes/host           the host's socket
 //! <mounts>/.sandboxes/outages        the socket at which commands' clocks ask it
+//! <mounts>/.sandboxes/stalls         the counts of stalls, while they pass to a successor
 //! <mounts>/.sandboxes/events         the socket at which it counts what shims report
 //! <mounts>/.sandboxes/images         the socket at which shims get their images
 //! <mounts>/.sandboxes/frames         the socket at which they ask whether frames may leave

@@ -80,13 +80,11 @@ impl Supervisor {
     /// whatever is reported later, since a command can hold its supervisor up.
     ///
     /// `start_helper` is for processes that are out of this one's sight, as under gVisor. It starts
-    /// another supervisor beside them, on the socket that it is given. `streams` may lag, and `measured`
-    /// brings it up to date.
+    /// another supervisor beside them, on the socket that it is given.
     pub async fn wait(
         &self,
         clock: &mut Clock,
         streams: impl Fn() -> Streams,
-        measured: impl Future<Output = ()>,
         stop: impl Future<Output = ()>,
         start_helper: Option<impl FnOnce(std::os::unix::net::UnixStream) -> io::Result<()>>,
     ) -> Result<Ending> {
@@ -95,10 +93,7 @@ impl Supervisor {
             biased;
             report = report.clone() => return match self.interpret(report)? {
                 ending @ Ending::Exited(ExecOutcome { cpu_seconds, .. }) => {
-                    if clock.has_credit() {
-                        measured.await;
-                    }
-                    let Some(limit) = clock.settle_credit(streams()) else { return Ok(ending) };
+                    let Some(limit) = clock.verdict_if_late().await else { return Ok(ending) };
                     let verdict =
                         limit.map(|()| ExecOutcome { cpu_seconds, ..ExecOutcome::at_time_limit() });
                     match timeout(KILL_TIMEOUT, self.kill_rest(start_helper)).await {

@@ -158,8 +158,7 @@ impl Use {
         self.waits = Waits {
             total: grown(|it| it.total),
             saving: own.saving,
-            overdue: grown(|it| it.overdue),
-            late_answers: own.late_answers + shared.late_answers,
+            has_syncfs: own.has_syncfs,
             longest: own.longest.max(shared.longest),
         };
         self.waits

@@ -18,18 +18,13 @@ pub struct Waits {
     /// The part of `total` in which a sync or a write was waiting.
     #[serde(default)]
     pub saving: Duration,
-    /// The part of `total` in which every such request had waited for longer than [`Self::PRICE`].
-    pub overdue: Duration,
-    /// How many requests have been answered after longer than that. One that is given up is not.
-    pub late_answers: u64,
+    /// Whether a `syncfs` is waiting now, which may be part of a `sync` that another lease has called.
+    pub has_syncfs: bool,
     /// The age of the oldest request that is waiting now.
     pub longest: Option<Duration>,
 }
 
 impl Waits {
-    /// The most that one request costs a command's time limit. It is about what a save takes on S3.
-    pub const PRICE: Duration = Duration::from_millis(100);
-
     /// Any other request waits only for data to be fetched.
     pub fn reading(&self) -> Duration {
         self.total.saturating_sub(self.saving)

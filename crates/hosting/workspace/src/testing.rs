@@ -255,17 +255,13 @@ impl Transport for FakeSession {
         match name {
             Append::NAME => {
                 let position = self.append(wire.decode(&body)?).await?;
-                Ok(wire.encode(&Appended {
-                    position,
-                    lost_to_store_errors: Duration::ZERO,
-                    slow_log: Duration::ZERO,
-                }))
+                Ok(wire.encode(&Appended { position, lost_to_store_errors: Duration::ZERO }))
             }
             Fold::NAME => Ok(wire.encode(&self.fold(wire.decode(&body)?).await?)),
             RotateUpload::NAME => Ok(wire.encode(&self.rotate_upload(wire.decode(&body)?).await?)),
             ConfirmLease::NAME => {
                 let ConfirmLease { lease } = wire.decode(&body)?;
-                self.log.lock().check(lease).map(|()| wire.encode(&Duration::ZERO))
+                self.log.lock().check(lease).map(|()| wire.encode(&()))
             }
             Abandon::NAME => Ok(wire.encode(&self.abandon(wire.decode(&body)?)?)),
             Release::NAME => Ok(wire.encode(&self.release(wire.decode(&body)?)?)),

@@ -35,16 +35,12 @@ pub struct Exec {
     pub env: BTreeMap<String, String>,
     /// `USER[:GROUP]`, by name or number. By default the session's, or the image's.
     pub user: Option<String>,
-    /// In seconds. Its clock stops while an outage keeps the command waiting.
+    /// In seconds. It runs by the wall clock until the command exits, less stalls of its lease.
     pub time_limit: Option<f64>,
-    /// For how many seconds the command may wait with no progress, before it is killed as
+    /// For how many seconds a command with a time limit may be stalled, before it is killed as
     /// `interrupted`. By default 30, and at least its time limit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub timeout: Option<f64>,
-    /// For up to so many seconds in all, the time limit leaves out even the ordinary latency of reads and
-    /// saves, as long as no thread of the container can run meanwhile.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub grace: Option<f64>,
     /// Whether the time limit kills only the command's process group, as `timeout` does.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub spares_daemons: bool,
@@ -99,16 +95,9 @@ pub struct ExecProgress {
     /// caller whose input differs has reused the key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub earlier_input: Option<EarlierInput>,
-    /// Only an `exec/read` with an empty key gets it: for how many seconds outages have kept any
-    /// process of the lease waiting, since the first such call or the host's last upgrade.
+    /// It comes with the outcome: the seconds from the command's start until that was ready.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub outages: Option<f64>,
-    /// It comes with `outages`: for how many seconds the clock of a time limit would have stood.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub waited: Option<f64>,
-    /// It comes with `outages`: how many more seconds a `grace` with no end would have left out.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub latency: Option<f64>,
+    pub ran_seconds: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -147,12 +136,14 @@ pub struct ExecOutcome {
     /// A background process still had its streams 2 s after its exit. Later output is dropped.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub output_open: bool,
-    /// For how long its clock was stopped, for an outage, for waits that took longer than their price, or
-    /// by its `grace`.
+    /// For how long stalls stopped its clock. It can outlast its time limit by no more.
     pub waited_seconds: f64,
-    /// For how long outages kept its lease waiting, if they did. Mere slowness is not counted.
+    /// The same, if there was any. A client raises it to the time for which its calls were failing.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub outage_seconds: Option<f64>,
+    /// For how long its lease has been stalled since it began, between commands too, if it has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lease_outage_seconds: Option<f64>,
     /// The CPU time of its processes, apart from those that outlive it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cpu_seconds: Option<f64>,
@@ -187,17 +178,10 @@ impl ExecOutcome {
     pub fn at_time_limit() -> Self {
         Self { timed_out: true, ..Self::default() }
     }
-
-    #[must_use]
-    pub fn after_waiting(self, waited: Duration, outages: Duration) -> Self {
-        let seconds = |time: Duration| time.as_millis() as f64 / 1e3;
-        let outage_seconds = Some(seconds(outages)).filter(|it| *it > 0.0);
-        Self { waited_seconds: seconds(waited), outage_seconds, ..self }
-    }
 }
 
 /// Lets the host free a command's output before these offsets, and waits up to 10 s for more of it
-/// or for its end. With an empty key, which no command has, it answers at once with `outages`.
+/// or for its end.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ReadOutput {

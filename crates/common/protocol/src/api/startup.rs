@@ -157,6 +157,9 @@ pub struct ServiceList {
     /// The first failure of forklog's or of the machine's that the lease's processes have met, such as
     /// a kill of their container. Every later answer has it too. Do not score them.
     pub interrupted: Option<String>,
+    /// For how long the lease has been stalled since it began. Services' own timeouts ran on meanwhile.
+    #[serde(default)]
+    pub lease_outage_seconds: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -150,8 +150,6 @@ pub struct Appended {
     pub position: Position,
     /// For how long the store failed the leader's requests during the call.
     pub lost_to_store_errors: Duration,
-    /// For how long the log's own bucket has been slow, if it is now.
-    pub slow_log: Duration,
 }
 
 impl Append {
@@ -188,8 +186,7 @@ call!(RotateUpload => UploadId, "host/rotate-upload", Binary, Host, |c| [c.lease
 pub struct ConfirmLease {
     pub lease: LeaseId,
 }
-// The answer is as `Appended::slow_log`.
-call!(ConfirmLease => Duration, "host/confirm-lease", Binary, Host, |c| [c.lease.session.family]);
+call!(ConfirmLease => (), "host/confirm-lease", Binary, Host, |c| [c.lease.session.family]);
 
 /// Ends a lease that its host has given up without a final save. Once this has succeeded, no server
 /// sends the lease to that host again. It also succeeds if the lease has ended, or is not this host's.

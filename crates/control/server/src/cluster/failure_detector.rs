@@ -224,10 +224,9 @@ impl FailureDetector {
 
     /// For how long a peer, the store or any member's log has now been silent, at the least.
     pub fn longest_silence(&self) -> Duration {
-        // One that has yet to answer leads nothing. The others are due at each tick, and the store at
-        // every second one.
-        let peers = self.peers.values().filter(|peer| peer.report.is_some());
-        let peers = peers.map(|peer| peer.link.silent.saturating_sub(1).max(peer.doubted_log_for));
+        // A peer's answer is due at each tick, and the store's at every second one.
+        let of_peer = |peer: &Peer| peer.link.silent.saturating_sub(1).max(peer.doubted_log_for);
+        let peers = self.peers.values().map(of_peer);
         TICK * peers.fold(self.store.silent.saturating_sub(2).max(self.log_failing_for), u32::max)
     }
 

@@ -209,7 +209,7 @@ async fn refuse_ended<T>(leader: &ShardLeader, lease: LeaseId, error: Error) -> 
 fn is_within_stream(call: &ShimCall, reply: &ShimReply) -> bool {
     match (call, reply.progress()) {
         (ShimCall::WriteInput(_), _) => true,
-        (ShimCall::ReadOutput(_), Some(it)) => it.outcome.is_none() && it.outages.is_none(),
+        (ShimCall::ReadOutput(_), Some(it)) => it.outcome.is_none(),
         _ => false,
     }
 }

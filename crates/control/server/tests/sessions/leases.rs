@@ -553,8 +553,7 @@ async fn an_answer_waits_for_the_store_and_then_has_the_output_that_came_meanwhi
         };
         assert_eq!(tokio::join!(start, recover).0, *expected);
     }
-    let counted = ExecProgress { outages: Some(0.0), ..ExecProgress::default() };
-    for (reply, waits) in [(progress(b"begun", None), false), (ended, true), (counted, true)] {
+    for (reply, waits) in [(progress(b"begun", None), false), (ended, true)] {
         *rig.wires.shim_replies.lock() = vec![Exec::WIRE.encode(&reply)];
         let outage = rig.store.outage.write().await;
         let read = rig.ok(ReadOutput {

@@ -24,7 +24,7 @@ use tokio::time::sleep;
 
 use super::counters::Counters;
 use super::processes::{self, Stat};
-use crate::threads::children;
+use crate::process::children;
 
 const KILLED: u64 = libc::SIGKILL as u64;
 /// A kill for memory stops explaining a SIGKILL once the process has outlived it by one or two of these.

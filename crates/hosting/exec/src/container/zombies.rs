@@ -12,7 +12,7 @@ use rustix::process::Pid;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::threads::children;
+use crate::process::children;
 
 const INTERVAL: Duration = Duration::from_millis(200);
 /// Each still takes one of the machine's process ids, so a container gets one part in this many of those.

@@ -441,14 +441,11 @@ fn check(call: &Exec) -> Result<Limits> {
         "has a time limit that is not above 0"
     } else if call.timeout.is_some_and(|seconds| seconds < 0.0) {
         "has a timeout below 0"
-    } else if call.grace.is_some_and(|seconds| seconds < 0.0) {
-        "has a grace below 0"
     } else {
         let time = |seconds| Duration::try_from_secs_f64(seconds).unwrap_or(FOREVER).min(FOREVER);
         let timeout = call.timeout.map_or(EXEC_TIMEOUT, time);
         let (time_limit, spares_daemons) = (call.time_limit.map(time), call.spares_daemons);
-        let grace = call.grace.map_or(Duration::ZERO, time);
-        return Ok(Limits { time_limit, timeout, grace, spares_daemons });
+        return Ok(Limits { time_limit, timeout, spares_daemons });
     };
     Err(Error::invalid(format!("the command {fault}")))
 }

@@ -5,15 +5,12 @@
 //! other threads, one at a time for each end, and never on the one that keeps the time limits.
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rustix::buffer::spare_capacity;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, ioctl_fionbio, ioctl_fionread};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -159,73 +156,22 @@ impl Reader {
     }
 }
 
-/// The end to which a command's input is written. It also tells how much of that the command has read.
-pub struct Writer {
-    state: Arc<tokio::sync::Mutex<Written>>,
-    /// How much the command had read when that was last measured.
-    read: Arc<AtomicU64>,
-}
-
-struct Written {
-    /// Once the input has ended this is a reading end, which is kept only to measure what is unread.
-    end: Option<Arc<End>>,
-    bytes: u64,
-}
-
-impl Written {
-    fn measure(&self, read: &AtomicU64) {
-        let unread = self.end.as_ref().and_then(|end| ioctl_fionread(end).ok()).unwrap_or(0);
-        read.fetch_max(self.bytes.saturating_sub(unread), Relaxed);
-    }
-}
+/// The end to which a command's input is written. Dropping it ends the input.
+pub struct Writer(Arc<End>);
 
 impl Writer {
     pub fn new(end: OwnedFd) -> io::Result<Self> {
-        let state = Written { end: Some(End::new(end, Interest::WRITABLE)?), bytes: 0 };
-        Ok(Self { state: Arc::new(state.into()), read: Arc::default() })
+        End::new(end, Interest::WRITABLE).map(Self)
     }
 
     /// Waits for room, and returns how much of `data` the pipe took, which may be nothing.
     pub async fn write(&self, data: Vec<u8>) -> io::Result<usize> {
-        let end = self.state.lock().await.end.clone().ok_or(io::ErrorKind::BrokenPipe)?;
+        let end = self.0.clone();
         end.ready(Interest::WRITABLE, PollFlags::OUT).await?;
-        let mut state = self.state.clone().lock_owned().await;
         let write = move || match rustix::io::write(&end, &data) {
             Err(Errno::AGAIN) => Ok(0),
-            written => written.inspect(|len| state.bytes += *len as u64),
+            written => written,
         };
         Ok(spawn_blocking(write).await??)
-    }
-
-    /// Ends the input. Only from now on may this be a reader, since one would keep writes from failing.
-    pub async fn close(&self) {
-        let mut state = self.state.clone().lock_owned().await;
-        if let Some(end) = state.end.take().filter(|_| state.bytes > self.read.load(Relaxed)) {
-            spawn_blocking(move || {
-                let path = format!("/proc/self/fd/{}", end.as_fd().as_raw_fd());
-                let flags = OFlags::NONBLOCK | OFlags::CLOEXEC;
-                let reader = rustix::fs::open(path, flags, Mode::empty()).ok();
-                state.end = reader.and_then(|it| End::new(it, Interest::READABLE).ok());
-            });
-        }
-    }
-
-    /// How much the command had read at the last call of this. It never waits.
-    pub fn read_lately(&self) -> u64 {
-        let (known, read) = (self.read.load(Relaxed), self.read.clone());
-        if let Some(state) = self.state.clone().try_lock_owned().ok().filter(|it| it.bytes > known)
-        {
-            spawn_blocking(move || state.measure(&read));
-        }
-        known
-    }
-
-    /// Brings [`Self::read_lately`] up to date, unless a process keeps the pipe locked.
-    pub async fn measure(&self) {
-        let (state, read) =
-            (unless_locked(self.state.clone().lock_owned()).await, self.read.clone());
-        if let Some(state) = state.filter(|it| it.bytes > read.load(Relaxed)) {
-            Call::start(move || state.measure(&read)).unless_locked().await;
-        }
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_core::{ChunkRef, Error, LeaseId, Result, Snapshot, Store};
+use forklog_core::{ChunkRef, Error, LeaseId, Result, Snapshot};
 use forklog_fuse::Lowers;
 use forklog_host::Host;
 use forklog_protocol::api::{
@@ -22,7 +22,7 @@ use forklog_protocol::{Attempted, Call, Router, while_wanted};
 use forklog_tree::{Chunks, ImageSettings, Kind, Tree, native_architecture, runs_on};
 use forklog_workspace::Output;
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, geteuid};
+use rustix::process::{Signal, geteuid};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::process::Command;
@@ -34,14 +34,13 @@ use super::metrics::ContainerMetrics;
 use super::output_gate::OutputGate;
 use super::process as shim;
 use super::{WAIT_MAX, to_the_end};
+use crate::LeaseMount;
 use crate::container::bundle::COVERED_PATHS;
 use crate::container::images;
 use crate::container::lifecycle::{DropImage, StartContainer, UseImage, unknown_image};
 use crate::container::runtime::{Runtime, no_runtime};
 use crate::network::frames;
-use crate::pace::Pace;
 use crate::registry::{address, greeted};
-use crate::{LeaseMount, clock};
 
 const SMALL_REPLY_BYTES: u64 = 16 << 10;
 /// A reply is counted only once it is whole, so few are read at once.
@@ -74,7 +73,6 @@ pub struct Relay {
     /// The shims that are being started.
     starts: Mutex<HashMap<LeaseId, Arc<OnceCell<()>>>>,
     image_turns: Mutex<HashMap<LeaseId, Arc<tokio::sync::Mutex<()>>>>,
-    clocks: clock::LeaseClocks,
 }
 
 impl Relay {
@@ -97,20 +95,11 @@ impl Relay {
             filter: OnceCell::new(),
             starts: Mutex::default(),
             image_turns: Mutex::default(),
-            clocks: clock::LeaseClocks::default(),
         }
     }
 
-    /// `first_hop` is the host and the port at which the store takes connections.
-    pub fn register(
-        self,
-        store: Arc<dyn Store>,
-        first_hop: String,
-        router: &mut Router,
-    ) -> Result<ContainerMetrics> {
-        let pace = Pace::watch(store, first_hop);
-        let metrics = clock::serve(self.host.clone(), pace, &self.mount_dir)
-            .and_then(|()| images::serve(self.lowers.clone(), &self.mount_dir))
+    pub fn register(self, router: &mut Router) -> Result<ContainerMetrics> {
+        let metrics = images::serve(self.lowers.clone(), &self.mount_dir)
             .and_then(|()| frames::serve(self.host.clone(), &self.mount_dir))
             .and_then(|()| ContainerMetrics::listen(&self.mount_dir))
             .map_err(|cause| Error::unavailable(format!("cannot listen for commands: {cause}")))?;
@@ -172,16 +161,6 @@ impl Relay {
         let ToShim { lease, call, image, limits, start } = call;
         let terms = Terms { limits, start };
         let tree = self.host.live_workspace(lease).await?.tree();
-        if let ShimCall::ReadOutput(read) = &call
-            && read.decode()?.key.is_empty()
-        {
-            let failed = |cause| Error::unavailable(format!("cannot start a clock: {cause}"));
-            let mount = LeaseMount { lease, mount_dir: self.mount_dir.clone() };
-            let waits = self.clocks.waited(mount).map_err(failed)?;
-            let [outages, waited, latency] =
-                [waits.outages, waits.excused, waits.latency].map(|it| Some(it.as_secs_f64()));
-            return Ok(ExecProgress { outages, waited, latency, ..Default::default() }.into());
-        }
         let reply = while_wanted(async {
             if let (ShimCall::Exec(exec), Some(image)) = (&call, &image)
                 && !self.bring_image(exec.decode()?, &tree, &terms, image).await?
@@ -412,13 +391,6 @@ pub async fn call_shim(mount: &LeaseMount, name: &str, body: &[u8]) -> io::Resul
     let mut socket = connect(mount).await?;
     socket.write_all(&[name.as_bytes(), b"\n", body].concat()).await?;
     socket.shutdown().await.map(|()| socket)
-}
-
-/// Every process of the lease's container descends from this one.
-pub async fn shim_process(mount: &LeaseMount) -> Option<Pid> {
-    let registration = File::open(mount.registration()).ok()?;
-    let socket = UnixStream::connect(address(&registration, shim::SOCKET)).await.ok()?;
-    Pid::from_raw(socket.peer_cred().ok()?.pid()?)
 }
 
 async fn connect(mount: &LeaseMount) -> io::Result<UnixStream> {

@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 use super::WAIT_MAX;
 use super::pipes::{Reader, Writer};
 use super::streams::{Input, Output};
-use crate::clock::{Clock, Streams};
+use crate::clock::{Clock, Streams, seconds};
 use crate::container::lifecycle::Containers;
 use crate::container::losses::Loss;
 use crate::container::tenancy::{Container, InputKind, Remains, Tenancy};
@@ -68,6 +68,8 @@ pub struct State {
     pub outputs: [Output; 2],
     /// It is set once all the output is in.
     pub outcome: Option<Result<ExecOutcome>>,
+    /// The time from its start until that was set.
+    ran: Option<Duration>,
 }
 
 impl State {
@@ -87,7 +89,7 @@ pub struct Launched {
     supervisor: Arc<Supervisor>,
     clock: Clock,
     started: Instant,
-    input: Arc<Writer>,
+    input: Writer,
     outputs: [Reader; 2],
 }
 
@@ -97,19 +99,17 @@ impl Launched {
         container: &Arc<Container>,
         request: Request,
         has_input: bool,
-        mut clock: Clock,
+        clock: Clock,
     ) -> io::Result<Self> {
         let [(stdin, input), (output, stdout), (errors, stderr)] =
             [io::pipe()?, io::pipe()?, io::pipe()?];
         let theirs: [OwnedFd; 3] = [stdin.into(), stdout.into(), stderr.into()];
         give_streams(&request, &theirs)?;
-        let input = Arc::new(Writer::new(input.into())?);
+        let input = Writer::new(input.into())?;
         let outputs = [Reader::new(output.into())?, Reader::new(errors.into())?];
         let (number, kind) = (Some(container.next_number()), InputKind::of(&request, has_input));
         let (supervisor, socket) = Supervisor::new(Request { number, ..request })?;
         let started = Instant::now();
-        // A command can hand its work to an earlier one's server, so the whole container counts.
-        clock.watch(Some(container.process));
         let tenancy = container.start(socket, theirs, kind)?;
         Ok(Self {
             kills_daemons: false,
@@ -189,16 +189,17 @@ impl Command {
         } else if timeout(patience, self.until(has(1))).await.is_ok() {
             let _ = timeout(GATHER_TIME, self.until(has(PIECE_BYTES_MAX))).await;
         }
-        let State { outputs: [stdout, stderr], outcome } = &*self.state.borrow();
+        let State { outputs: [stdout, stderr], outcome, ran } = &*self.state.borrow();
         let outcome = outcome.clone().transpose()?;
         let (stdout, stderr) = (stdout.piece_from(from[0]), stderr.piece_from(from[1]));
         let started = self.entered.initialized() || outcome.is_some();
-        Ok(ExecProgress { started, stdout, stderr, outcome, ..Default::default() })
+        let ran_seconds = ran.map(seconds);
+        Ok(ExecProgress { started, stdout, stderr, outcome, ran_seconds, ..Default::default() })
     }
 
     /// Moves its input to its pipe. What is left at the command's end is dropped, though a background
     /// process has the pipe.
-    async fn feed(self: Arc<Self>, pipe: Arc<Writer>) {
+    async fn feed(self: Arc<Self>, pipe: Writer) {
         let mut changes = self.input.subscribe();
         let write_all = async {
             while changes
@@ -212,10 +213,7 @@ impl Command {
                     front[..front.len().min(PIPE_BYTES)].to_vec()
                 };
                 let len = pipe.write(data).await?;
-                self.input.send_modify(|it| {
-                    it.unwritten.drain(..len);
-                    it.written += len as u64;
-                });
+                self.input.send_modify(|it| drop(it.unwritten.drain(..len)));
             }
             io::Result::Ok(())
         };
@@ -224,7 +222,6 @@ impl Command {
             () = self.ended() => {}
         }
         self.input.send_modify(Input::discard);
-        pipe.close().await;
     }
 
     /// Calls `on_end` as soon as it has an outcome, and returns when its streams have closed.
@@ -243,22 +240,16 @@ impl Command {
             input: stdin,
             outputs: [mut stdout, mut stderr],
         } = launched;
-        let waits = clock.meter_waits();
         let ending = {
-            tokio::spawn(self.clone().feed(stdin.clone()));
+            tokio::spawn(self.clone().feed(stdin));
             let pumps =
                 async { tokio::join!(self.pump(0, &mut stdout), self.pump(1, &mut stderr)) };
-            let streams = || {
-                let (input, read) = (self.input.borrow(), stdin.read_lately());
-                Streams {
-                    is_output_full: self.state.borrow().is_backed_up(),
-                    is_input_awaited: input.is_awaited() && read >= input.written,
-                    arrivals: read,
-                    is_input_spent: input.is_closed && read == input.offset,
-                }
+            let streams = || Streams {
+                is_output_full: self.state.borrow().is_backed_up(),
+                is_input_awaited: self.input.borrow().is_awaited(),
             };
-            let (measured, killed) = (stdin.measure(), self.killed.cancelled());
-            let waiting = supervisor.wait(&mut clock, streams, measured, killed, tenancy.helper());
+            let killed = self.killed.cancelled();
+            let waiting = supervisor.wait(&mut clock, streams, killed, tenancy.helper());
             let mut waiting = std::pin::pin!(waiting);
             tokio::select! {
                 biased;
@@ -266,8 +257,7 @@ impl Command {
                 _ = pumps => waiting.await,
             }
         };
-        drop((supervisor, stdin));
-        clock.watch(None);
+        drop(supervisor);
         let spares_daemons = match &ending {
             Ok(Ending::Killed(outcome)) => outcome.timed_out && clock.spares_daemons(),
             Ok(_) => !kills_daemons,
@@ -295,13 +285,14 @@ impl Command {
             evidence.ending = late.and(evidence.ending);
             output_open = stdout.has_writer() || stderr.has_writer();
         }
+        let held_traffic = clock.stop().await;
+        evidence.ending = evidence.ending.and_then(|ending| held_traffic.map(|()| ending));
         // Damage is told only once, so a command that has no score anyway leaves it for the next.
         if evidence.verdict().is_ok() {
             evidence.files = containers.check_files(started).await.map_err(note);
         }
         let rests: [_; 2] = tokio::join!(stdout.drain(), stderr.drain()).into();
         output_open |= rests.iter().any(|(_, is_locked)| *is_locked);
-        let waits = waits.stop().await;
         self.state.send_modify(|state| {
             for (output, (rest, _)) in state.outputs.iter_mut().zip(rests) {
                 output.push(&rest);
@@ -315,10 +306,11 @@ impl Command {
                 killed,
                 output_open,
                 peak_memory_bytes,
-                throttled_seconds: Some(throttled.as_millis() as f64 / 1e3),
+                throttled_seconds: Some(seconds(throttled)),
                 ..it
             });
-            state.outcome = Some(outcome.map(|it| waits.stamp(clock.stamp(it))));
+            state.ran = Some(started.elapsed());
+            state.outcome = Some(outcome.map(|it| clock.stamp(it)));
         });
         on_end();
         // A background process would be killed by its next write if the pipes closed.

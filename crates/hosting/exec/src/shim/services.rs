@@ -25,7 +25,7 @@ use super::WAIT_MAX;
 use super::pipes::{Reader, Writer};
 use super::record::Fact;
 use super::running::give_streams;
-use crate::clock::{Limits, Streams};
+use crate::clock::{Limits, Streams, seconds};
 use crate::container::bundle::WORKSPACE;
 use crate::container::lifecycle::{Containers, Launch};
 use crate::container::losses::{Loss, Subject};
@@ -207,8 +207,11 @@ impl Services {
             return Ok(ServiceList::default());
         };
         let interruption = self.containers.losses.first().cloned().or(interruption?);
+        let mut clock = self.containers.clock(Limits::new(None, EXEC_TIMEOUT));
+        clock.stop().await?;
         let States { revision, by_name } = &*self.states.borrow();
         Ok(ServiceList {
+            lease_outage_seconds: seconds(clock.lease_stalled()),
             revision: *revision,
             services: by_name.iter().map(|(name, state)| state.describe(name)).collect(),
             interrupted: interruption.map(|it| it.message),

@@ -63,8 +63,6 @@ pub struct Input {
     pub unwritten: VecDeque<u8>,
     /// How much has been taken from the caller.
     pub offset: u64,
-    /// How much the pipe has taken.
-    pub written: u64,
     /// Nothing more is kept, since the input has ended or nobody can read it.
     pub is_closed: bool,
     /// How much each writer that has a name has given. The one that wrote last comes first.

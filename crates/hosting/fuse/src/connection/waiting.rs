@@ -49,6 +49,8 @@ struct Meter {
     starts: BTreeSet<(Instant, u64)>,
     /// How many of them wait for a save.
     savers: usize,
+    /// How many of those are a `syncfs`.
+    syncfs_calls: usize,
     counted_until: Option<Instant>,
     waits: Waits,
 }
@@ -62,13 +64,13 @@ impl Meter {
     fn advance(&mut self) -> Instant {
         let now = Instant::now();
         let since = self.counted_until.replace(now).unwrap_or(now);
-        if let Some((newest, _)) = self.starts.last() {
+        if !self.starts.is_empty() {
             self.waits.total += now - since;
-            self.waits.overdue += now.saturating_duration_since(since.max(*newest + Waits::PRICE));
         }
         if self.savers > 0 {
             self.waits.saving += now - since;
         }
+        self.waits.has_syncfs = self.syncfs_calls > 0;
         self.waits.longest = self.starts.first().map(|(oldest, _)| now - *oldest);
         now
     }
@@ -96,6 +98,7 @@ impl Waiting {
             let now = meter.advance();
             meter.starts.insert((now, header.unique));
             meter.savers += usize::from(waits_for_a_save(header));
+            meter.syncfs_calls += usize::from(header.opcode == opcode::SYNCFS);
             now
         };
         let waiter = Waiter {
@@ -115,10 +118,10 @@ impl Waiting {
     pub fn remove(&self, unique: u64) {
         if let Some(waiter) = self.requests.lock().remove(&unique) {
             let meter = &mut *self.meter.lock();
-            let is_late = meter.advance() - waiter.began > Waits::PRICE;
+            meter.advance();
             meter.starts.remove(&(waiter.began, unique));
             meter.savers -= usize::from(waits_for_a_save(waiter.header));
-            meter.waits.late_answers += u64::from(is_late && !waiter.signalled.is_cancelled());
+            meter.syncfs_calls -= usize::from(waiter.header.opcode == opcode::SYNCFS);
             waiter.answered.cancel();
         }
     }
@@ -190,19 +193,22 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn time_is_overdue_only_while_no_request_is_within_its_price() {
-        let (waiting, price) = (Waiting::default(), Waits::PRICE);
+    async fn requests_that_wait_side_by_side_count_once() {
+        let waiting = Waiting::default();
         waiting.add(request(2, 0), false);
-        tokio::time::advance(3 * price).await;
-        waiting.add(request(4, 0), false);
-        tokio::time::advance(price / 2).await;
+        tokio::time::advance(LONG).await;
+        let syncfs = InHeader { unique: 4, opcode: opcode::SYNCFS, ..Default::default() };
+        waiting.add(Request::new(syncfs, Args(&[])), false);
+        tokio::time::advance(LONG).await;
+        let (total, saving) = (2 * LONG, LONG);
+        assert_eq!(
+            waiting.waits(),
+            Waits { total, saving, has_syncfs: true, longest: Some(total) }
+        );
         waiting.remove(4);
-        tokio::time::advance(price / 2).await;
-        assert_eq!(waiting.waits().longest, Some(4 * price));
         waiting.remove(2);
         tokio::time::advance(LONG).await;
-        let (total, overdue) = (4 * price, 5 * price / 2);
-        assert_eq!(waiting.waits(), Waits { total, overdue, late_answers: 1, ..Waits::default() });
+        assert_eq!(waiting.waits(), Waits { total, saving, ..Waits::default() });
     }
 
     #[tokio::test(start_paused = true)]

@@ -161,14 +161,10 @@ fn server(saved: &Arc<Mutex<Snapshot>>) -> Servers {
     router.on(move |append: Append| {
         saved.lock().apply(append.change);
         let position = append.after.next();
-        std::future::ready(Ok(Appended {
-            position,
-            lost_to_store_errors: Duration::ZERO,
-            slow_log: Duration::ZERO,
-        }))
+        std::future::ready(Ok(Appended { position, lost_to_store_errors: Duration::ZERO }))
     });
     router.on(|_: Fold| std::future::ready(Ok(())));
-    router.on(|_: ConfirmLease| std::future::ready(Ok(Duration::ZERO)));
+    router.on(|_: ConfirmLease| std::future::ready(Ok(())));
     Servers::new(Net(Arc::new(InProcess(router))), vec![Address("server".into())])
 }
 

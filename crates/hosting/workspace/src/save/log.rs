@@ -201,7 +201,6 @@ impl Log {
         let append = Append { lease: self.lease, after: self.position, change, tickets };
         let appended = persist_call(|| self.servers.call(&append, CALL_TIMEOUT)).await?;
         self.servers.outages().note_store_errors(appended.lost_to_store_errors);
-        self.servers.outages().note_slow_log(appended.slow_log);
         self.position = appended.position;
         if let Change::Root(_) = append.change {
             self.folding = None;

@@ -300,9 +300,7 @@ impl Saver {
     pub async fn confirm_lease(&self) -> Result<()> {
         let confirm = ConfirmLease { lease: self.lease };
         let servers = self.resources.servers();
-        let slow_log = persist(|| servers.call(&confirm, CALL_TIMEOUT)).await?;
-        servers.outages().note_slow_log(slow_log);
-        Ok(())
+        persist(|| servers.call(&confirm, CALL_TIMEOUT)).await
     }
 
     /// Applies the steps of one change. The caller holds the write lock.

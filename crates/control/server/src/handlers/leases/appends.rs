@@ -25,11 +25,7 @@ pub fn register(routes: &mut Routes) {
 async fn append(leader: Arc<ShardLeader>, call: Append) -> Result<Appended> {
     let outages = leader.node.cluster.watched.log_outages();
     let (position, lost_to_store_errors) = outages.time_store_errors(commit(&leader, call)).await;
-    Ok(Appended { position: position?, lost_to_store_errors, slow_log: slow_log(&leader) })
-}
-
-fn slow_log(leader: &ShardLeader) -> Duration {
-    leader.node.slow_log.get().map_or(Duration::ZERO, |spell| spell())
+    Ok(Appended { position: position?, lost_to_store_errors })
 }
 
 async fn commit(
@@ -68,9 +64,9 @@ async fn rotate_upload(leader: Arc<ShardLeader>, call: RotateUpload) -> Result<U
 async fn confirm_lease(
     leader: Arc<ShardLeader>,
     ConfirmLease { lease }: ConfirmLease,
-) -> Result<Duration> {
+) -> Result<()> {
     leader.confirmed(leases::current(&leader.shard.view(), lease).await).await?;
-    Ok(slow_log(&leader))
+    Ok(())
 }
 
 async fn release(
