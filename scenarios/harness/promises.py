@@ -23,15 +23,10 @@ def promise(is_kept: object, seen: object = "") -> None:
         raise BrokenPromise(seen)
 
 
-def known_issue(*, harm: str, text: str, is_race: bool = False) -> pytest.MarkDecorator:
-    """The test must break its promise. Once the bug is fixed it fails, until this is removed.
-
-    A test that `is_race` cannot force its bug, and so may also pass.
-    """
+def known_issue(*, harm: str, text: str) -> pytest.MarkDecorator:
+    """The test must break its promise. Once the bug is fixed it fails, until this is removed."""
     assert harm in HARMS, f"the harm must be one of {HARMS}"
-    return pytest.mark.xfail(
-        TRIGGER, strict=not is_race, raises=BrokenPromise, reason=text, harm=harm
-    )
+    return pytest.mark.xfail(TRIGGER, strict=True, raises=BrokenPromise, reason=text, harm=harm)
 
 
 def within(seconds: float, is_so: Callable[[], object]) -> bool:
