@@ -36,6 +36,8 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 - [why-leases-end](why-leases-end.md): recording each ending's cause
 - [forking-processes](forking-processes.md): a CRIU prototype, and why it was not built
 - [fencing-hosts](fencing-hosts.md): epochs, heartbeats, and a host that dies during a resume
+- [one-rule-for-a-lapse](one-rule-for-a-lapse.md): one failure detector with no I/O, and what no false verdict costs
+- [forks-of-a-lease](forks-of-a-lease.md): a fork that names the lease whose writes it needs
 - [heartbeats](heartbeats.md): why a healthy host lost its leases, relayed heartbeats, and cells
 - [compaction-and-the-tail](compaction-and-the-tail.md): a resume that costs the same at any depth
 - [late-and-repeated-calls](late-and-repeated-calls.md): what each call does if it arrives late or twice
@@ -119,6 +121,9 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Commands
 
+- [output-gates](output-gates.md): why a sealed `fsync` returns at once, what holds outputs back, and `exec --sync`
+- [one-rule-for-time-limits](one-rule-for-time-limits.md): the wall clock less stalls, and why no exact rule exists
+- [whose-doing-an-end-was](whose-doing-an-end-was.md): the host records who ended a service, and a session its process 1
 - [silence-and-errors](silence-and-errors.md): telling an outage from a full link and from lone errors
 - [control-runs](control-runs.md): scoring an agent that breaks its verifier
 - [where-time-goes](where-time-goes.md): what each outcome says of its time
@@ -135,6 +140,7 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Merging
 
+- [merge-zones](merge-zones.md): taking each zone whole from one side, and testing merges by laws
 - [merging-many](merging-many.md): several sources in one commit
 - [merge-rules](merge-rules.md): rules about paths, on a tree of inodes
 - [merge-ancestors](merge-ancestors.md): finding common ancestors, deleted ones too
@@ -162,6 +168,7 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 ## Testing
 
 - [parallel-tests](parallel-tests.md): one build, and steps side by side
+- [sharing-cores-among-tests](sharing-cores-among-tests.md): a shorter CI, and the expected failures that passed either way
 - [unmerged-work](unmerged-work.md): a larger 0.6 that never passed CI, and what it had learnt
 - [simulation](simulation.md): the real logic under seeded faults, and what it found
 - [git-twin](git-twin.md): plain git in a twin directory as the reference, and keeping its own races out
