@@ -7,7 +7,7 @@ import pytest
 
 pytest.register_assert_rewrite("harness")
 
-from harness import Cluster, Scene, order, reports, sh, weights  # noqa: E402
+from harness import BINARY, Cluster, Scene, order, reports, sh, weights  # noqa: E402
 
 # A cluster has about four processes, and each would weigh 1 without a cgroup.
 USUAL_WEIGHT, HIGH_WEIGHT = 4, 80
@@ -51,6 +51,7 @@ def scene(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> It
     """
     for name in ["URL", "TOKEN", "TOKEN_FILE", "CA", "CLUSTER"]:
         monkeypatch.delenv(f"FORKLOG_{name}", raising=False)
+    monkeypatch.setenv("FORKLOG_BIN", BINARY)
     is_heavy = request.node.get_closest_marker("heavy") is not None
     is_ahead = is_heavy or "ahead_of_others" in request.fixturenames
     with Scene() as made:
