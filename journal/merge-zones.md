@@ -102,6 +102,19 @@ The stories found two faults in the first build of the zones.
 - Where both sides had taken one file out of a zone in different ways, the answer said that something stayed
   behind, although the source had nothing that the target lacked.
 
+A run of 4,000 seeds found two more, each in one story of three sessions. With several ancestors, one that still had a
+repository took a path out of a record that came by another. And a path that only an old ancestor had kept the
+file in its directory's place off `left_behind`.
+
+An independent test then found two that the stories could not, since they had neither ingredient.
+- A `~/.gitignore` with `*.log` put a cache's logs in one zone and its other files in another, and so tore a store. Now
+  a scratch place joins the ignored files only if git ignores it whole.
+- The target's `__pycache__` kept the directory of a package that the source had uninstalled, so `import` still
+  succeeded. That is a conflict again. Where git ignores the bytecode the directory stays, as after `git merge`.
+
+It also found that two runs of tests which make a repository in `/tmp` conflict, as they did before. That is the price of the rule
+that a repository is never scratch, and the manual gives the glob.
+
 **One law cannot hold as first stated.** A merge back does sometimes conflict, because the rules are the same in
 both directions. If the *target* moved a file into a zone that both changed, the merge back would leave it under
 neither name in the source. If the target put a file in place of a directory above such a zone, the source's zone

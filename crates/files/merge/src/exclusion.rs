@@ -182,14 +182,15 @@ impl Cover {
 impl Surroundings<'_> {
     /// A link cannot name a repository that its source had made and removed again, but the ancestors
     /// that it leads to may have one. That removal was merged, since a repository is never scratch.
+    /// Of several ancestors, only one need come by this link, so all must have the repository.
     async fn was_in_a_repository(&self, path: &[u8], is_dir: bool, zone: &[u8]) -> Result<bool> {
         for ancestor in self.ancestors {
             let top = ancestor.repository_at(path, is_dir || ancestor.has_dir(path).await?).await?;
-            if top.is_some_and(|top| top.len() >= zone.len()) {
-                return Ok(true);
+            if top.is_none_or(|top| top.len() < zone.len()) {
+                return Ok(false);
             }
         }
-        Ok(false)
+        Ok(true)
     }
 
     /// The preset leaves behind only what git ignores and an image's temporary files. The link

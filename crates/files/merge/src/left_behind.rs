@@ -151,7 +151,8 @@ fn outermost_paths(rows: &Rows) -> (Vec<Path>, BTreeSet<&[u8]>) {
         }
         if merged.contains(&path[..]) || !stays && !row.is_excluded {
             merged.insert(&path[..]);
-            merged.extend(dir);
+            // A path that only an ancestor has brings nothing into its directory.
+            merged.extend(dir.filter(|_| row.source.is_some() || row.target.is_some()));
         } else if row.stays_behind() || stays && whole.contains(&path[..]) {
             whole.insert(&path[..]);
             whole.extend(dir.filter(stands_for_its_entries));

@@ -256,7 +256,7 @@ async fn apply_policy(
     }
     resolve::prefer_sides(&mut table.rows);
     if policy.is_for_code() {
-        zones::keep_directories(&mut table.rows);
+        zones::keep_directories(&mut table.rows, policy);
     }
     Databases::among(&table.rows, git).await?.settle(&mut table.rows, policy);
     Ok(zones)

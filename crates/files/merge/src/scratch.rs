@@ -107,6 +107,11 @@ impl Scratch {
         })
     }
 
+    /// Whether the scratch place that is or holds `path` is a directory of Python's bytecode.
+    pub fn is_bytecode(&self, path: &[u8]) -> bool {
+        self.top_of(path).and_then(split).is_some_and(|(_, name)| name == BYTECODE)
+    }
+
     /// Whether releases before zones took it for scratch. Their stored merges depend on this answer,
     /// so it never changes.
     pub fn held_before_zones(&self, path: &[u8]) -> bool {

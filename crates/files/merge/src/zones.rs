@@ -55,20 +55,20 @@ impl Zone {
     /// The one test of membership.
     async fn of(path: &[u8], is_dir: bool, git: &Git, policy: &Policy) -> Result<Option<Self>> {
         let status = git.status(path, is_dir).await?;
-        let ignored_in = match status {
-            Status::Ignored => Some(git.project(path).await?),
-            _ => None,
-        };
         let is_gits = status == Status::Internal || (status == Status::Tracked && !is_dir);
         let top = policy.scratch().and_then(|it| it.top_of(path)).filter(|_| !is_gits);
-        // A work tree's outputs stay together, although a scratch place may lie among them.
+        // A scratch place that git ignores whole is among its work tree's outputs. A rule that ignores
+        // only some of its files must not cut it in two.
         if let Some(top) = top
-            && ignored_in.as_ref().is_none_or(|project| project.len() >= top.len())
+            && (status != Status::Ignored || git.status(top, true).await? != Status::Ignored)
             && git.repository_at(path, is_dir).await?.is_none_or(|it| it.len() < top.len())
         {
             return Ok(Some(Self::Scratch(top.to_vec())));
         }
-        Ok(ignored_in.map(Self::Ignored))
+        Ok(match status {
+            Status::Ignored => Some(Self::Ignored(git.project(path).await?)),
+            _ => None,
+        })
     }
 
     fn top(&self) -> &Path {
@@ -345,16 +345,27 @@ fn refuse_lost_moves(rows: &mut Rows, mover: Side, policy: &Policy) {
 
 /// A zone's file keeps the directories above it although the other side removed them, as an ignored
 /// file does after `git merge`. Only the caller's globs can settle it if a file is in the way.
-pub fn keep_directories(rows: &mut Rows) {
+/// The same goes for bytecode, since Python would take the kept directory for the removed package.
+pub fn keep_directories(rows: &mut Rows, policy: &Policy) {
     let is_file_kept =
         |row: &Row| row.winner == Some(Side::Target) && row.result().is_some_and(|it| !it.is_dir());
     let displaced = below_any(rows, is_file_kept);
     let orphans = orphans(rows).into_iter().map(|path| (path.clone(), displaced.contains(path)));
     for (path, is_displaced) in Vec::from_iter(orphans) {
         let row = row_mut(rows, &path);
+        let is_bytecode =
+            row.is_scratch && policy.scratch().is_some_and(|it| it.is_bytecode(&path));
+        let is_dropped = is_displaced || is_bytecode && row.winner == Some(Side::Target);
+        if is_bytecode
+            && !row.is_excluded
+            && policy.preferred(&path, row.is_dir_on_a_side()).is_none()
+        {
+            row.outcome = Outcome::conflict(ConflictKind::AddDeleteDirectory);
+            continue;
+        }
         match row.bound_to.filter(|_| row.rule.is_none()) {
             Some(Side::Target) if row.is_asked_for() => row.bind(Side::Source),
-            Some(Side::Source) if is_displaced => row.leave_behind(),
+            Some(Side::Source) if is_dropped => row.leave_behind(),
             Some(side) => row.award(side),
             None => {}
         }

@@ -197,9 +197,12 @@ impl Tally {
 
 /// Runs `check` on two forks of an image that have both done some work. It goes on after a failure,
 /// since the number of failing stories tells a rare case from a wrong rule.
-async fn for_each_story(count: u64, check: impl AsyncFn(World, StdRng, &mut Tally)) {
+async fn for_each_story(
+    stories: impl Iterator<Item = u64>,
+    check: impl AsyncFn(World, StdRng, &mut Tally),
+) {
     let (mut tally, mut failed) = (Tally::default(), Vec::new());
-    for seed in seeds(count) {
+    for seed in stories {
         println!("seed {seed}");
         let mut rng = StdRng::seed_from_u64(seed);
         let mut world = World::new(seed, |fs| make_image(fs, &mut rng)).await;
@@ -243,7 +246,7 @@ fn describe_change(old: &Fs, new: &Fs) -> String {
 #[tokio::test]
 async fn two_forks_merge_again_and_back() {
     let sides = [SOURCE, TARGET];
-    for_each_story(1000, async |mut world, _, tally| {
+    for_each_story(seeds(1000), async |mut world, _, tally| {
         let old = world.fs(MAIN).clone();
         let merged = match Merged::new(&mut world, sides, &code()).await {
             Ok(merged) => merged,
@@ -276,7 +279,8 @@ async fn two_forks_merge_again_and_back() {
 
 #[tokio::test]
 async fn three_sessions_go_on_working_and_merging() {
-    for_each_story(200, async |mut world, mut rng, tally| {
+    // Longer runs found a fault with each of the last two.
+    for_each_story(seeds(200).chain([1315, 2838]), async |mut world, mut rng, tally| {
         for _ in 0..8 {
             let sides = [MAIN, SOURCE, TARGET].sample_array(&mut rng).unwrap();
             if let Ok(merged) = Merged::new(&mut world, sides, &code()).await {
@@ -297,7 +301,7 @@ async fn three_sessions_go_on_working_and_merging() {
 
 #[tokio::test]
 async fn a_side_that_wins_everywhere_settles_every_story() {
-    for_each_story(300, async |mut world, _, _| {
+    for_each_story(seeds(300), async |mut world, _, _| {
         for policy in [
             MergePolicy { keep_target: globs(&["*"]), ..code() },
             MergePolicy { take_source: globs(&["*"]), ..code() },
@@ -314,7 +318,7 @@ async fn a_side_that_wins_everywhere_settles_every_story() {
 
 #[tokio::test]
 async fn a_glob_copies_what_stayed_behind_and_nothing_else() {
-    for_each_story(500, async |mut world, mut rng, tally| {
+    for_each_story(seeds(500), async |mut world, mut rng, tally| {
         let sides = [SOURCE, TARGET];
         let Ok(first) = Merged::new(&mut world, sides, &code()).await else { return };
         let Some(wanted) = first.answer.listed.choose(&mut rng) else { return };

@@ -1,8 +1,10 @@
 //! Which places of an image are zones, and what a merge records of them.
 
+use forklog_protocol::api::MergePolicy;
+
 use crate::fs::Fs;
 use crate::stories::make_repository;
-use crate::world::{MAIN, SOURCE, TARGET, World, code};
+use crate::world::{MAIN, SOURCE, TARGET, World, code, globs};
 
 fn image(fs: &mut Fs, variables: &[&str]) {
     fs.variables = Some(variables.iter().map(|it| it.to_string()).collect());
@@ -88,4 +90,43 @@ async fn a_stored_merge_of_an_earlier_release_keeps_its_meaning() {
     world.edit(MAIN, |fs| fs.remove("root")).await;
     world.merge_with(fork, MAIN, &code()).await;
     assert_eq!(world.fs(MAIN).listing(), ["tmp/a.json=s"]);
+}
+
+#[tokio::test]
+async fn ignore_rules_above_a_scratch_place_do_not_cut_it_in_two() {
+    for (ignoring, rules) in [(MAIN, "*.log"), (MAIN, ".cache"), (SOURCE, "*.log")] {
+        let mut world = World::new(0, |fs| image(fs, &[])).await;
+        let ignore = |fs: &mut Fs| fs.write("root/.gitignore", rules);
+        if ignoring == MAIN {
+            world.edit(MAIN, ignore).await;
+        }
+        assert_eq!([world.fork(MAIN), world.fork(MAIN)], [SOURCE, TARGET]);
+        world.edit(SOURCE, ignore).await;
+        for name in ["MANIFEST", "3.log"] {
+            world.edit(SOURCE, |fs| fs.write(&format!("root/.cache/db/{name}"), "s")).await;
+        }
+        world.edit(TARGET, |fs| fs.write("root/.cache/own", "t")).await;
+        for _ in 0..2 {
+            assert_eq!(world.merge_with(SOURCE, TARGET, &code()).await.conflicts, [""; 0]);
+            assert_eq!(world.fs(TARGET).value("root/.cache/db"), None, "{rules} in {ignoring}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn bytecode_keeps_no_removed_package_unasked() {
+    let base = |fs: &mut Fs| {
+        image(fs, &[]);
+        fs.write("site/dep/__init__.py", "");
+    };
+    let import = |fs: &mut Fs| fs.write("site/dep/__pycache__/a.pyc", "");
+    let take_source = MergePolicy { take_source: globs(&["/site/dep"]), ..code() };
+    let keep_target = MergePolicy { keep_target: globs(&["/site/dep"]), ..code() };
+    for (from, into, removal) in [(SOURCE, TARGET, take_source), (TARGET, SOURCE, keep_target)] {
+        let mut world = World::diverged_from(base, |fs| fs.remove("site/dep"), import).await;
+        let conflicts = world.merge_with(from, into, &code()).await.conflicts;
+        assert_eq!(conflicts[0], "site/dep/__pycache__ add/delete-directory");
+        assert_eq!(world.merge_with(from, into, &removal).await.conflicts, [""; 0]);
+        assert_eq!(world.fs(into).value("site/dep"), None);
+    }
 }
