@@ -39,6 +39,8 @@ The choice gives up the short cut for a killed host. That short cut was the firs
 
 - **The first draft made a false verdict of its own.** "Its live host has not claimed it" compared the host's last heartbeats with the lease's last claim. A leader forgets claims after a minute, so a minute into a cut those old heartbeats seemed to have left the lease out. The property tests missed it, since their leader never forgot. Three tests of the simulation caught it. Only heartbeats that are still coming count now.
 - **It also took a predecessor for a successor.** Runs are random numbers. A server that had last called a host before its restart, and had not heard it since, would have found the new run's leases lapsed as soon as it came to lead them. An answer now counts only if it was asked for since the leader took office. This was found by reading.
+- **Eight checks were not always eight seconds.** An independent test stalled a cut-off host as an outage of the store ended, and it lost its leases after 6.1 s. The first check had begun in the outage, and eight span only seven seconds. A host now has 8 s from the end of any check that was slow or followed a failure. The property tests had let the host's writes through whatever the store did to the server.
+- **A woken server waited for a whole timeout of its own.** Only a server that had never heard the host asked its peers, so a freeze of 4 s kept a dead host's callers for 22 s in that test. Any server that has missed part of the silence asks now.
 - **The rule alone did not end the slow writer's loss.** We had taken the 4 s for its only cause. On real processes the host still lost its lease 33 s into the cut, because the store's client gives a write up after 5 s, and so no try ever arrived. One try at a time now waits as long as any timeout, and its rivals keep the usual limit.
 
 ## Cost

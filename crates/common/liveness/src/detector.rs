@@ -136,8 +136,8 @@ struct Host {
     probe: Option<(ProbeOutcome, Instant)>,
     /// When the last listing of its signs began and ended.
     listing: Option<(Instant, Instant)>,
-    /// The timeout for which a peer has found it silent.
-    silent_to_peer: Option<Duration>,
+    /// When a peer last found it silent, and for what timeout.
+    silent_to_peer: Option<(Instant, Duration)>,
     /// When it was last heard of or asked about.
     touched: Instant,
 }
@@ -162,8 +162,10 @@ impl Host {
         }
     }
 
-    fn is_unknown(&self) -> bool {
-        self.announced.is_none() && self.heard.is_none()
+    /// When its next sign was due by all that this server has had of it, if it has had anything.
+    fn known_due(&self, claimed: Option<Instant>) -> Option<Instant> {
+        let alive = self.heard.map(|(_, last)| last).max(claimed);
+        self.announced.map(|_| self.due).max(alive.map(|at| at + SIGN_OF_LIFE_AFTER))
     }
 
     /// Whether its newest announcement came in a sign, and not in a heartbeat.
@@ -275,8 +277,7 @@ impl HostFailureDetector {
 
     /// A member has found the run silent for `timeout`. A host owes its signs to every member.
     pub fn on_peer_verdict(&mut self, now: Instant, run: u64, timeout: Duration) {
-        let host = self.host(now, run);
-        host.silent_to_peer = host.silent_to_peer.max(Some(timeout));
+        self.host(now, run).silent_to_peer = Some((now, timeout));
     }
 
     /// A [`StoreCheck::ReadAndWrite`] has ended, and each sign that it read has been reported.
@@ -358,9 +359,14 @@ impl HostFailureDetector {
             && (host.omits(now, claimed) || last_probe == Some(ProbeOutcome::Answered));
 
         let timed_out = self.timed_out(now, host, lease.claimed, lease.timeout);
-        // A server that keeps restarting would never see a timeout out, so it may ask its peers.
-        let is_stranger = host.is_unknown() && lease.claimed.is_none();
-        let is_silent_to_peer = is_stranger && host.silent_to_peer >= Some(lease.timeout);
+        // A server that has started or woken since the host fell silent may take the word of a peer
+        // that has listened all along, unless it has had a sign itself within the timeout.
+        let known_due = host.known_due(lease.claimed);
+        let may_be_over = |at: Instant| known_due.is_none_or(|due| due + lease.timeout <= at);
+        let has_missed_some = known_due < Some(self.listening_since(now) + SIGN_OF_LIFE_AFTER);
+        let is_silent_to_peer = host
+            .silent_to_peer
+            .is_some_and(|(at, timeout)| timeout >= lease.timeout && may_be_over(at));
 
         let suspicion = match timed_out.is_some() || is_silent_to_peer {
             true if !is_omitted => Some(Lapse::Silent),
@@ -375,7 +381,7 @@ impl HostFailureDetector {
         let probes = Probes {
             host: may_have_restarted || is_in_doubt && last_probe.is_none(),
             signs,
-            peers: is_stranger && suspicion.is_none(),
+            peers: has_missed_some && may_be_over(now) && suspicion.is_none(),
         };
         Assessment { status: suspicion.map_or(Status::Live, Status::Suspect), probes }
     }
@@ -421,8 +427,8 @@ impl HostFailureDetector {
 
     /// When the host's silence begins to count.
     fn due(&self, now: Instant, host: &Host, claimed: Option<Instant>) -> Instant {
-        let alive = host.heard.map(|(_, last)| last).into_iter().chain(claimed);
-        host.due.max(alive.fold(self.listening_since(now), Ord::max) + SIGN_OF_LIFE_AFTER)
+        let earliest = host.due.max(self.listening_since(now) + SIGN_OF_LIFE_AFTER);
+        host.known_due(claimed).map_or(earliest, |due| due.max(earliest))
     }
 
     /// When the host had been silent for `timeout`, if it has by now.

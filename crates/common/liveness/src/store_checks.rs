@@ -24,33 +24,50 @@ pub struct StoreChecks {
     passed: VecDeque<Check>,
     /// How many have succeeded since the last one that failed.
     streak: usize,
+    /// When the last check ended, if it failed.
+    failed: Option<Instant>,
+    /// When the store was last seen to come out of what may have been an outage.
+    recovered: Option<Instant>,
 }
 
 struct Check {
     began: Instant,
     ended: Instant,
+    /// The streak and the recovery are as they stood after this check.
     streak: usize,
+    recovered: Option<Instant>,
 }
 
 impl StoreChecks {
     pub fn record(&mut self, began: Instant, ended: Instant, has_passed: bool) {
         self.streak = if has_passed { self.streak + 1 } else { 0 };
+        let follows_failure = self.failed.is_some_and(|at| began - at <= STORE_CHECK_INTERVAL);
+        self.failed = (!has_passed).then_some(ended);
         if has_passed {
+            // A slow check may have waited out an outage, and shows only that the store worked at its end.
+            if follows_failure || ended - began > STORE_CHECK_INTERVAL {
+                self.recovered = Some(ended);
+            }
             if self.passed.len() == CHECKS_KEPT {
                 self.passed.pop_front();
             }
-            self.passed.push_back(Check { began, ended, streak: self.streak });
+            self.passed.push_back(Check {
+                began,
+                ended,
+                streak: self.streak,
+                recovered: self.recovered,
+            });
         }
     }
 
-    /// When the store had been working for `length` since `start`, if it has by now.
+    /// When the store will have worked for `length` since `start`, once enough checks have shown that.
     ///
-    /// A host's requests may still be stuck when an outage ends, so the last part of that time must
-    /// have been unbroken, for as long as the shortest timeout.
+    /// An outage may have swallowed the host's last sign. So the last checks must come in a row, and
+    /// the host has the shortest timeout anew from the outage's end.
     pub fn worked_for(&self, start: Instant, length: Duration) -> Option<Instant> {
         let first = self.passed.partition_point(|check| check.began < start);
         let mut enough = self.passed.iter().skip(first + checks_in(length).saturating_sub(1));
         let last = enough.find(|check| check.streak >= checks_in(HOST_TIMEOUT_MIN))?;
-        Some(last.ended.max(start + length))
+        Some(last.ended.max(start + length)).max(last.recovered.map(|at| at + HOST_TIMEOUT_MIN))
     }
 }

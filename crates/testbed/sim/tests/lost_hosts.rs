@@ -698,3 +698,19 @@ fn an_outsider_keeps_the_leases_of_a_host_that_has_also_lost_the_store() {
         });
     }
 }
+
+/// The leader wakes, joins again and gets its shard back in the middle of the host's timeout.
+#[test]
+fn a_killed_hosts_leases_lapse_although_their_leader_freezes_meanwhile() {
+    for_many_seeds("killed, and the leader frozen", 15 * SECOND, async |rig| {
+        rig.fleet.kill(&rig.mount.host);
+        let leader = rig.fleet.process(&rig.leader.0);
+        let freeze = async {
+            sleep(5 * SECOND).await;
+            leader.set_life(Life::Frozen);
+            sleep(4 * SECOND).await;
+            leader.set_life(Life::Running);
+        };
+        tokio::join!(recover(&rig), freeze).0
+    });
+}

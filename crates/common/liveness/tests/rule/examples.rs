@@ -53,8 +53,34 @@ fn an_outage_of_the_store_does_not_count_and_is_followed_by_a_whole_timeout() {
     rig.store_delay = None;
     assert_eq!(rig.run(HOUR), None);
     rig.store_delay = Some(STEP);
-    assert_eq!(rig.run(7 * SECOND), None);
+    assert_eq!(rig.run(8 * SECOND), None);
     assert!(rig.run(2 * SECOND).is_some());
+}
+
+#[test]
+fn a_check_that_waits_out_an_outage_is_followed_by_a_whole_timeout_too() {
+    for overdue in 0..7 {
+        let mut rig = just_heard();
+        assert_eq!(rig.run((3 + overdue) * SECOND - STEP), None);
+        rig.store_delay = Some(4 * SECOND);
+        assert_eq!(rig.run(SECOND), None);
+        rig.store_delay = Some(STEP);
+        assert_eq!(rig.run(3 * SECOND + 8 * SECOND), None);
+        assert!(rig.run(2 * SECOND).is_some());
+    }
+}
+
+#[test]
+fn a_woken_server_asks_its_peers_once_its_own_last_sign_is_a_timeout_overdue() {
+    let mut rig = just_heard();
+    assert_eq!(rig.run(5 * SECOND), None);
+    rig.now += 4 * SECOND;
+    assert!(!rig.assess().probes.peers);
+    rig.detector.on_peer_verdict(rig.now, RUN, rig.timeout);
+    assert_eq!(rig.run(2 * SECOND), None);
+    assert!(rig.assess().probes.peers);
+    rig.detector.on_peer_verdict(rig.now, RUN, rig.timeout);
+    assert_silent_after(&mut rig, Duration::ZERO);
 }
 
 #[test]
@@ -71,7 +97,7 @@ fn a_short_outage_does_not_start_a_long_timeout_again() {
 #[test]
 fn a_slow_store_gives_the_host_as_much_longer() {
     let mut rig = Rig { store_delay: Some(4 * SECOND), ..just_heard() };
-    assert_eq!(rig.run(35 * SECOND), None);
+    assert_eq!(rig.run(43 * SECOND), None);
     assert!(rig.run(10 * SECOND).is_some());
 }
 

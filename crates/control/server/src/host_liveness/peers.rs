@@ -1,4 +1,4 @@
-//! Lets a server that has only just started use the verdict of one that has listened for longer.
+//! Lets a server that has only just started or woken use the verdict of one that has listened for longer.
 //!
 //! A server that keeps restarting would otherwise keep a dead host's sessions held for ever.
 

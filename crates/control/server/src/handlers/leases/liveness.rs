@@ -189,7 +189,9 @@ impl ShardLeader {
     pub(crate) async fn lapse_of(&self, lease: LeaseId, host: &HostRun) {
         sleep(LAST_CHANCE).await;
         loop {
-            let unclaimed_at = self.holders.last_heard(lease) + LEASE_TERM;
+            // A new leader may have its peers' word long before it has listened for a term.
+            let claimed = self.holders.last_sign(lease);
+            let unclaimed_at = claimed.map_or(Instant::now() + LAST_CHANCE, |at| at + LEASE_TERM);
             sleep_until(unclaimed_at.max(Instant::now() + ASSESS_INTERVAL)).await;
             if self.has_lapsed(lease, host).await {
                 return;
