@@ -58,3 +58,5 @@ The earlier figures are from the entries that set them. A host that goes silent 
 ## What is left
 
 A host that is silent for its whole timeout looks dead, whatever the reason. That includes a cut-off host whose very first sign takes longer to store, as [the slow writer's entry](bugs/slow-writer-is-taken-for-dead.md) proves. And if [every server keeps restarting](bugs/restarting-server-keeps-dead-hosts-leases.md), none has listened for a timeout.
+
+The detector takes a timeout for each lease, but callers cannot set one yet, so every lease has 8 s. [host-timeout.patch](experiments/host-timeout.patch) adds `--host-timeout` to the command line, HTTP and Python, with its tests and its pages. It has never been compiled or run, and `docs/cli.md` and `docs/openapi.json` must be regenerated after it.
