@@ -220,6 +220,11 @@ impl Host {
         Ok(lease.waits())
     }
 
+    /// Whether a call such as `sync` or `fork` is waiting for the lease to save.
+    pub fn is_flushing(&self, id: LeaseId) -> bool {
+        self.0.table.get(id).is_some_and(|lease| lease.is_flushing())
+    }
+
     /// For how long in all its mounts have stood still for a hand-over, and whether they do now.
     pub fn standstills(&self) -> (Duration, bool) {
         self.0.standstills.lock().total()

@@ -36,6 +36,8 @@ pub struct Lease {
     life: watch::Sender<Life>,
     /// Held while the lease's leader is being asked whether it is still current.
     confirming: Mutex<()>,
+    /// Each call that is waiting for a save holds a clone.
+    flushes: Arc<()>,
     /// Whether a server is known to have committed its end.
     is_end_committed: AtomicBool,
     /// Cancelled once its last save has succeeded.
@@ -92,7 +94,9 @@ impl Lease {
     pub fn start(host: &Arc<Shared>, grant: Grant, inherited: Option<Frozen>) -> Arc<Self> {
         let life = watch::Sender::new(Life::Mounting);
         let (id, (confirming, is_end_committed, all_saved)) = (grant.lease, Default::default());
-        let lease = Arc::new(Self { id, grant, life, confirming, is_end_committed, all_saved });
+        let flushes = Arc::default();
+        let lease =
+            Arc::new(Self { id, grant, life, confirming, flushes, is_end_committed, all_saved });
         host.tenures.spawn(lease.clone().tenure(host.clone(), inherited));
         lease
     }
@@ -123,6 +127,10 @@ impl Lease {
         self.open().map(|open| open.mount.health().waits).unwrap_or_default()
     }
 
+    pub fn is_flushing(&self) -> bool {
+        Arc::strong_count(&self.flushes) > 1
+    }
+
     /// Returns once its processes have been killed and it has left the table.
     pub async fn ended(&self) -> Ending {
         self.until(Life::ending).await
@@ -151,6 +159,7 @@ impl Lease {
     }
 
     pub async fn flush(&self, then: AfterFlush, ticket: Option<Ticket>) -> Result<Position> {
+        let _waiting = self.flushes.clone();
         let saved = match (self.opened().await, then) {
             (Err(_), _) => None,
             // A command may have reported `fenced` already, and no sync may succeed after that.

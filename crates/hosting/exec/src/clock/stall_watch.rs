@@ -150,6 +150,7 @@ impl StallWatch {
             let is_waiting = waits.longest.is_some()
                 || gate.answers
                 || gate.traffic
+                || self.host.is_flushing(lease)
                 || at < counts.output_waits_until;
             let (is_held, silence) = match own {
                 Some(own) if own.is_stall || !silence.is_stall => (true, own),
