@@ -22,7 +22,7 @@ With cgroup v2, containers lie beside their host's cgroup, so a weighted cgroup 
 
 ## What each change gains
 
-All of this was measured on 32 virtual cores beside seven other builds and their clusters, with a load average of 50 to 210. So the times are upper bounds, and no run was repeated.
+All of this was measured on 32 virtual cores beside seven other builds and their clusters, with a load average of 50 to 370. No time was taken on a quiet machine, and no comparison was repeated.
 
 | change | before | after | how we know |
 |---|---|---|---|
@@ -41,10 +41,23 @@ For the two kinds of shielding, four copies of the same 179 scenarios ran at onc
 
 So each saves 5 to 7%. We expected the first row to have failures. It had none, so this does not show that either prevents a flake.
 
+## Whole runs
+
+Each was of another commit. In the last three, all of CI was given only a share of the machine.
+
+| mean load | build, s | tests, s | failures from load | other failures |
+|---|---|---|---|---|
+| 170 | built already | 786 | 2 | 1 |
+| 195 | 301, in a fresh clone | 788 | 1 | 3 |
+| 209 | 203 | 951 | 2 | 6 |
+| 204 | 223 | 763 | 0 | 1 |
+
+In the third, three broken tests each waited out the harness's two minutes. The steps `scenarios` and `rust` take about nine minutes side by side, and `overload` then takes three and a half. The first run used 10,800 s of a core, so two cores would need an hour and a half at least.
+
 ## What was rejected
 
 - **Eight reserved cores for the tests that depend on time.** They would mostly stand idle, and a small machine has none to reserve. A weight costs nothing until the cores are contended.
-- **Pinning each cluster to four cores,** which saves 90 threads of 214. The most that we saw on the whole machine was 12,700 of 32,768, and pinning would hide races between threads.
+- **Pinning each cluster to four cores,** which saves 90 threads of 214. The most that we saw on the whole machine, with all its other work, was 22,200 of 32,768, and pinning would hide races between threads.
 - **Only the stand-in's data on tmpfs.** Tests replace or purge that directory, which a mount point does not allow.
 - **A mark on each slow test.** A list that a command makes anew is easier to keep right, and a stale one costs only time.
 
@@ -53,6 +66,7 @@ So each saves 5 to 7%. We expected the first row to have failures. It had none, 
 - pytest-xdist hands each worker two neighbouring tests at the start, so sorting gave the two slowest to one worker. Each of the first is now followed by one from the end of the list.
 - Sorting also reordered the README's list of known issues. It no longer applies when tests are only collected.
 - A weight is a limit too. The example of a tree search runs many PostgreSQL containers, each of which used to have a weight of its own. With 4 in all it passed the harness's 240 s under a load of 200, so it is now marked as heavy. So are the two tests that run a whole cluster in an emulated guest: under a load of 300, the store in one of them was silent for 5 s.
+- Two more tests failed once each under a load of 260 to 360. A merge with a timeout of 3 s got no answer, and a late writer under gVisor sent 2 of its 3 MB in the 2 s that it has. We infer that both were starved, and could not confirm it. Both now have a high weight, and so still depend on the machine's speed.
 
 ## Expected failures that could also pass
 
