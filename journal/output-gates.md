@@ -38,6 +38,8 @@ The figures of this section are a prototype's, on the `s3` profile and a busy ma
 | What about a save that makes no record? | It confirms the lease before it opens the gate | It has asked no server, and would succeed on a zombie. |
 | Where does another data path plug in? | `Mounted::report_syncs` | The gate only needs to know, before each output, whether a sync may have been called. |
 
+Two things pass ungated on purpose. When a dead container's helper is ended, its peers see their connections close. A host's death closes them in the same way, so a peer that then finds the write lost has seen nothing that a crash does not explain. And `sync(2)` reaches every mount of the machine, so one container's call counts as a sync of each sealed lease beside it. That costs their next output a commit, and loses nothing.
+
 ## `exec --sync`
 
 An earlier form (`experiments/carrying-on.patch`) had the host hold the outcome, save, and then tell the shim the position, with a table of saves under way. Now the shim saves before it sets the outcome, so the position is kept under the key with no further state.
