@@ -46,6 +46,19 @@ An earlier form (`experiments/carrying-on.patch`) had the host hold the outcome,
 
 The leader needed no change for the save's commit to confirm the lease. Its confirmation runs beside the call, and is satisfied by the first of a read of the store or any later slot, of which the command's own record is one. An empty save and a repeat are confirmed by the read.
 
+## Measured
+
+`experiments/sealed-timings.py`, on the `s3` profile under runc, as the Python client sees it. Open and sealed forks ran alternately, three times each. It was a build without optimisation, on 32 cores whose load average fell from 70 to 19 meanwhile, so the sealed figures are upper bounds.
+
+| | open | sealed |
+|---|---|---|
+| PostgreSQL's start in a fork of a running one, s | 33.9, 32.7, 32.8 | 0.30, 0.29, 0.23 |
+| 100 SQLite commits, s | 18.2, 17.3, 18.2 | 0.08, 0.13, 0.13 |
+| a command that writes a file, p50 ms | 31, 27, 30 | 29, 32, 32 |
+| that command and then `sync`, p50 ms | 92, 76, 74 | 80, 84, 75 |
+
+The network's speed was not measured again. The prototype, which also asked once for each batch of frames, had about half of an open session's.
+
 ## How it is tested
 
 `scenarios/sealed/test_ways_out.py` holds each pack for 2 s while the log works, so that the leader's own confirmation cannot stand in for the gate. It kills the host the moment that it hears, on each way out and under each runtime. A background `fsync` is the same lease with no gate, and the same test must lose the write there.

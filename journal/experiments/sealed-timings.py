@@ -18,7 +18,7 @@ FILL = f"""cp -a --parents {BIN} {BIN}/../lib/*.so /usr/share/postgresql /usr/sh
     for it in $(ldd {BIN}/postgres {BIN}/initdb /usr/bin/sqlite3 | grep -o '\\s/[^ ]*' | sort -u); do
         cp -L --parents $it .
     done
-    cp /usr/bin/sqlite3 bin; mkdir pg; chown 1000:1000 pg; tar cf ../layer.tar ."""
+    cp /usr/bin/sqlite3 bin; chmod -R a+rX .; mkdir -m 700 pg; chown 1000:1000 pg; tar cf ../layer.tar ."""
 INSERTS = "create table t(x);" + "insert into t values(1);" * 100
 EDIT = "date +%s%N > /work/file"
 
@@ -59,7 +59,7 @@ with tempfile.TemporaryDirectory() as name, running("--runtime=runc", "--servers
         at = parent.pause()
         cluster.cli("cluster", "faults", "--profile=s3")
         for sealed in [False, True] * 3:
-            (child,) = client.fork(at, sealed=sealed)
+            (child,) = client.fork(at, sealed=sealed).children
             with client.resume(child, host=parent.host) as workspace:
                 for case, figure in cases(workspace):
                     figures.setdefault((case, "sealed" if sealed else "open"), []).append(figure)
