@@ -110,3 +110,12 @@ def test_a_poll_outlasts_its_timeout_while_the_save_advances(scene: Scene) -> No
     script = "dd if=/dev/urandom of=file bs=1M count=32 conv=fsync status=none; echo told"
     result = cluster.run("--timeout=16", "exec", lease, "--", "sh", "-c", script)
     promise((result.code, result.out) == (0, "told\n"), result)
+
+
+def test_a_connection_outlasts_a_long_hold(own_network: None, scene: Scene) -> None:
+    """Linux gives up on an address that has not answered ARP for 3 s."""
+    saves = SlowSaves.start(scene, "--sealed", f"--network={NEAR}/32")
+    saves.delay = 5
+    with socket.create_server((NEAR, 9000)):
+        done = saves.cluster.exec(saves.mount, f"{SAVE}; nc {NEAR} 9000 -e true")
+    promise(done.code == 0, done)
