@@ -57,10 +57,20 @@ The leader needed no change for the save's commit to confirm the lease. Its conf
 | a command that writes a file, p50 ms | 31, 27, 30 | 29, 32, 32 |
 | that command and then `sync`, p50 ms | 92, 76, 74 | 80, 84, 75 |
 
+A turn was timed later, in the same way, under a load average of about 100.
+
+| p50 ms | open | sealed |
+|---|---|---|
+| a command that writes a file | 36, 41, 36 | 38, 39, 36 |
+| that command and then `sync` | 108, 93, 97 | 100, 93, 91 |
+| that command with `sync=True` | 67, 78, 65 | 75, 71, 76 |
+
+So `--sync` saves about a quarter, and misses the goal of 45 ms there. It has not been profiled, nor timed with an optimised build on an idle machine.
+
 The network's speed was not measured again. The prototype, which also asked once for each batch of frames, had about half of an open session's.
 
 ## How it is tested
 
-`scenarios/sealed/test_ways_out.py` holds each pack for 2 s while the log works, so that the leader's own confirmation cannot stand in for the gate. It kills the host the moment that it hears, on each way out and under each runtime. A background `fsync` is the same lease with no gate, and the same test must lose the write there.
+`scenarios/sealed/test_ways_out.py` holds each pack for 2 s while the log works, so that the leader's own confirmation cannot stand in for the gate. It kills the host the moment that it hears, on each way out and under each runtime. A background `fsync` is the same lease with no gate, and the same test must lose the write there. With `OutputGate::pass` changed to return at once, all 23 cases lost their write.
 
 gVisor's network was not tested, since this `runsc` refuses it on this kernel. Its frames leave by the same interface.

@@ -138,6 +138,7 @@ impl Client {
             spares_daemons: false,
             kills_daemons: false,
             no_services: false,
+            sync: false,
             image: None,
             stdin_base64: None,
             stdin_open: false,

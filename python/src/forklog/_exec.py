@@ -45,6 +45,8 @@ class StartOptions(TypedDict, total=False):
     """Whether the time limit kills only its process group."""
     kills_daemons: bool
     """Whether its other processes are killed when its first exits."""
+    sync: bool
+    """Whether to save once it has ended, and give the result a `checkpoint`."""
     no_services: bool
     """Whether it leaves the session's services for a later command to start."""
     output_limit: int
@@ -399,6 +401,8 @@ def _request(
         request["spares_daemons"] = True
     if options.get("kills_daemons"):
         request["kills_daemons"] = True
+    if options.get("sync"):
+        request["sync"] = True
     if options.get("no_services"):
         request["no_services"] = True
     if tty := options.get("tty"):

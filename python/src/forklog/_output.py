@@ -6,6 +6,7 @@ from typing import Any, TypeVar
 
 from ._config import StrPath
 from .errors import Invalid, TimedOut, Usage, from_json
+from .models import Point
 
 OUTPUT_BYTES_MAX = 16 << 20
 U = TypeVar("U", bound=Usage)
@@ -101,4 +102,7 @@ def _measured(ending: U, outcome: Mapping[str, Any]) -> U:
     ending.peak_memory_bytes = outcome.get("peak_memory_bytes")
     ending.memory_kills = outcome.get("memory_kills", 0)
     ending.first_ended = outcome.get("first_ended", False)
+    if "position" in outcome:
+        ending.checkpoint = Point(session=outcome["session"], position=outcome["position"])
+    ending.processes = outcome.get("processes")
     return ending

@@ -1,7 +1,10 @@
 """One exception for each kind of error, sorted by what the caller should do next."""
 
 from collections.abc import Mapping
-from typing import Any, ClassVar
+from typing import TYPE_CHECKING, Any, ClassVar
+
+if TYPE_CHECKING:
+    from .models import Point
 
 
 class ForklogError(Exception):
@@ -113,6 +116,10 @@ class Usage:
     """For how long any program of its lease waited for a save, in `fsync` or for room to write."""
     peak_memory_bytes: int | None = None
     """The most that the lease's container has used so far, with its cached files."""
+    checkpoint: "Point | None" = None
+    """With `sync=True`, a saved point that has all its writes."""
+    processes: int | None = None
+    """With `sync=True`, how many processes were still running. No checkpoint has them."""
     memory_kills: int = 0
     """How many processes of its lease were killed for memory while it ran, its own included."""
     first_ended: bool = False

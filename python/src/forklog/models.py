@@ -209,6 +209,9 @@ class ExecOutcome(Model):
     read_seconds: float | None = None
     save_seconds: float | None = None
     peak_memory_bytes: int | None = None
+    session: str | None = None
+    position: int | None = None
+    processes: int | None = None
 
 
 class CommandInfo(Model):

@@ -21,7 +21,7 @@ use tokio::sync::{mpsc, watch};
 use super::flags::{Key, pair};
 use crate::context::{Context, seconds};
 use crate::launch::{NO_GIT_HOOK, Reporter};
-use crate::report::{Report, exit_code};
+use crate::report::{Report, exit_code, note};
 use crate::signals::{Signals, exit_once_signalled};
 use crate::terminal::{self, RawMode};
 
@@ -56,6 +56,9 @@ pub struct ExecArgs {
     /// Leave the session's services for a later command to start
     #[arg(long)]
     no_services: bool,
+    /// Save the workspace once the command has ended. It gets no exit code unless that succeeds
+    #[arg(long)]
+    sync: bool,
     #[command(flatten)]
     key: Key,
     /// The command and its arguments
@@ -75,6 +78,7 @@ impl ExecArgs {
             tty,
             no_git_hook,
             no_services,
+            sync,
             key,
             command,
         } = self;
@@ -96,6 +100,7 @@ impl ExecArgs {
                 spares_daemons: false,
                 kills_daemons: false,
                 no_services,
+                sync,
                 terminal: tty.then(terminal::size),
             };
             Remote {
@@ -116,6 +121,13 @@ impl ExecArgs {
             reporter
                 .warn("this key has run before, and not all of its output is still kept".into());
             reporter.add("truncated", true);
+        }
+        if let Ok(ExecOutcome { position: Some(position), processes, .. }) = outcome
+            && !cx.json
+        {
+            let left = processes.filter(|count| *count > 0);
+            let left = left.map(|count| format!(", without its running processes ({count})"));
+            note(format_args!("saved {}@{position}{}", lease.session, left.unwrap_or_default()));
         }
         Ok(reporter.finish(outcome))
     }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use forklog_core::LeaseId;
+use forklog_core::{LeaseId, Position, SessionId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -51,6 +51,10 @@ pub struct Exec {
     /// Whether it leaves the session's services, and the making of its image's volumes, to a later command.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub no_services: bool,
+    /// Whether to save the workspace once the command has ended. The outcome waits for that, and has
+    /// its `position`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub sync: bool,
     /// The base to use as the root, if the workspace is not an image. A lease's first command
     /// fixes it.
     pub image: Option<String>,
@@ -159,6 +163,16 @@ pub struct ExecOutcome {
     /// The most memory that the lease's container has used so far, with its cached files.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub peak_memory_bytes: Option<u64>,
+    /// With `sync`, the session of `position`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub session: Option<SessionId>,
+    /// With `sync`, a saved position that has every write of the command.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub position: Option<Position>,
+    /// With `sync`, how many of the container's processes were still running. None of them is saved.
+    /// It is absent if they could not be counted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub processes: Option<u32>,
 }
 
 impl ExecOutcome {

@@ -28,7 +28,7 @@ use tokio::time::timeout;
 use super::history::History;
 use super::metrics::{Event, ShowUsage, Usage};
 use super::refusals::Refusals;
-use super::running::{Command, Launched};
+use super::running::{Checkpointer, Command, Launched};
 use super::services::Services;
 use super::streams::Input;
 use super::{WAIT_MAX, to_the_end};
@@ -318,6 +318,8 @@ impl Commands {
                 |cause| Error::unavailable(format!("cannot start the command: {cause}")),
             )?;
         launched.kills_daemons = call.kills_daemons;
+        launched.checkpointer =
+            call.sync.then(|| Checkpointer { lease: call.lease, services: self.services.clone() });
         let command = Command::new(asked, attempt, &launched, input);
         table.by_key.insert(key, command.clone());
         table.running += 1;

@@ -3,6 +3,8 @@
 //! A task moves its output into bounded buffers, which its caller empties by offset. While they are
 //! full the command waits, as it would for a pipe.
 
+mod checkpoint;
+
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::OwnedFd;
@@ -22,6 +24,7 @@ use tokio::sync::{SetOnce, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+pub use self::checkpoint::Checkpointer;
 use super::WAIT_MAX;
 use super::pipes::{Reader, Writer};
 use super::streams::{Input, Output};
@@ -70,6 +73,8 @@ pub struct State {
     pub outcome: Option<Result<ExecOutcome>>,
     /// The time from its start until that was set.
     ran: Option<Duration>,
+    /// Whether it has ended, and only its save is left.
+    is_saving: bool,
 }
 
 impl State {
@@ -85,6 +90,8 @@ impl State {
 /// A command that has been handed to its container.
 pub struct Launched {
     pub kills_daemons: bool,
+    /// It has one if it is to save.
+    pub checkpointer: Option<Checkpointer>,
     tenancy: Tenancy,
     supervisor: Arc<Supervisor>,
     clock: Clock,
@@ -113,6 +120,7 @@ impl Launched {
         let tenancy = container.start(socket, theirs, kind)?;
         Ok(Self {
             kills_daemons: false,
+            checkpointer: None,
             tenancy,
             supervisor: supervisor.into(),
             clock,
@@ -189,7 +197,10 @@ impl Command {
         } else if timeout(patience, self.until(has(1))).await.is_ok() {
             let _ = timeout(GATHER_TIME, self.until(has(PIECE_BYTES_MAX))).await;
         }
-        let State { outputs: [stdout, stderr], outcome, ran } = &*self.state.borrow();
+        // One answer then brings the last output and the position, and an outage runs the caller's
+        // timeout down as it does for `sync`.
+        self.until(|state| !state.is_saving || state.outcome.is_some()).await;
+        let State { outputs: [stdout, stderr], outcome, ran, .. } = &*self.state.borrow();
         let outcome = outcome.clone().transpose()?;
         let (stdout, stderr) = (stdout.piece_from(from[0]), stderr.piece_from(from[1]));
         let started = self.entered.initialized() || outcome.is_some();
@@ -233,6 +244,7 @@ impl Command {
     ) {
         let Launched {
             kills_daemons,
+            checkpointer,
             tenancy,
             supervisor,
             mut clock,
@@ -293,6 +305,12 @@ impl Command {
         }
         let rests: [_; 2] = tokio::join!(stdout.drain(), stderr.drain()).into();
         output_open |= rests.iter().any(|(_, is_locked)| *is_locked);
+        let killed = self.killed.is_cancelled();
+        let mut checkpoint = None;
+        if let Some(checkpointer) = checkpointer.filter(|_| evidence.verdict().is_ok()) {
+            self.state.send_modify(|state| state.is_saving = true);
+            checkpoint = Some(checkpointer.save().await);
+        }
         self.state.send_modify(|state| {
             for (output, (rest, _)) in state.outputs.iter_mut().zip(rests) {
                 output.push(&rest);
@@ -301,7 +319,6 @@ impl Command {
             if let Ok(Ending::NotStarted(_, complaint)) = &evidence.ending {
                 state.outputs[STDERR].push(complaint.as_bytes());
             }
-            let killed = self.killed.is_cancelled();
             let outcome = evidence.verdict().map(|it| ExecOutcome {
                 killed,
                 output_open,
@@ -309,6 +326,10 @@ impl Command {
                 throttled_seconds: Some(seconds(throttled)),
                 ..it
             });
+            let outcome = match checkpoint {
+                Some(saved) => outcome.and_then(|it| Ok(saved?.stamp(it))),
+                None => outcome,
+            };
             state.ran = Some(started.elapsed());
             state.outcome = Some(outcome.map(|it| clock.stamp(it)));
         });

@@ -1,0 +1,46 @@
+//! The save that `exec --sync` makes once its command has ended.
+//!
+//! It is part of the command's outcome, so every repeat of the key gets the same position.
+
+use std::sync::Arc;
+
+use forklog_core::{Error, LeaseId, Position, Result, SessionId};
+use forklog_protocol::api::ExecOutcome;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use crate::container::bundle::WORKSPACE;
+use crate::mount::save;
+use crate::shim::WAIT_MAX;
+use crate::shim::services::Services;
+
+/// What a command needs in order to save.
+pub struct Checkpointer {
+    pub lease: LeaseId,
+    pub services: Arc<Services>,
+}
+
+pub struct Checkpoint {
+    session: SessionId,
+    position: Position,
+    processes: Option<u32>,
+}
+
+impl Checkpointer {
+    /// It counts before it cuts, so a count of 0 shows that no process's work is missing from the save.
+    pub async fn save(self) -> Result<Checkpoint> {
+        let Self { lease, services } = self;
+        let listed = timeout(WAIT_MAX, services.list_processes()).await;
+        let processes = listed.ok().and_then(Result::ok).map(|it| it.processes.len() as u32);
+        let saved = spawn_blocking(move || save(lease, WORKSPACE.as_ref())).await;
+        let position = saved.map_err(|panic| Error::internal(panic.to_string()))??;
+        Ok(Checkpoint { session: lease.session, position, processes })
+    }
+}
+
+impl Checkpoint {
+    pub fn stamp(self, outcome: ExecOutcome) -> ExecOutcome {
+        let Self { session, position, processes } = self;
+        ExecOutcome { session: Some(session), position: Some(position), processes, ..outcome }
+    }
+}
