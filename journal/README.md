@@ -182,4 +182,5 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 - [local-cluster](local-cluster.md): many clusters of real processes on one machine
 - [checking-around-the-history](checking-around-the-history.md): why a million checked calls missed wrong results, the Docker reference, and partitions on one machine
 - [checking-races-between-calls](checking-races-between-calls.md): spawns, names, merges and pulls that race under faults
+- [checking-0.8](checking-0.8.md): a record of calls under faults, and three faults in the new rule for a lapse
 - [checking-0.6-again](checking-0.6-again.md): a record of calls under faults, and 200 generations under collection
