@@ -112,6 +112,11 @@ An independent test then found two that the stories could not, since they had ne
 - The target's `__pycache__` kept the directory of a package that the source had uninstalled, so `import` still
   succeeded. That is a conflict again. Where git ignores the bytecode the directory stays, as after `git merge`.
 
+The first mend of those made bytecode scratch in a repository that ignores only `*.pyc`, where removing a package would
+have conflicted. Ignored bytecode therefore stays in its work tree's zone. A `--take-source '*.c'` also removed the target's own
+`/tmp/t.c` with no note, so `lost` now lists such files. One find is open, as a known issue: a repository whose objects lie in a scratch
+place, by a symlink or as alternates, gets refs without them.
+
 It also found that two runs of tests which make a repository in `/tmp` conflict, as they did before. That is the price of the rule
 that a repository is never scratch, and the manual gives the glob.
 

@@ -2,8 +2,9 @@
 
 import pytest
 
-from harness import Cluster, promise
-from merges.test_merged_units import CODE, merge, paths
+from harness import TRIGGER, Cluster, known_issue, promise
+from merges.test_merge_limits import work
+from merges.test_merged_units import CODE, GIT, merge, paths
 from merges.test_suggested_globs import sides
 from merges.units import files_of
 
@@ -86,3 +87,26 @@ def test_an_ignored_file_that_the_source_only_moved_is_not_lost(
     promise(paths(merge(cluster, source, target, CODE), "conflicts") == ["a/.env"])
     promise(merge(cluster, source, target, CODE, "--keep-target=/a/.env")["applied"])
     promise("a/.env" in files_of(cluster, target))
+
+
+def test_a_scratch_file_that_a_glob_removes_is_listed_as_lost(cluster: Cluster) -> None:
+    source, target = sides(cluster, "mkdir -p tmp", "touch tmp/s.c", "touch tmp/t.c tmp/own")
+    answer = merge(cluster, source, target, CODE, "--take-source=*.c")
+    promise(paths(answer, "lost") == ["tmp/t.c"] and "loses tmp/t.c" in answer["notes"][0], answer)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="Under `--preset code`, if a repository keeps its objects in a scratch place that stays"
+    " behind, by a symlink or as alternates, the source's refs come without them. `left_behind`"
+    " lists them, and `--take-source` brings them.",
+)
+def test_refs_come_with_objects_that_lie_in_a_scratch_place(cluster: Cluster) -> None:
+    commit = f"{GIT} -C work commit -q --allow-empty -m"
+    place = "var/cache" if TRIGGER else "srv"
+    link = f"mv work/.git/objects {place}; ln -s ../../{place}/objects work/.git"
+    first = f"mkdir -p var/cache srv; git init -q work; {commit} first; {link}"
+    source, target = sides(cluster, first, f"{commit} second", "touch var/cache/own")
+    is_applied = merge(cluster, source, target, CODE)["applied"]
+    newest = work(cluster, target, "git -C work log -1 --format=%s 2>&1 || true")
+    promise(not is_applied or newest == "second\n", newest)

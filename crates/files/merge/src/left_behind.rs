@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use forklog_core::{Error, Result};
-use forklog_protocol::api::{FilePath, steers_terminal};
+use forklog_protocol::api::{FilePath, Rule, steers_terminal};
 use forklog_tree::Tree;
 
 use crate::file::is_dir;
@@ -40,7 +40,7 @@ pub struct LeftBehind {
     pub scratch: Vec<String>,
     /// The globs for the [witnesses](Zones::witnesses), which only the merge's link needs.
     pub(crate) witnesses: Vec<String>,
-    /// The ignored files that the target loses.
+    /// The files of zones that the target loses.
     pub lost: Vec<Path>,
     /// What a caller would type to name the shallowest of `paths`.
     suggestion: Option<String>,
@@ -77,7 +77,7 @@ impl LeftBehind {
             Some(path) => Some(typed_globs::naming(path, base).await?),
             None => None,
         };
-        let lost = lost_ignored_paths(rows, git).await?;
+        let lost = lost_paths(rows, git).await?;
         Ok(Self { paths, globs, scratch, witnesses, lost, suggestion })
     }
 
@@ -98,7 +98,7 @@ impl LeftBehind {
         });
         let loses = shallowest(&self.lost, 1).map(|_| {
             format!(
-                "the target loses {}, which git ignores and the source lacks",
+                "the target loses {}, which git does not track and the source lacks",
                 named(&self.lost)
             )
         });
@@ -193,13 +193,16 @@ fn bounds_of_zones(rows: &Rows, scratch: &Scratch) -> Vec<String> {
     rows.iter().filter_map(bound).collect()
 }
 
-/// The outermost ignored paths that the merge removes. Git could not bring them back.
-async fn lost_ignored_paths(rows: &Rows, git: &Git) -> Result<Vec<Path>> {
+/// The outermost paths that the merge removes and git could not bring back: the ignored ones, and the
+/// scratch ones that only the caller's glob removes.
+async fn lost_paths(rows: &Rows, git: &Git) -> Result<Vec<Path>> {
     let is_removed = |row: &Row| row.changes_target() && row.result().is_none();
     let rows =
         Vec::from_iter(rows.iter().filter(|(_, row)| row.target.is_some() && is_removed(row)));
     let found = in_batches(&rows, |(path, row)| git.status(path, row.is_dir_on_a_side())).await?;
-    let ignored = rows.iter().zip(found).filter(|(_, status)| *status == Status::Ignored);
+    let ignored = rows.iter().zip(found).filter(|((_, row), status)| {
+        *status == Status::Ignored || row.is_scratch && row.rule == Some(Rule::TakeSource)
+    });
     let ignored = BTreeSet::from_iter(ignored.map(|((path, _), _)| &path[..]));
     let is_outermost = |path: &&&[u8]| parents(path).next().is_none_or(|it| !ignored.contains(it));
     Ok(ignored.iter().filter(is_outermost).map(|path| path.to_vec()).collect())

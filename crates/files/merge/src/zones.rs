@@ -58,9 +58,11 @@ impl Zone {
         let is_gits = status == Status::Internal || (status == Status::Tracked && !is_dir);
         let top = policy.scratch().and_then(|it| it.top_of(path)).filter(|_| !is_gits);
         // A scratch place that git ignores whole is among its work tree's outputs. A rule that ignores
-        // only some of its files must not cut it in two.
+        // only some of its files must not cut it in two, unless each stands alone, as bytecode does.
+        let is_bytecode = policy.scratch().is_some_and(|it| it.is_bytecode(path));
         if let Some(top) = top
-            && (status != Status::Ignored || git.status(top, true).await? != Status::Ignored)
+            && (status != Status::Ignored
+                || !is_bytecode && git.status(top, true).await? != Status::Ignored)
             && git.repository_at(path, is_dir).await?.is_none_or(|it| it.len() < top.len())
         {
             return Ok(Some(Self::Scratch(top.to_vec())));
@@ -357,6 +359,7 @@ pub fn keep_directories(rows: &mut Rows, policy: &Policy) {
             row.is_scratch && policy.scratch().is_some_and(|it| it.is_bytecode(&path));
         let is_dropped = is_displaced || is_bytecode && row.winner == Some(Side::Target);
         if is_bytecode
+            && !row.is_dir_on_a_side()
             && !row.is_excluded
             && policy.preferred(&path, row.is_dir_on_a_side()).is_none()
         {

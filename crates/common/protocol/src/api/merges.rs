@@ -84,7 +84,7 @@ pub struct Merged {
     /// Where the preset left the source's changes behind. A directory stands for all that is in it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub left_behind: Vec<FilePath>,
-    /// The outermost ignored paths that the preset removed from the target.
+    /// The outermost ignored paths that the merge removed from the target, and scratch ones that a glob did.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost: Vec<FilePath>,
     /// Whether untracked files were dated before tracked ones that may not have been built from them.

@@ -125,8 +125,16 @@ async fn bytecode_keeps_no_removed_package_unasked() {
     for (from, into, removal) in [(SOURCE, TARGET, take_source), (TARGET, SOURCE, keep_target)] {
         let mut world = World::diverged_from(base, |fs| fs.remove("site/dep"), import).await;
         let conflicts = world.merge_with(from, into, &code()).await.conflicts;
-        assert_eq!(conflicts[0], "site/dep/__pycache__ add/delete-directory");
+        assert_eq!(conflicts, ["site/dep/__pycache__/a.pyc add/delete-directory"]);
         assert_eq!(world.merge_with(from, into, &removal).await.conflicts, [""; 0]);
         assert_eq!(world.fs(into).value("site/dep"), None);
+
+        // Bytecode that git ignores stays, as it does after `git merge`.
+        let ignoring = |fs: &mut Fs| {
+            base(fs);
+            fs.write("site/.gitignore", "*.pyc");
+        };
+        let mut world = World::diverged_from(ignoring, |fs| fs.remove("site/dep"), import).await;
+        assert_eq!(world.merge_with(from, into, &code()).await.conflicts, [""; 0]);
     }
 }
