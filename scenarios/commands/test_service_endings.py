@@ -1,6 +1,9 @@
 """The host records whose doing each service's end was, and tells every caller who asks."""
 
+import os
+import signal
 import subprocess
+import time
 from typing import Any
 
 import pytest
@@ -12,7 +15,7 @@ from harness.processes import Marked, kill_and_await, line_to_shim
 
 CAP_SYS_ADMIN = 1 << 21
 # It starts no process, so only process 1 itself has its mark.
-WAITING = "mkfifo /dev/shm/orders; exec 3<> /dev/shm/orders; echo up; read it <&3; eval $it"
+WAITING = 'mkfifo /dev/shm/orders; exec 3<> /dev/shm/orders; echo up; read it <&3; eval "$it"'
 
 
 def services(cluster: Cluster, mount: Mount) -> dict[str, Any]:
@@ -24,9 +27,9 @@ def ended(cluster: Cluster, mount: Mount) -> dict[str, Any]:
     return services(cluster, mount)["services"][0]
 
 
-def start_first(cluster: Cluster, mount: Mount) -> int:
+def start_first(cluster: Cluster, mount: Mount, script: str = WAITING) -> int:
     """Starts a service as process 1, and gives the machine's id for it."""
-    first = Marked(WAITING)
+    first = Marked(script)
     startup = {"services": {"main": {"command": first.words[1:]}}, "first": "main"}
     cluster.post("services", json={"lease": mount.lease, "startup": startup}).raise_for_status()
     eventually(lambda: any(it["output"] for it in services(cluster, mount)["services"]))
@@ -108,9 +111,33 @@ def test_a_sigkill_that_the_lease_brings_about_is_its_own(cluster: Cluster, scri
 def test_a_kill_for_memory_that_process_1_has_outlived_hides_no_other(cluster: Cluster) -> None:
     mount = mounted(cluster)
     first = start_first(cluster, mount)
-    assert cluster.exec(mount, f"{HOG}; sleep 5", "--json").json["memory_kills"] == 1
+    order = f"echo '{HOG}; touch over; read it <&3' > /dev/shm/orders"
+    outcome = cluster.exec(mount, f"{order}; {until('over')}; sleep 5", "--json").json
+    assert outcome["memory_kills"] == 1
     kill_and_await(first)
     promise(ended(cluster, mount)["interrupted"])
+
+
+def test_a_command_that_keeps_running_out_of_memory_hides_no_other_kill(cluster: Cluster) -> None:
+    mount = mounted(cluster)
+    first = start_first(cluster, mount)
+    hogs = f"(while :; do {HOG}; touch over; done) > /dev/null 2>&1 & {until('over')}"
+    cluster.exec(mount, hogs).ok()
+    kill_and_await(first)
+    promise(ended(cluster, mount)["interrupted"])
+
+
+def test_a_shutdown_that_reaches_process_1_first_is_not_its_own_end(cluster: Cluster) -> None:
+    mount = mounted(cluster)
+    first = start_first(cluster, mount, f"trap 'exit 0' TERM; {WAITING}")
+    cluster.exec(mount, "sleep 2").ok()
+    init = line_to_shim(first)[-2]
+    kill_and_await(first, signal.SIGTERM)
+    # A supervisor takes a moment to go through a machine's processes.
+    time.sleep(0.05)
+    os.kill(init, signal.SIGTERM)
+    found = ended(cluster, mount)
+    promise(found["exit"] == 0 and "SIGTERM" in (found["interrupted"] or ""), found)
 
 
 @pytest.mark.parametrize("runtime", ["runc", "crun", "runsc"])

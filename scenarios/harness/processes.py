@@ -57,9 +57,9 @@ def child_of(parent: int, start: str) -> int:
     return int(subprocess.check_output(["pgrep", f"--parent={parent}", "-f", f"^{start}"]))
 
 
-def kill_and_await(pid: int) -> None:
+def kill_and_await(pid: int, fatal: signal.Signals = signal.SIGKILL) -> None:
     process = os.pidfd_open(pid)
-    os.kill(pid, signal.SIGKILL)
+    os.kill(pid, fatal)
     with selectors.DefaultSelector() as exits:
         exits.register(process, selectors.EVENT_READ)
         assert exits.select(PATIENCE)

@@ -56,5 +56,5 @@ async def start_services(
     if defer:
         body["defer"] = True
     while True:
-        if (found := ServiceList(**await servers.call("services", body))).revision or defer:
+        if not (found := ServiceList(**await servers.call("services", body))).pending:
             return found

@@ -345,7 +345,10 @@ class AsyncClient:
 
     async def processes(self, lease: str) -> list[models.ProcessInfo]:
         """As `AsyncWorkspace.processes`."""
-        return models.ProcessList(**await self._call("processes", {"lease": lease})).processes
+        while True:
+            found = models.ProcessList(**await self._call("processes", {"lease": lease}))
+            if not found.pending:
+                return found.processes
 
     async def forward(
         self, lease: str, port: int, *, listen: tuple[str, int] = ("127.0.0.1", 0)

@@ -153,6 +153,8 @@ class ServiceInfo(Model):
 
 
 class ServiceList(Model):
+    pending: bool = False
+    """The client asks again while this holds, so it never returns such a list."""
     revision: int
     services: list[ServiceInfo]
     interrupted: str | None = None
@@ -167,6 +169,7 @@ class ProcessInfo(Model):
 
 
 class ProcessList(Model):
+    pending: bool
     processes: list[ProcessInfo]
 
 

@@ -106,7 +106,13 @@ impl Command {
                     .await
             }
             Self::Processes { lease } => {
-                let list = cx.client()?.call(&ListProcesses { lease }).await?;
+                let client = cx.client()?;
+                let list = loop {
+                    let list = client.call(&ListProcesses { lease }).await?;
+                    if !list.pending {
+                        break list;
+                    }
+                };
                 let describe = |ProcessInfo { name, service }: &ProcessInfo| match service {
                     Some(service) => format!("{} (service {service})", escape(name)),
                     None => escape(name),
@@ -133,7 +139,7 @@ async fn services(cx: &Context, call: StartServices) -> Result<Report> {
     let client = cx.client()?;
     loop {
         let list = client.call(&call).await?;
-        if list.revision > 0 || call.defer {
+        if !list.pending {
             if let Some(cause) = list.interrupted.as_ref().filter(|_| !cx.json) {
                 note(format!("note: the lease's processes have been interrupted: {cause}"));
             }

@@ -150,8 +150,10 @@ call!(StartServices => ServiceList, "services", Json, Write, |c| [c.lease.sessio
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ServiceList {
-    /// It grows whenever a service prints or ends. It is 0 while they have not started, or the end of
-    /// process 1 is being judged: ask again.
+    /// The host cannot say yet, and the other fields mean nothing: ask again.
+    #[serde(default)]
+    pub pending: bool,
+    /// It grows whenever a service prints or ends. It is 0 while they have not started, or if `pending`.
     pub revision: u64,
     pub services: Vec<ServiceInfo>,
     /// The first failure of forklog's or of the machine's that the lease's processes have met, such as
@@ -160,6 +162,12 @@ pub struct ServiceList {
     /// For how long the lease has been stalled since it began. Services' own timeouts ran on meanwhile.
     #[serde(default)]
     pub lease_outage_seconds: f64,
+}
+
+impl ServiceList {
+    pub fn pending() -> Self {
+        Self { pending: true, ..Self::default() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -188,6 +196,8 @@ call!(ListProcesses => ProcessList, "processes", Json, Write, |c| [c.lease.sessi
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ProcessList {
+    /// The host cannot say yet, and the list means nothing: ask again.
+    pub pending: bool,
     pub processes: Vec<ProcessInfo>,
 }
 

@@ -63,7 +63,13 @@ impl Tenant {
 
     /// How many of the command's processes have been killed for memory.
     pub fn kills(&self) -> u64 {
-        self.cell.kills.read() - self.earlier_kills
+        self.kill_counter()()
+    }
+
+    /// Gives what [`Self::kills`] would, for as long as the command runs. It does not hold the cell.
+    pub fn kill_counter(&self) -> impl Fn() -> u64 + use<> {
+        let (cell, earlier) = (Arc::downgrade(&self.cell), self.earlier_kills);
+        move || cell.upgrade().map_or(0, |it| it.kills.read() - earlier)
     }
 }
 

@@ -22,7 +22,6 @@ use rustix::process::Pid;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use super::counters::Counters;
 use super::processes::{self, Stat};
 use crate::process::children;
 
@@ -44,19 +43,18 @@ pub struct FirstProcess {
     mark: u64,
     /// Whether an earlier command had left a process that can signal it.
     has_outsiders: bool,
-    counters: Arc<Counters>,
-    /// How many kills for memory the container had had when this process was last known to be spared.
+    /// Counts the kills for memory since its start that may have hit it.
+    memory_kills: Box<dyn Fn() -> u64 + Send + Sync>,
+    /// That count when this process was last known to be spared.
     survived_kills: AtomicU64,
 }
 
 impl FirstProcess {
-    /// Finds the command with this `mark`, whose supervisor is a child of `init`. `kills` is the
-    /// container's count from before its start.
+    /// Finds the command with this `mark`, whose supervisor is a child of `init`.
     pub async fn find(
         init: Pid,
         mark: u64,
-        counters: Arc<Counters>,
-        kills: u64,
+        memory_kills: Box<dyn Fn() -> u64 + Send + Sync>,
     ) -> Option<Arc<Self>> {
         let find = move || {
             let dir_of = |id| PathBuf::from(format!("/proc/{id}"));
@@ -66,8 +64,8 @@ impl FirstProcess {
                 dir: File::open(dir_of(*children(supervisor).first()?)).ok()?,
                 mark,
                 has_outsiders: processes::all().ok()?.iter().any(|it| it.is_beside_init),
-                counters,
-                survived_kills: kills.into(),
+                memory_kills,
+                survived_kills: AtomicU64::new(0),
             }))
         };
         let first = spawn_blocking(find).await.ok()??;
@@ -94,7 +92,7 @@ impl FirstProcess {
     }
 
     fn has_recent_memory_kill(&self) -> bool {
-        self.counters.counts().kills > self.survived_kills.load(Relaxed)
+        (self.memory_kills)() > self.survived_kills.load(Relaxed)
     }
 
     /// Blocks. It judges by the process alone.
@@ -117,7 +115,7 @@ impl FirstProcess {
     /// Returns once the process has ended.
     async fn note_survivals(self: Arc<Self>) {
         loop {
-            let kills = self.counters.counts().kills;
+            let kills = (self.memory_kills)();
             sleep(SURVIVAL_TIME).await;
             if self.fate(false).await != Fate::Running {
                 return;

@@ -477,9 +477,15 @@ impl Tenancy {
     /// Call it once the service that is process 1 has entered its namespaces.
     pub async fn watch_as_first(&self) {
         let Container { process, counters, tracing, first, .. } = &*self.container;
-        let (mark, kills) = (Request::mark_of(self.number), self.counts.kills);
+        let (mark, counters, earlier) =
+            (Request::mark_of(self.number), counters.clone(), self.counts);
+        // A command that keeps running out of memory must not hide a kill from outside.
+        let kills: Box<dyn Fn() -> u64 + Send + Sync> = match &self.cell {
+            Some(cell) => Box::new(cell.kill_counter()),
+            None => Box::new(move || counters.counts().kills - earlier.kills),
+        };
         if tracing.is_some()
-            && let Some(found) = FirstProcess::find(*process, mark, counters.clone(), kills).await
+            && let Some(found) = FirstProcess::find(*process, mark, kills).await
         {
             first.get_or_init(|| found);
         }

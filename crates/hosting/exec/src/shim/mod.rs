@@ -30,6 +30,9 @@ use forklog_core::{Error, Result};
 /// The longest that a call waits for something to tell. Proxies and clients expect an answer.
 const WAIT_MAX: Duration = Duration::from_secs(10);
 
+/// A supervisor may signal each of a host's processes in turn, and a command before the host.
+const SIGNAL_SPREAD: Duration = Duration::from_millis(500);
+
 /// Does all of `work`, even if its caller gives up.
 async fn to_the_end<T: Send + 'static>(
     work: impl Future<Output = Result<T>> + Send + 'static,

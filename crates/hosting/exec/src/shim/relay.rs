@@ -14,11 +14,12 @@ use forklog_core::{ChunkRef, Error, LeaseId, Result, Snapshot};
 use forklog_fuse::Lowers;
 use forklog_host::Host;
 use forklog_protocol::api::{
-    Base64, Exec, ExecOutcome, ExecProgress, Limits, PIECE_BYTES_MAX, Piece, ReadOutput,
+    Base64, Exec, ExecOutcome, ExecProgress, Limits, PIECE_BYTES_MAX, Piece, ProcessList,
+    ReadOutput, ServiceList,
 };
 use forklog_protocol::node::{SessionStart, ShimCall, ShimReply, StartContainers, ToShim};
 use forklog_protocol::version::{NODE_VERSION, UPGRADE_STEPS};
-use forklog_protocol::{Attempted, Call, Router, while_wanted};
+use forklog_protocol::{Attempted, Call, Router, Wire, while_wanted};
 use forklog_tree::{Chunks, ImageSettings, Kind, Tree, native_architecture, runs_on};
 use forklog_workspace::Output;
 use parking_lot::Mutex;
@@ -33,7 +34,7 @@ use super::activity::Activity;
 use super::metrics::ContainerMetrics;
 use super::output_gate::OutputGate;
 use super::process as shim;
-use super::{WAIT_MAX, to_the_end};
+use super::{SIGNAL_SPREAD, WAIT_MAX, to_the_end};
 use crate::LeaseMount;
 use crate::container::bundle::COVERED_PATHS;
 use crate::container::images;
@@ -49,9 +50,6 @@ static LARGE_REPLIES: Semaphore = Semaphore::const_new(16);
 static GATED_BYTES: Semaphore = Semaphore::const_new(256 << 20);
 /// A little longer than a shim waits for news, and well within a caller's usual timeout.
 const POLL_TIME_MAX: Duration = WAIT_MAX.saturating_add(Duration::from_secs(2));
-
-/// A supervisor may signal each of a host's processes in turn, and a command before the host.
-const SIGNAL_SPREAD: Duration = Duration::from_millis(500);
 
 /// What a shim is told of its session.
 #[derive(Clone)]
@@ -137,24 +135,20 @@ impl Relay {
         let answer = tokio::select! {
             biased;
             answer = gated => answer,
-            Some(no_news) = self.outwait(lease, &poll), if is_sealed => Ok(no_news.into()),
+            Some(no_news) = self.outwait(lease, &poll) => Ok(no_news),
         };
         // The end of a lease can make a command, or the shim, fail in any way at all.
         self.host.live_workspace(lease).await.and(answer)
     }
 
-    /// Gives a poll an answer that tells nothing, if a long save keeps its real one at the gate. Its
+    /// Gives a poll an answer that tells nothing, if its real one is waiting for a long save. Its
     /// caller then asks again, and so waits for as long as the save makes progress. The time counts
     /// from the call's arrival, and so does not show when the command had something to say.
-    async fn outwait(
-        &self,
-        lease: LeaseId,
-        no_news: &Option<ExecProgress>,
-    ) -> Option<ExecProgress> {
+    async fn outwait(&self, lease: LeaseId, no_news: &Option<ShimReply>) -> Option<ShimReply> {
         let (no_news, workspace) = (no_news.as_ref()?, self.host.live_workspace(lease).await.ok()?);
         let uploaded = workspace.uploaded_bytes();
         sleep(POLL_TIME_MAX).await;
-        (workspace.held().answers && workspace.uploaded_bytes() > uploaded).then(|| no_news.clone())
+        (workspace.uploaded_bytes() > uploaded).then(|| no_news.clone())
     }
 
     async fn ask(self: &Arc<Self>, call: ToShim) -> Result<ShimReply> {
@@ -348,15 +342,22 @@ impl Relay {
     }
 }
 
-/// If `call` polls a command, the answer that makes its caller send it again.
-fn no_news_for(call: &ShimCall) -> Result<Option<ExecProgress>> {
+/// If `call` polls a command or the container, the answer that makes its caller send it again.
+fn no_news_for(call: &ShimCall) -> Result<Option<ShimReply>> {
     Ok(match call {
-        ShimCall::Exec(_) => Some(ExecProgress::default()),
+        ShimCall::Exec(_) => Some(ExecProgress::default().into()),
         ShimCall::ReadOutput(read) => {
             let ReadOutput { stdout_offset, stderr_offset, .. } = read.decode()?;
             let [stdout, stderr] =
                 [stdout_offset, stderr_offset].map(|offset| Piece { offset, ..Piece::default() });
-            Some(ExecProgress { started: true, stdout, stderr, ..ExecProgress::default() })
+            Some(ExecProgress { started: true, stdout, stderr, ..ExecProgress::default() }.into())
+        }
+        ShimCall::StartServices(_) => {
+            Some(ShimReply::Json(Wire::Json.encode(&ServiceList::pending())))
+        }
+        ShimCall::ListProcesses(_) => {
+            let list = ProcessList { pending: true, ..ProcessList::default() };
+            Some(ShimReply::Json(Wire::Json.encode(&list)))
         }
         _ => None,
     })

@@ -21,10 +21,10 @@ use tokio::sync::{Mutex, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::WAIT_MAX;
 use super::pipes::{Reader, Writer};
 use super::record::Fact;
 use super::running::give_streams;
+use super::{SIGNAL_SPREAD, WAIT_MAX};
 use crate::clock::{Limits, Streams, seconds};
 use crate::container::bundle::WORKSPACE;
 use crate::container::lifecycle::{Containers, Launch};
@@ -204,13 +204,14 @@ impl Services {
             Result::Ok(interruption)
         };
         let Ok(interruption) = timeout(WAIT_MAX, news).await else {
-            return Ok(ServiceList::default());
+            return Ok(ServiceList::pending());
         };
         let interruption = self.containers.losses.first().cloned().or(interruption?);
         let mut clock = self.containers.clock(Limits::new(None, EXEC_TIMEOUT));
         clock.stop().await?;
         let States { revision, by_name } = &*self.states.borrow();
         Ok(ServiceList {
+            pending: false,
             lease_outage_seconds: seconds(clock.lease_stalled()),
             revision: *revision,
             services: by_name.iter().map(|(name, state)| state.describe(name)).collect(),
@@ -233,7 +234,7 @@ impl Services {
             let owner = owners.iter().find(|(_, has)| has(&process));
             ProcessInfo { service: owner.map(|(name, _)| name.clone()), name: process.name }
         };
-        Ok(ProcessList { processes: listed.into_iter().map(describe).collect() })
+        Ok(ProcessList { pending: false, processes: listed.into_iter().map(describe).collect() })
     }
 
     /// Each service's name, with a test of whether a process is one of its own.
@@ -408,6 +409,11 @@ impl Services {
         };
         if is_first {
             container.note_firsts_end(outcome.signal).await;
+        }
+        // It may have handled a shutdown's SIGTERM, which is recognised only once the init has had one
+        // too. A failure at the start is wanted sooner.
+        if self.start.get().is_some_and(|(at, _)| at.elapsed() > TRIAL_TIME) {
+            sleep(SIGNAL_SPREAD).await;
         }
         let interruption = self.containers.interruption().await;
         let out_of_memory = outcome.out_of_memory || has_memory_kill && outcome.exit != Some(0);
