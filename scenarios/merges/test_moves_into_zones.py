@@ -6,7 +6,7 @@ from harness import TRIGGER, Cluster, known_issue, promise
 from merges.test_merge_limits import work
 from merges.test_merged_units import CODE, GIT, merge, paths
 from merges.test_suggested_globs import sides
-from merges.units import files_of
+from merges.units import below, files_of
 
 NAMES = ["data/a", "notes", "log"]
 
@@ -110,3 +110,29 @@ def test_refs_come_with_objects_that_lie_in_a_scratch_place(cluster: Cluster) ->
     is_applied = merge(cluster, source, target, CODE)["applied"]
     newest = work(cluster, target, "git -C work log -1 --format=%s 2>&1 || true")
     promise(not is_applied or newest == "second\n", newest)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="If the source moved a directory into a zone that stays behind and filled it anew,"
+    " settling that conflict with `--keep-target` puts the old files beside the new ones.",
+)
+def test_a_moved_store_that_is_kept_is_not_mixed_with_its_successor(cluster: Cluster) -> None:
+    first = "mkdir -p tmp d; echo old | tee d/index > d/segment"
+    theirs = "mv d tmp" + "; mkdir d; echo new > d/index" * TRIGGER
+    source, target = sides(cluster, first, theirs, "touch tmp/own")
+    merge(cluster, source, target, CODE, "--keep-target=/d")
+    promise(len(set(below(files_of(cluster, target), "d").values())) == 1)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="Under `--preset code`, if git ignores only some files of an untracked store, as `*.log`"
+    " does, those can stay behind while the others come. `left_behind` lists them.",
+)
+def test_an_untracked_store_comes_with_its_ignored_log(cluster: Cluster) -> None:
+    write = "echo {} | tee work/db/MANIFEST > work/db/3.log".format
+    first = f"git init -q work; echo '*.log' > work/.gitignore; mkdir work/db; {write('old')}"
+    source, target = sides(cluster, first, write("new"), f"touch work/own{'.log' * TRIGGER}")
+    merge(cluster, source, target, CODE)
+    promise(len(set(below(files_of(cluster, target), "work/db").values())) == 1)
