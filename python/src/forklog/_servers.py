@@ -276,10 +276,12 @@ class Servers:
         deadline = None if long else time.monotonic() + self.timeout
         backoff, delay = BACKOFF_FIRST, Delay.HELD
         on_delay = ON_DELAY.get() if is_awaited else None
+        first_failure = ""
         while True:
             url, began = self._urls[0], time.monotonic()
             try:
-                return await self._while_alive(url, attempt(url), None if long else deadline)
+                end = None if long else deadline
+                return await self._while_alive(url, attempt(url), end, first_failure)
             except asyncio.CancelledError:
                 if on_delay is not None and time.monotonic() - began >= STALL_MIN:
                     self._cancelled.append((on_delay, (began, time.monotonic())))
@@ -287,6 +289,7 @@ class Servers:
             except Unavailable as error:
                 if error._queued is not None:
                     raise
+                first_failure = first_failure or str(error)
                 # Many calls fail together, and only the first may move on.
                 if self._urls[0] == url:
                     self._urls.append(self._urls.pop(0))
@@ -335,7 +338,9 @@ class Servers:
 
         return await self.persist(until_answered, key=key, long=True)
 
-    async def _while_alive(self, url: str, attempt: Awaitable[T], deadline: float | None) -> T:
+    async def _while_alive(
+        self, url: str, attempt: Awaitable[T], deadline: float | None, first_failure: str
+    ) -> T:
         patience = None if deadline is None else deadline - time.monotonic()
         try:
             async with asyncio.timeout(patience) as limit:
@@ -347,7 +352,10 @@ class Servers:
                     suspicion.cancel()
                     self._suspended[url].discard(limit)
         except TimeoutError:
-            raise Unavailable(f"no answer from {url}") from None
+            # The deadline may have left this attempt too little time to meet the real fault.
+            silence = f"no answer from {url}"
+            earlier = "" if first_failure in ("", silence) else f" (at first: {first_failure})"
+            raise Unavailable(silence + earlier) from None
 
     def _suspect(self, url: str, limit: asyncio.Timeout) -> None:
         """All the attempts that wait for one server share a probe."""
