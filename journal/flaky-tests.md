@@ -39,5 +39,6 @@ Guests now keep a thread for each processor, but boot on one and start the other
 | `test_a_reload_needs_credentials_that_a_server_accepts` | It restored a host's credentials and paused at once, but a host reads them once a second. | It waits until the host accepts a call. |
 | the tests with a real registry | They closed a free port and then gave its number to the registry, and another test could take it in between. | The port stays bound, with `SO_REUSEADDR`. |
 | `test_a_failed_write_undoes_no_store_to_an_unreadable_file` | Once its bug was fixed it made all eight tries, each with a boot. On a busy machine that took 537 s of the 600 that a test may take. | One guest makes all eight. |
+| `test_two_agents_who_ran_one_tool_merge[cargo]` | Its set-up demands that a strict merge conflicts on Cargo's record of last use, which holds whole seconds. Two runs in one second wrote the same bytes. Fixing Cargo's clock gave the same failure. | The runs are a second apart. |
 
 Three more tests depend on the wall clock, and are now marked `heavy`: those of a server that keeps restarting, of a merge's timeout, and of an outage between two probes.

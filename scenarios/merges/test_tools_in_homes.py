@@ -29,6 +29,8 @@ PIP = (
     " ../srv/*.whl; touch -d @$STAMP ../opt/site/dep/*.py;"
     f" {sys.executable} -m compileall -q ../opt/site"
 )
+# Cargo records its last use in whole seconds, so two runs differ only if they are a second apart.
+CARGO = "sleep 1; CARGO_HOME=$HOME/.cargo cargo fetch -q"
 
 
 @pytest.mark.parametrize(
@@ -36,7 +38,7 @@ PIP = (
     [
         ("npm install --offline --no-audit --no-update-notifier", "root/.npm"),
         (PIP, "opt/site/dep/__pycache__"),
-        ("CARGO_HOME=$HOME/.cargo cargo fetch -q", "root/.cargo/.global-cache"),
+        (CARGO, "root/.cargo/.global-cache"),
     ],
     ids=["npm", "pip", "cargo"],
 )
