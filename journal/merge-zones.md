@@ -114,8 +114,8 @@ An independent test then found two that the stories could not, since they had ne
 
 The first mend of those made bytecode scratch in a repository that ignores only `*.pyc`, where removing a package would
 have conflicted. Ignored bytecode therefore stays in its work tree's zone. A `--take-source '*.c'` also removed the target's own
-`/tmp/t.c` with no note, so `lost` now lists such files. One find is open, as a known issue: a repository whose objects lie in a scratch
-place, by a symlink or as alternates, gets refs without them.
+`/tmp/t.c` with no note, so `lost` now lists such files. A repository whose objects lay in a scratch
+place got refs without them, which [is now a conflict](bugs/stores-that-cross-a-zones-edge.md).
 
 It also found that two runs of tests which make a repository in `/tmp` conflict, as they did before. That is the price of the rule
 that a repository is never scratch, and the manual gives the glob.

@@ -95,21 +95,40 @@ def test_a_scratch_file_that_a_glob_removes_is_listed_as_lost(cluster: Cluster) 
     promise(paths(answer, "lost") == ["tmp/t.c"] and "loses tmp/t.c" in answer["notes"][0], answer)
 
 
+COMMIT = f"{GIT} -C work commit -q --allow-empty -m"
+LINK = "mv work/.git/objects var/cache; ln -s ../../var/cache/objects work/.git"
+ALTERNATES = """mv work/.git/objects/?? var/cache/objects
+    echo ../../../var/cache/objects > work/.git/objects/info/alternates"""
+
+
+@pytest.mark.parametrize(
+    ("before", "after"), [(LINK, ":"), (":", ALTERNATES)], ids=["symlink", "alternates"]
+)
+def test_refs_come_with_objects_that_lie_in_a_scratch_place(
+    cluster: Cluster, before: str, after: str
+) -> None:
+    first = f"mkdir -p var/cache; git init -q work; {COMMIT} first; {before}"
+    theirs = f"{COMMIT} second; mkdir -p var/cache/objects; {after}"
+    source, target = sides(cluster, first, theirs, "touch var/cache/own")
+    conflicts = paths(merge(cluster, source, target, CODE), "conflicts")
+    promise(conflicts and all(it.startswith("var/cache/objects/") for it in conflicts), conflicts)
+    promise(merge(cluster, source, target, CODE, "--take-source=/var/cache/objects")["applied"])
+    newest = work(cluster, target, "git -C work fsck; git -C work log -1 --format=%s")
+    promise(newest == "second\n", newest)
+
+
 @known_issue(
     harm="wrong answer",
-    text="Under `--preset code`, if a repository keeps its objects in a scratch place that stays"
-    " behind, by a symlink or as alternates, the source's refs come without them. `left_behind`"
-    " lists them, and `--take-source` brings them.",
+    text="Under `--preset code`, if a repository's `objects` is a symlink, an object that one side"
+    " pruned is removed although a new ref of the other side needs it.",
 )
-def test_refs_come_with_objects_that_lie_in_a_scratch_place(cluster: Cluster) -> None:
-    commit = f"{GIT} -C work commit -q --allow-empty -m"
-    place = "var/cache" if TRIGGER else "srv"
-    link = f"mv work/.git/objects {place}; ln -s ../../{place}/objects work/.git"
-    first = f"mkdir -p var/cache srv; git init -q work; {commit} first; {link}"
-    source, target = sides(cluster, first, f"{commit} second", "touch var/cache/own")
+def test_a_pruned_object_behind_a_symlink_stays_for_the_other_sides_ref(cluster: Cluster) -> None:
+    first = f"mkdir -p var/cache; git init -q work; {COMMIT} first; {COMMIT} second"
+    prune = "cd work; git reset -q HEAD~; git reflog expire --expire=now --all; git prune"
+    source, target = sides(cluster, first + f"; {LINK}" * TRIGGER, prune, "git -C work tag kept")
     is_applied = merge(cluster, source, target, CODE)["applied"]
-    newest = work(cluster, target, "git -C work log -1 --format=%s 2>&1 || true")
-    promise(not is_applied or newest == "second\n", newest)
+    kept = work(cluster, target, "git -C work log -1 --format=%s kept 2>&1 || true")
+    promise(not is_applied or kept == "second\n", kept)
 
 
 @known_issue(
@@ -125,14 +144,18 @@ def test_a_moved_store_that_is_kept_is_not_mixed_with_its_successor(cluster: Clu
     promise(len(set(below(files_of(cluster, target), "d").values())) == 1)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Under `--preset code`, if git ignores only some files of an untracked store, as `*.log`"
-    " does, those can stay behind while the others come. `left_behind` lists them.",
-)
-def test_an_untracked_store_comes_with_its_ignored_log(cluster: Cluster) -> None:
+def test_an_untracked_stores_ignored_log_stays_behind_until_asked_for(cluster: Cluster) -> None:
     write = "echo {} | tee work/db/MANIFEST > work/db/3.log".format
     first = f"git init -q work; echo '*.log' > work/.gitignore; mkdir work/db; {write('old')}"
-    source, target = sides(cluster, first, write("new"), f"touch work/own{'.log' * TRIGGER}")
-    merge(cluster, source, target, CODE)
-    promise(len(set(below(files_of(cluster, target), "work/db").values())) == 1)
+    source, target = sides(cluster, first, write("new"), "touch work/own.log")
+
+    def store() -> list[bytes]:
+        files = files_of(cluster, target)
+        return [files[f"work/db/{name}"] for name in ("MANIFEST", "3.log")]
+
+    answer = merge(cluster, source, target, CODE)
+    promise(paths(answer, "left_behind") == ["work/db/3.log"], answer)
+    promise("work/db/3.log" in answer["notes"][0], answer)
+    promise(store() == [b"new\n", b"old\n"])
+    promise(merge(cluster, source, target, CODE, "--take-source=/work/db")["applied"])
+    promise(store() == [b"new\n", b"new\n"])

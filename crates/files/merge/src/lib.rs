@@ -215,6 +215,7 @@ async fn run_passes(inputs: &Inputs<'_, impl Ancestry>) -> Result<Plan> {
     structure::attach_orphans(&mut table.rows);
     if policy.is_for_code() {
         refused.extend(git.restore_removed(&mut table).await?);
+        refused.extend(git.dropped_objects(&table).await?);
     }
     structure::list_additions_below_conflicts(&mut table.rows);
     refused.extend(Box::pin(split_paths(&table.rows, &git)).await?);

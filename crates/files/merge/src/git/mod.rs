@@ -7,6 +7,7 @@
 //! one exception is [`Status::Ignored`], by which the preset leaves files behind.
 
 mod blobs;
+mod borrowed;
 mod checkouts;
 mod commits;
 mod config;

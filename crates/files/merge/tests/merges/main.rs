@@ -1,5 +1,6 @@
 //! Merges of real trees, made by editing a plain file system in memory.
 
+mod borrowed;
 mod conflicts;
 mod cost;
 mod fs;
