@@ -220,6 +220,9 @@ impl Services {
     }
 
     pub async fn list_processes(self: Arc<Self>) -> Result<ProcessList> {
+        // Each listing takes a thread and reads all of `/proc`, so a storm of them must take turns.
+        static TURN: Mutex<()> = Mutex::const_new(());
+        let _turn = TURN.lock().await;
         let Some(container) = self.containers.last().await.filter(|it| it.is_alive()) else {
             return Ok(ProcessList::default());
         };
