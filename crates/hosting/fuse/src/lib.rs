@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `mounter`, `mount`, `blanks`, `handover` | making a mount, carrying it through an upgrade, and removing it |
 //! | `lower` | the read-only mount of a lease's `--image` |
+//! | `layers` | the read-only mounts that overlays share: bases, and the deltas of forks |
 //! | `attach` | a mount's place in the machine: its directory, its loop device and the mount table |
 //! | `fuse` | the kernel's messages, and the device that carries them |
 //! | `connection` | serving one mount's requests |
@@ -19,6 +20,7 @@ mod fuse;
 mod git_caller;
 mod git_hook;
 mod handover;
+mod layers;
 mod lower;
 mod mount;
 mod mounter;
@@ -33,6 +35,7 @@ pub use attach::{
 };
 pub use context::would_save_on_syncfs;
 pub use handover::FROZEN_FORMAT;
+pub use layers::{IDLE_LOWERS_MAX, Layers, SharedLowers, Unfit};
 pub use lower::Lowers;
 pub use mounter::{Fuse, MountArgs};
 pub use priority::reset_new_thread;

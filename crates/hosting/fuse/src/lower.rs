@@ -12,7 +12,6 @@ use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use forklog_core::{ChunkRef, Error, LeaseId, Namespace, Result, Snapshot};
@@ -24,7 +23,7 @@ use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
 
 use crate::attach::{mount_read_only, open_device};
-use crate::connection::{Connection, Cookies, Reader, Request};
+use crate::connection::{Connection, Cookies, Reader, Request, SummedWaits};
 use crate::context::MountContext;
 use crate::fuse::Device;
 use crate::handover::{inherit, inherit_path};
@@ -133,35 +132,12 @@ impl Drop for Lower {
 /// One lease's use of a lower.
 struct Use {
     lower: Arc<Lower>,
-    /// When the waits were last read, with those of the lease's own mount and of the lower then.
-    read: (Instant, Option<Waits>, Waits),
-    /// The waits in either mount.
-    waits: Waits,
+    waits: SummedWaits,
 }
 
 impl Use {
     fn new(lower: Arc<Lower>) -> Self {
-        let read = (Instant::now(), None, lower.connection.waiting.waits());
-        Self { lower, read, waits: Waits::default() }
-    }
-
-    /// Waits in the two mounts may overlap, so together they grow no faster than time passes.
-    fn add_to(&mut self, own: Waits) -> Waits {
-        let shared = self.lower.connection.waiting.waits();
-        let (then, own_then, shared_then) =
-            std::mem::replace(&mut self.read, (Instant::now(), Some(own), shared));
-        let (sum, own_then) = own_then.map_or((own, own), |own_then| (self.waits, own_then));
-        let grown = |of: fn(Waits) -> Duration| {
-            let growth = of(own).saturating_sub(of(own_then)) + (of(shared) - of(shared_then));
-            of(sum) + growth.min(then.elapsed())
-        };
-        self.waits = Waits {
-            total: grown(|it| it.total),
-            saving: own.saving,
-            has_syncfs: own.has_syncfs,
-            longest: own.longest.max(shared.longest),
-        };
-        self.waits
+        Self { waits: SummedWaits::new(lower.connection.waiting.waits()), lower }
     }
 }
 
@@ -249,7 +225,7 @@ impl Lowers {
     /// Adds the waits in a lease's lower, if it has one, to those in its `own` mount.
     pub(crate) fn waits(&self, lease: LeaseId, own: impl FnOnce() -> Waits) -> Waits {
         match self.state.lock().uses.get_mut(&lease) {
-            Some(used) => used.add_to(own()),
+            Some(used) => used.waits.add(own(), used.lower.connection.waiting.waits()),
             None => own(),
         }
     }

@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use crate::attach::check;
 use crate::blanks::Blanks;
 use crate::context::MountContext;
+use crate::layers::SharedLowers;
 use crate::lower::Lowers;
 use crate::mount::{Mount, blocking, poll_until};
 
@@ -37,6 +38,7 @@ pub struct Fuse {
     context: Arc<MountContext>,
     blanks: Arc<Blanks>,
     lowers: Arc<Lowers>,
+    shared_lowers: Arc<SharedLowers>,
     turns: Arc<Turns>,
 }
 
@@ -60,11 +62,16 @@ impl Fuse {
         let [withdrawing, unmounting] = [UNMOUNTS_AT_ONCE; 2].map(Semaphore::new);
         let turns = Arc::new(Turns { withdrawing, unmounting });
         let (blanks, lowers) = (Blanks::new(context.clone()), Lowers::new(context.clone()));
-        Ok(Self { blanks, lowers, context, turns })
+        let shared_lowers = SharedLowers::new(context.clone());
+        Ok(Self { blanks, lowers, shared_lowers, context, turns })
     }
 
     pub fn lowers(&self) -> Arc<Lowers> {
         self.lowers.clone()
+    }
+
+    pub fn shared_lowers(&self) -> &Arc<SharedLowers> {
+        &self.shared_lowers
     }
 
     /// Whether `syncfs` reaches the mounts. That takes root, and loop devices.

@@ -16,10 +16,11 @@ mod polling;
 mod reader;
 mod removals;
 mod set_ids;
+mod summed_waits;
 mod waiting;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll, Waker};
 
 use forklog_workspace::Workspace;
@@ -37,6 +38,7 @@ use self::waiting::Waiting;
 use crate::fuse::abi::{self, Args, InHeader, WriteKind, opcode};
 use crate::fuse::{Answer, Device, answer_with, ino_of};
 use crate::git_hook::GitHook;
+use crate::layers::LowerFiles;
 use crate::mount::Mount;
 use crate::pages::{
     AliasNames, BackgroundRequests, BlockedWriteBacks, Evictors, MappedTimes, OpenFiles,
@@ -46,7 +48,9 @@ use crate::self_calls::SelfCalls;
 
 pub use self::cookies::Cookies;
 pub use self::lookups::Lookups;
+pub use self::operations::{fit, name_list, seek, statistics};
 pub use self::reader::Reader;
+pub use self::summed_waits::SummedWaits;
 pub use self::waiting::Request;
 
 /// A request up to this size takes less memory than the kernel's stack for its caller.
@@ -68,6 +72,8 @@ pub struct Connection {
     pub mapped_times: MappedTimes,
     /// Set if the mount is read-only, and leases share it under their overlays.
     pub is_lower: SetOnce<()>,
+    /// Set if it shows a base and deltas, which then answer in place of its workspace.
+    shared_lower: OnceLock<Arc<LowerFiles>>,
     has_doorbell: bool,
     pub alias_names: AliasNames,
     pub evictors: Evictors,
@@ -111,6 +117,7 @@ impl Connection {
             open_files: Mutex::default(),
             mapped_times: MappedTimes::default(),
             is_lower: SetOnce::new(),
+            shared_lower: OnceLock::new(),
             has_doorbell,
             alias_names: AliasNames::default(),
             evictors: Evictors::default(),
@@ -130,6 +137,12 @@ impl Connection {
             waiting: Waiting::default(),
             background: BackgroundRequests::default(),
         })
+    }
+
+    /// Call it before the first request is served.
+    pub fn serve_as_shared_lower(&self, files: Arc<LowerFiles>) -> &LowerFiles {
+        let _ = self.is_lower.set(());
+        self.shared_lower.get_or_init(|| files)
     }
 
     pub fn has_doorbell(&self) -> bool {

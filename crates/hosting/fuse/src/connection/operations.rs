@@ -10,13 +10,12 @@ use forklog_workspace::{
 };
 use rustix::fs::{FileType, RenameFlags, XattrFlags};
 use rustix::io::Errno;
-use zerocopy::IntoBytes;
 
 use super::Connection;
 use super::notices::Notices;
 use crate::fuse::abi::{self, Args, InHeader, opcode};
 use crate::fuse::{
-    Answer, FOREVER_SECONDS, answer_with, attributes, change, entry_out, extended_attributes,
+    Answer, Listing, absent, answer_with, attributes, change, entry_out, extended_attributes,
     ino_of, node_of, slow_entry_out,
 };
 use crate::git_hook::needs_lookup;
@@ -38,6 +37,9 @@ pub struct Operation<'a> {
 impl Operation<'_> {
     pub async fn run(self) -> Answer {
         let Self { connection, header, args, files } = self;
+        if let Some(lower) = connection.shared_lower.get() {
+            return Box::pin(lower.answer(header, args)).await;
+        }
         let Connection { device, notices, .. } = &**connection;
         notices.note_request(header);
         connection.removals.note_request(header);
@@ -115,11 +117,7 @@ impl Operation<'_> {
             opcode::READ => self.connection.read(self.header, self.args, files).await,
             opcode::WRITE => self.connection.write(self.header, self.args, files).await,
             opcode::FALLOCATE => self.connection.allocate(self.header, self.args, files).await,
-            opcode::LSEEK => {
-                let abi::LseekIn { offset, whence, .. } = self.args.take()?;
-                let to = if whence == libc::SEEK_DATA { Seek::Data } else { Seek::Hole };
-                answer_with(files.seek(ino, offset, to).await?)
-            }
+            opcode::LSEEK => seek(files, ino, self.args.take()?).await,
             opcode::FSYNC | opcode::FSYNCDIR | opcode::SYNCFS => {
                 match self.header.opcode {
                     opcode::SYNCFS => files.syncfs().await?,
@@ -141,8 +139,7 @@ impl Operation<'_> {
                 // The kernel guards the values of these, but leaves their names to the file system.
                 let may_see = |name: &Bytes| self.header.uid == 0 || !name.starts_with(b"trusted.");
                 let names = files.list_xattrs(ino).await?.into_iter().filter(may_see);
-                let list = names.flat_map(|name| [name, Bytes::from_static(b"\0")]);
-                fit(self.args.take()?, list.collect())
+                fit(self.args.take()?, name_list(names))
             }
             opcode::SETXATTR => self.set_xattr().await,
             opcode::REMOVEXATTR => {
@@ -200,10 +197,7 @@ impl Operation<'_> {
     async fn look_up(mut self) -> Answer {
         self.connection.note_name_request(self.files);
         let name = self.args.name()?;
-        let Some(attr) = self.files.lookup(self.ino(), name).await? else {
-            let absent = abi::EntryOut { entry_valid: FOREVER_SECONDS, ..Default::default() };
-            return answer_with(absent);
-        };
+        let Some(attr) = self.files.lookup(self.ino(), name).await? else { return absent() };
         self.guard_answer(attr.ino);
         self.entry(attr)
     }
@@ -257,22 +251,17 @@ impl Operation<'_> {
         // Other walkers go on to open or `stat` what they list. Git wants only the names, and making
         // the kernel's inodes for the files would be most of the cost of its `status`.
         let wants_only_names = self.connection.git_hook.is_lister_git(self.header.thread);
-        let (mut listing, mut listed) = (Vec::with_capacity(4 << 10), Vec::new());
+        let (mut listing, mut listed) = (Listing::new(size), Vec::new());
         let take = |DirEntry { name, cookie, attr }: DirEntry<'_>| {
-            let end = listing.len() + size_of::<abi::DirentPlus>() + name.len().next_multiple_of(8);
-            if end > size as usize {
+            if !listing.has_room_for(name) {
                 return false;
             }
-            let (name_len, kind) = (name.len() as u32, attr.mode >> 12);
             let is_bare = wants_only_names && !FileType::from_raw_mode(attr.mode).is_dir();
             let entry = if is_bare { abi::EntryOut::default() } else { slow_entry_out(attr) };
             let mut entry = self.connection.limit_validity(entry, &attr);
             entry.entry_valid *= u64::from(!needs_lookup(name));
             let cookie = cookie.unwrap_or_else(|| self.connection.cookies.lock().issue(name));
-            let dirent = abi::DirentPlus { entry, ino: attr.number, cookie, name_len, kind };
-            listing.extend_from_slice(dirent.as_bytes());
-            listing.extend_from_slice(name);
-            listing.resize(end, 0);
+            listing.add(name, cookie, &attr, entry);
             // The kernel takes no reference for the dots either.
             if !is_bare && !matches!(name, b"." | b"..") {
                 listed.push(attr.ino);
@@ -285,7 +274,7 @@ impl Operation<'_> {
         listed.iter().for_each(|ino| self.guard_answer(*ino));
         let mut lookups = self.connection.lookups.lock();
         listed.into_iter().for_each(|ino| lookups.add(ino));
-        Ok(vec![listing.into()])
+        listing.into_answer()
     }
 
     async fn set_xattr(mut self) -> Answer {
@@ -304,7 +293,16 @@ impl Operation<'_> {
     }
 }
 
-fn statistics(files: &Workspace) -> Answer {
+pub async fn seek(files: &Workspace, ino: u64, request: abi::LseekIn) -> Answer {
+    let to = if request.whence == libc::SEEK_DATA { Seek::Data } else { Seek::Hole };
+    answer_with(files.seek(ino, request.offset, to).await?)
+}
+
+pub fn name_list(names: impl Iterator<Item = Bytes>) -> Vec<Bytes> {
+    names.flat_map(|name| [name, Bytes::from_static(b"\0")]).collect()
+}
+
+pub fn statistics(files: &Workspace) -> Answer {
     let (quota, left) = files.space();
     let blocks_free = left.bytes / u64::from(BLOCK_BYTES);
     answer_with(abi::StatfsOut {
@@ -321,7 +319,7 @@ fn statistics(files: &Workspace) -> Answer {
 }
 
 /// Answers a call on extended attributes, which asks only for the size if it has no room.
-fn fit(room: abi::Size, value: Vec<Bytes>) -> Answer {
+pub fn fit(room: abi::Size, value: Vec<Bytes>) -> Answer {
     let size = value.iter().map(Bytes::len).sum::<usize>() as u32;
     match room.size {
         0 => answer_with(abi::Size { size, padding: 0 }),

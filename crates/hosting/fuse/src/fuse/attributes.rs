@@ -53,6 +53,11 @@ pub fn entry_out(attr: Attr) -> abi::EntryOut {
     }
 }
 
+/// Says that there is no such name.
+pub fn absent() -> Answer {
+    answer_with(abi::EntryOut { entry_valid: FOREVER_SECONDS, ..Default::default() })
+}
+
 /// As [`entry_out`], for an answer that may reach its caller only after a program has changed the
 /// inode by another way in. An older kernel that has dropped the inode by then takes the answer for
 /// true, so it is told to ask again.

@@ -3,10 +3,12 @@
 pub mod abi;
 mod attributes;
 mod device;
+mod listing;
 mod nodes;
 
 pub use attributes::{
-    FOREVER_SECONDS, attributes, change, entry_out, extended_attributes, slow_entry_out,
+    FOREVER_SECONDS, absent, attributes, change, entry_out, extended_attributes, slow_entry_out,
 };
 pub use device::{Answer, Device, REQUEST_BYTES_MAX, RequestBuffer, answer_with};
+pub use listing::Listing;
 pub use nodes::{ino_of, node_of};

@@ -161,7 +161,7 @@ pub fn with_own_descriptors(
 }
 
 /// Gives this thread a descriptor table of its own, with only the standard streams and `kept` in it.
-fn leave_descriptors_behind(kept: Option<BorrowedFd<'_>>) -> io::Result<()> {
+pub fn leave_descriptors_behind(kept: Option<BorrowedFd<'_>>) -> io::Result<()> {
     let close = |first: i32, last: i32| {
         // SAFETY: the other threads keep their table, and this one owns no descriptor yet.
         let status =

@@ -1,10 +1,11 @@
 //! Tests through real mounts. They need `/dev/fuse`, and root or `fusermount3`. Those in `syncfs`
-//! need root and loop devices.
+//! need root and loop devices, and those in `layers` need root and overlayfs.
 
 mod blanks;
 mod coherence;
 mod failures;
 mod files;
+mod layers;
 mod mapped_pages;
 mod mapping;
 mod old_kernels;
