@@ -22,6 +22,7 @@ mod state;
 pub mod testing;
 mod txn;
 mod types;
+mod upper;
 mod view;
 mod workspace;
 
@@ -33,4 +34,5 @@ pub use resources::{Limits, Resources};
 pub use save::{Held, Output, Touches};
 pub use state::{Damage, LastSave, WorkspaceState};
 pub use types::*;
+pub use upper::{Changes, Origins, Upper};
 pub use workspace::Workspace;

@@ -1,5 +1,6 @@
 //! Planning a change. A plan may wait for the store, fail or be dropped, and changes nothing.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -7,6 +8,7 @@ use forklog_core::{Timestamp, UploadId};
 use forklog_tree::{Entry, Ino, Inode, Key, Kind, Numbering};
 
 use crate::fault::{Outcome, ensure};
+use crate::pieces::WHOLE_FILE;
 use crate::view::{Step, View};
 use crate::{Errno, FsResult, Limits};
 
@@ -95,10 +97,15 @@ impl<'a> Txn<'a> {
         ensure(fits || bytes <= 0, Errno::DQUOT)
     }
 
+    /// Stores an inode with the times that it has.
+    pub fn put(&mut self, ino: Ino, inode: &Inode) {
+        self.push(Step::Set(Key::Inode(ino), Some(inode.encode())));
+    }
+
     /// Stores an inode whose attributes have changed.
     pub fn put_changed(&mut self, ino: Ino, inode: &mut Inode) {
         inode.ctime = self.now;
-        self.push(Step::Set(Key::Inode(ino), Some(inode.encode())));
+        self.put(ino, inode);
     }
 
     /// Stores an inode whose data or entries have changed.
@@ -161,12 +168,17 @@ impl<'a> Txn<'a> {
 
     /// Drops the data from `size` on, and leaves it to the caller to resize and store `inode`.
     pub async fn truncate(&mut self, ino: Ino, inode: &mut Inode, size: u64) -> Outcome<()> {
-        let freed = self.view.files_of(ino).allocated(ino, inode, size..inode.size).await?;
+        self.punch(ino, inode, size..WHOLE_FILE.end).await
+    }
+
+    /// Drops the data in `range`, and leaves it to the caller to store `inode`.
+    pub async fn punch(&mut self, ino: Ino, inode: &mut Inode, range: Range<u64>) -> Outcome<()> {
+        let freed = self.view.files_of(ino).allocated(ino, inode, range.clone()).await?;
         self.push(Step::Rewrote(ino));
         if freed > 0 {
             self.grow(ino, -(freed as i64))?;
             inode.allocated = inode.allocated.saturating_sub(freed);
-            self.push(Step::Truncate { ino, size });
+            self.push(Step::Punch { ino, range });
         }
         Ok(())
     }

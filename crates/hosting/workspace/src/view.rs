@@ -1,5 +1,6 @@
 //! Everything that a workspace shows at one moment.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -58,10 +59,10 @@ pub enum Step<'a> {
         offset: u64,
         data: &'a [u8],
     },
-    /// Makes a hole of everything from `size` on.
-    Truncate {
+    /// Makes a hole of `range`.
+    Punch {
         ino: Ino,
-        size: u64,
+        range: Range<u64>,
     },
     /// Some of a file's bytes, or of its holes, are overwritten or cut off.
     Rewrote(Ino),
@@ -131,8 +132,8 @@ impl View {
                     files.pieces.put(ino, Piece::new(range, cut, Some(keep(data, cut))));
                 }
             }),
-            Step::Truncate { ino, size } => {
-                let hole = Piece::new(size..WHOLE_FILE.end, cut, None);
+            Step::Punch { ino, range } => {
+                let hole = Piece::new(range, cut, None);
                 self.edit_data(ino, |files| files.pieces.put(ino, hole));
             }
             Step::Rewrote(ino) => self.end_edition(ino),

@@ -56,6 +56,9 @@ pub struct Numbering {
 }
 
 impl Numbering {
+    /// How many ids [`Self::free_ids`] finds.
+    pub const FREE_IDS: u64 = 1 << 40;
+
     pub async fn of(tree: &Tree) -> Result<Self> {
         Ok(Self { next: Self::stored_in(tree).await?.max(FIRST_TRUSTED) })
     }
@@ -86,16 +89,34 @@ impl Numbering {
         writer: impl Hash,
         is_taken: impl Fn(Ino) -> bool,
     ) -> Result<(u64, Ino)> {
-        let mut hasher = DefaultHasher::new();
-        writer.hash(&mut hasher);
-        // The start leaves room for every number at both ends of the range.
-        let start = FIRST_CHOSEN_ID + (hasher.finish() >> 1);
+        let start = first_id_of(writer);
         loop {
             let number = self.take();
             let ino = Ino(start + number);
             if !is_taken(ino) && tree.inode(ino).await?.is_none() {
                 return Ok((number, ino));
             }
+        }
+    }
+
+    /// Takes every number that has a certain high half and a low half below 2^31, and returns that high
+    /// half. Half of all numbers are left to be counted, so that a tree never runs out.
+    pub fn take_era(&mut self) -> Option<u64> {
+        let era = Some((self.next >> 32) + 1).filter(|era| era << 32 < FIRST_FOLDED / 2)?;
+        self.next = era << 32 | 1 << 31;
+        Some(era)
+    }
+
+    /// The first of [`Self::FREE_IDS`] ids of which `tree` has none, for a `writer` that must name its
+    /// inodes without reading the tree.
+    pub async fn free_ids(tree: &Tree, writer: impl Hash) -> Result<Ino> {
+        let (mut start, key) = (first_id_of(writer), |id| Key::Inode(Ino(id)).encode());
+        loop {
+            let range = KeyRange { start: key(start), end: Some(key(start + Self::FREE_IDS)) };
+            if tree.raw().scan(&range, 1).await?.is_empty() {
+                return Ok(Ino(start));
+            }
+            start = first_id_of(start);
         }
     }
 
@@ -107,6 +128,13 @@ impl Numbering {
         let next = decode("count of inodes", bytes)?;
         is_counted(next).then_some(Self { next }).ok_or_else(|| malformed("count of inodes"))
     }
+}
+
+/// It leaves room for every number at both ends of the range.
+fn first_id_of(writer: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    writer.hash(&mut hasher);
+    FIRST_CHOSEN_ID + (hasher.finish() >> 1)
 }
 
 /// What the builds of 0.6.0 have left wrong with a tree's numbers.

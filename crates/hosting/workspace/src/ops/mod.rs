@@ -8,7 +8,9 @@ mod names;
 mod old_numbers;
 mod xattrs;
 
+pub use attrs::{kind_of, stored_id};
 pub use listing::COOKIES_END;
+pub use xattrs::is_shown_xattr;
 
 /// As on ext4 with blocks of 4 KiB.
 const FILE_BYTES_MAX: u64 = (1 << 44) - BLOCK_BYTES;

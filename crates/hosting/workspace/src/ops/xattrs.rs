@@ -81,7 +81,7 @@ impl Workspace {
             let xattrs = view.files_of(ino).tree.xattrs(ino).await?;
             // An import may have stored names that cannot be read here, and `cp -a` would trip on them.
             let names = xattrs.into_iter().map(|(name, _)| name);
-            Ok(names.filter(|name| check_name(name).is_ok()).collect())
+            Ok(names.filter(|name| is_shown_xattr(name)).collect())
         })
         .await
     }
@@ -145,6 +145,10 @@ pub(super) async fn put_xattr(
     let key = Key::Xattr { ino, name: Bytes::copy_from_slice(name) };
     txn.push(Step::Set(key, value.map(Bytes::copy_from_slice)));
     Ok(())
+}
+
+pub fn is_shown_xattr(name: &[u8]) -> bool {
+    check_name(name).is_ok()
 }
 
 fn check_name(name: &[u8]) -> FsResult<()> {

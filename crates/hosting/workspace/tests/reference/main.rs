@@ -3,6 +3,7 @@
 //! Both must give the same answers, and every saved position must be a state that the reference
 //! went through, in order.
 
+mod overlay;
 mod picture;
 mod plain;
 mod shapes;

@@ -1,0 +1,316 @@
+//! Brings the changes in an overlay's upper layer into a workspace.
+//!
+//! Two rules are the whole translation, so no path, redirect or opaque mark is ever read.
+//!
+//! 1. An upper inode *is* the tree's inode that its `origin` names. One with no origin is new.
+//! 2. A name in an upper directory stands for that inode, or for nothing if it is a whiteout.
+//!
+//! A cut has two steps, because programs may stand still for the first. [`Upper::read`] compares the
+//! disk with what the last cut saw, and copies what differs. It touches only local disks.
+//! [`Upper::apply`] then gives that to the workspace, and may wait for the store.
+//!
+//! `clock` says when an unmoved ctime proves that an inode is unchanged, `scan` reads, `spool` holds
+//! what was read, and `apply` translates it.
+
+mod apply;
+mod clock;
+mod disk;
+mod scan;
+mod spool;
+
+use std::collections::HashMap;
+use std::ffi::CString;
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
+use bytes::Bytes;
+use forklog_core::{Timestamp, compute};
+use forklog_tree::{Ino, Kind};
+use serde::{Deserialize, Serialize};
+
+use self::apply::Allocation;
+use self::clock::{Clock, Reading};
+use self::disk::{Disk, Handle};
+use self::spool::Spool;
+use crate::Workspace;
+
+/// Gives the tree's inode for a node of the overlay's lower layer, and never waits. A copy of a node
+/// for which it gives none counts as a new inode.
+pub type Origins = Arc<dyn Fn(u64) -> Option<Ino> + Send + Sync>;
+
+/// An ext4 that holds an overlay's upper and work directories, and what the last cut saw of it.
+///
+/// The overlay must have `index=on` and `metacopy=off`, and the ext4 times in nanoseconds. The
+/// workspace refuses nothing that it is given, so the size of the ext4 is the lease's quota.
+pub struct Upper {
+    disk: Disk,
+    spool: Arc<File>,
+    clock: Clock,
+    origins: Origins,
+    state: State,
+    /// Counts the reads. Each uses the spool from its start, so only the latest can be applied.
+    reads: AtomicU64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct State {
+    /// By ext4's inode number.
+    known: HashMap<u32, Known>,
+    /// ext4's numbers of the upper directory and of overlayfs's index.
+    tops: [u32; 2],
+    /// The clock when the last cut had been read.
+    read_at: Reading,
+    /// How many inodes with no origin the cuts have seen.
+    made: u64,
+    /// Chosen when the first of those is applied.
+    allocation: Option<Allocation>,
+    /// Keys the hashes, so that no input collides in every lease.
+    seed: u64,
+    /// Bounds the memory that listings take. The disk does not, since a hard link takes no inode.
+    names_max: u64,
+}
+
+/// Which of the tree's inodes an upper inode is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+enum Id {
+    Inherited(Ino),
+    /// Counted from zero. Choosing an [`Ino`] needs the tree, which a read may not wait for.
+    Made(u64),
+    /// Overlayfs's index, whose names are in no directory of the tree.
+    Index,
+}
+
+/// What a cut saw of one inode.
+#[derive(Serialize, Deserialize)]
+struct Known {
+    handle: Handle,
+    id: Id,
+    ctime: Timestamp,
+    /// The hash of its attributes.
+    attributes: u128,
+    content: Content,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Content {
+    /// In the order of their names.
+    Names(Box<[Name]>),
+    /// The offset and hash of each block of data, in order.
+    Blocks(Box<[(u64, u128)]>),
+    None,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Name {
+    name: CString,
+    /// `None` is a whiteout.
+    child: Option<Child>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Child {
+    number: u32,
+    id: Id,
+    kind: Kind,
+}
+
+impl Content {
+    fn names(&self) -> &[Name] {
+        if let Self::Names(names) = self { names } else { &[] }
+    }
+
+    fn blocks(&self) -> &[(u64, u128)] {
+        if let Self::Blocks(blocks) = self { blocks } else { &[] }
+    }
+}
+
+/// How an upper differs from the last cut. Dropping it loses nothing.
+pub struct Changes {
+    spool: Spool,
+    /// The inodes that were read again.
+    seen: HashMap<u32, Known>,
+    gone: Vec<u32>,
+    began: Reading,
+    ended: Reading,
+    serial: u64,
+    made: u64,
+}
+
+impl Changes {
+    pub fn is_empty(&self) -> bool {
+        self.spool.is_empty()
+    }
+}
+
+impl Upper {
+    /// The names that the overlay's `upperdir` and `workdir` have on the disk.
+    pub const UPPER_DIR: &str = "upper";
+    pub const WORK_DIR: &str = "work";
+
+    /// Makes those directories on an empty ext4, whose top directory `disk` is. A cut that is too large
+    /// for memory is kept in `spool`, which lies on another disk.
+    pub async fn create(
+        disk: OwnedFd,
+        spool: File,
+        origins: Origins,
+        files: &Workspace,
+    ) -> io::Result<Self> {
+        let (root, mut xattrs) = (files.getattr(Ino::ROOT.0).await?, Vec::new());
+        for name in files.list_xattrs(Ino::ROOT.0).await? {
+            if disk::is_carried(&name) {
+                let value = files.get_xattr(Ino::ROOT.0, &name).await?;
+                xattrs.push((name, value));
+            }
+        }
+        let resources = &files.leased().map_err(io::Error::other)?.resources;
+        // Whiteouts and the index's entries are names too, beside those that the quota counts.
+        let (seed, names_max) = (resources.env.random(), 2 * resources.limits.quota_inodes);
+        compute(move || {
+            let disk = Disk(disk);
+            let [upper, index] = disk.make_directories(&root, &xattrs)?;
+            let unread = |handle: Handle, id| {
+                let (ctime, content) = (Timestamp::default(), Content::None);
+                (handle.number, Known { handle, id, ctime, attributes: 0, content })
+            };
+            let known = [unread(upper, Id::Inherited(Ino::ROOT)), unread(index, Id::Index)];
+            let state = State {
+                known: known.into(),
+                tops: [upper.number, index.number],
+                read_at: Reading::NEVER,
+                made: 0,
+                allocation: None,
+                seed,
+                names_max,
+            };
+            let mut upper = Self::new(disk, spool, origins, state)?;
+            upper.note_mounted().map(|()| upper)
+        })
+        .await
+    }
+
+    /// What [`inherit`](Self::inherit) needs after an upgrade in place.
+    pub fn state(&self) -> Bytes {
+        postcard::to_stdvec(&self.state).expect("a vector has room").into()
+    }
+
+    pub fn inherit(disk: OwnedFd, spool: File, origins: Origins, state: &[u8]) -> io::Result<Self> {
+        let state = postcard::from_bytes(state).map_err(io::Error::other)?;
+        // Nobody has watched the clock between the two programs.
+        Self::new(Disk(disk), spool, origins, State { read_at: Reading::NEVER, ..state })
+    }
+
+    fn new(disk: Disk, spool: File, origins: Origins, state: State) -> io::Result<Self> {
+        let (spool, clock, reads) = (Arc::new(spool), Clock::new()?, AtomicU64::default());
+        Ok(Self { disk, spool, clock, origins, state, reads })
+    }
+
+    /// The blocking methods use no others, and close whatever they open. So they can run on a thread
+    /// that has a table of descriptors of its own.
+    pub fn descriptors(&self) -> [BorrowedFd<'_>; 3] {
+        [self.disk.0.as_fd(), self.spool.as_fd(), self.clock.timer.as_fd()]
+    }
+
+    /// Takes the upper as it is for what the workspace has already. Mounting the overlay marks its
+    /// directories, which is nothing to save. Call it before any program has run. Blocks.
+    pub fn note_mounted(&mut self) -> io::Result<()> {
+        let changes = self.read()?;
+        if self.state.made + changes.made > 0 {
+            return Err(io::Error::other("the upper was written before its first cut"));
+        }
+        self.take_in(changes);
+        Ok(())
+    }
+
+    /// Whether a cut could find anything. It sees every change that has finished, even while programs
+    /// run, provided that no page was mapped for stores when the last cut was read.
+    ///
+    /// It blocks. Never call it on a frozen disk, where closing a removed directory would wait.
+    pub fn has_changed(&self) -> bool {
+        let now = self.clock.now();
+        let mut is_in_doubt = false;
+        let has_moved = self.has_moved(
+            |number| self.state.known.get(&number),
+            |ctime| is_in_doubt |= self.state.read_at.may_recur(ctime, &now),
+        );
+        has_moved
+            || self.state.read_at.was_set_before(&now)
+            || is_in_doubt && !scan::read(self, Spool::new(None)).is_ok_and(|it| it.is_empty())
+    }
+
+    /// Finds and copies what has changed since the last cut. It blocks, but only for local disks.
+    ///
+    /// The result is a true instant if the disk was frozen or no program ran throughout, or else if
+    /// [`still_shows`](Self::still_shows) says so. Beside a program it may also fail.
+    pub fn read(&self) -> io::Result<Changes> {
+        let serial = self.reads.fetch_add(1, SeqCst) + 1;
+        Ok(Changes { serial, ..scan::read(self, Spool::new(Some(self.spool.clone())))? })
+    }
+
+    /// Whether nothing has changed since the reading of `changes` began. That can be told only if no
+    /// program was running then. It blocks, and the disk must not be frozen.
+    pub fn still_shows(&self, changes: &Changes) -> bool {
+        let mut newest = Timestamp::default();
+        let has_moved = self.has_moved(
+            |number| changes.seen.get(&number).or_else(|| self.state.known.get(&number)),
+            |ctime| newest = newest.max(ctime),
+        );
+        !has_moved
+            && changes.began.is_after(newest)
+            && !changes.began.was_set_before(&self.clock.now())
+    }
+
+    /// Gives `changes` to the workspace. Call it only from [`Mounted::capture`](crate::Mounted), so
+    /// that no save holds half of them. If it fails or is dropped, so does the workspace.
+    pub async fn apply(&mut self, mut changes: Changes, files: &Workspace) -> io::Result<()> {
+        assert_eq!(changes.serial, *self.reads.get_mut(), "there has been a later read");
+        apply::apply(files, &mut self.state.allocation, &mut changes.spool).await?;
+        self.take_in(changes);
+        Ok(())
+    }
+
+    fn take_in(&mut self, Changes { seen, gone, ended, made, .. }: Changes) {
+        let state = &mut self.state;
+        for number in gone {
+            state.known.remove(&number);
+        }
+        state.known.extend(seen);
+        state.known.shrink_to(2 * state.known.len());
+        (state.read_at, state.made) = (ended, state.made + made);
+    }
+
+    /// Whether any inode has another ctime than `known` gives. It shows `note` those that do not.
+    fn has_moved<'a>(
+        &self,
+        known: impl Fn(u32) -> Option<&'a Known>,
+        mut note: impl FnMut(Timestamp),
+    ) -> bool {
+        let mut is_unmoved = || {
+            let mut directories = self.state.tops.to_vec();
+            while let Some(number) = directories.pop() {
+                let directory = known(number)?;
+                let opened = self.disk.open_directory(directory.handle).ok()?;
+                let mut check = |name, number| {
+                    let stat = disk::stat(&opened, name).ok()?;
+                    note(stat.ctime);
+                    (stat.number == number && stat.ctime == known(number)?.ctime).then_some(())
+                };
+                check(c"", number)?;
+                for Name { name, child } in directory.content.names() {
+                    match child {
+                        Some(Child { number, kind: Kind::Directory, .. }) => {
+                            directories.push(*number);
+                        }
+                        Some(child) => check(name, child.number)?,
+                        None => {}
+                    }
+                }
+            }
+            Some(())
+        };
+        is_unmoved().is_none()
+    }
+}
