@@ -412,7 +412,7 @@ def test_an_outage_starts_no_task_before_its_entrypoint_is_done(cluster: Cluster
     promise(reward_of(trial) == 1 or (TRIGGER and not trial["reward_valid"]), trial)
 
 
-@pytest.mark.parametrize(("blocks", "seconds"), [(100, 0.07), (1, 7)], ids=["busy", "blocked"])
+@pytest.mark.parametrize(("blocks", "seconds"), [(100, 0.07), (1, 27)], ids=["busy", "blocked"])
 def test_an_agent_that_holds_up_the_event_loop_causes_no_stall(
     cluster: Cluster, blocks: int, seconds: float
 ) -> None:

@@ -3,18 +3,20 @@
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+from adapters.test_harbor_scores import TASK, add_task, agent
 from harness import PATIENCE, Request, Result, Scene, promise
+from harness.labs import harbor_trial, reward_of
+from harness.proxies import Proxy
 
 TIMEOUT = 16
+# One upload at a time takes over half a minute in all, which is twice the callers' timeout.
+LONG_SAVE = "dd if=/dev/urandom of=/file bs=1M count={} conv=fsync status=none"
 
 
-def test_a_look_at_the_container_outlasts_its_timeout_while_the_save_advances(scene: Scene) -> None:
-    cluster, proxy = scene.up_behind_proxy("--runtime=runc")
-    session = cluster.create(cluster.image(), "--sealed", "--service=db=exec sleep 999")
-    lease = cluster.cli("resume", session)
-    cluster.cli("exec", lease, "--", "true")
-    # One upload at a time takes about half a minute in all, which is twice the callers' timeout.
+def narrow(proxy: Proxy) -> threading.Event:
+    """Lets packs through at 1 MiB a second. The event is set once the first has passed."""
     turn, is_saving = threading.Lock(), threading.Event()
 
     def pace(request: Request) -> None:
@@ -24,17 +26,44 @@ def test_a_look_at_the_container_outlasts_its_timeout_while_the_save_advances(sc
             is_saving.set()
 
     proxy.rule = pace
-    script = "dd if=/dev/urandom of=file bs=1M count=36 conv=fsync status=none"
-    writer = cluster.start("exec", lease, "--", "sh", "-c", script)
+    return is_saving
+
+
+def test_a_look_at_the_container_outlasts_its_timeout_while_the_save_advances(scene: Scene) -> None:
+    cluster, proxy = scene.up_behind_proxy("--runtime=runc")
+    session = cluster.create(cluster.image(), "--sealed", "--service=db=exec sleep 999")
+    lease = cluster.cli("resume", session)
+    cluster.cli("exec", lease, "--", "sh", "-c", "echo db > /note")
+    is_saving = narrow(proxy)
+    writer = cluster.start("exec", lease, "--", *LONG_SAVE.format(36).split())
     assert is_saving.wait(PATIENCE)
-    callers = [cluster.start(f"--timeout={TIMEOUT}", it, lease) for it in ("services", "processes")]
+    Path("mine").write_text("mine")
+    looks = [["services", lease], ["processes", lease], ["get", lease, "/note", "/dev/stdout"]]
+    callers = [cluster.start(f"--timeout={TIMEOUT}", *it) for it in looks]
+    putter = cluster.start(f"--timeout={TIMEOUT}", "put", lease, "mine", "/mine")
     with (
         cluster.client(timeout=TIMEOUT) as client,
+        cluster.client(timeout=TIMEOUT / 2) as hasty,
         ThreadPoolExecutor() as pool,
     ):
-        processes = pool.submit(client.processes, lease)
+        processes = [pool.submit(it.processes, lease) for it in (client, hasty)]
+        read = pool.submit(hasty.read_file, lease, "/note")
+        written = pool.submit(hasty.write_file, lease, "/new", "new")
         promise([it.name for it in client.services(lease, defer=True).services] == ["db"])
-        promise("db" in [it.service for it in processes.result()])
+        for found in processes:
+            promise("db" in [it.service for it in found.result()])
+        promise(read.result() == b"db\n" and written.exception() is None, written)
     for result in map(Result.of, callers):
         promise(result.code == 0 and "db" in result.out, result)
+    Result.of(putter).ok()
     Result.of(writer).ok()
+    promise(cluster.cli("exec", lease, "--", "cat", "/new", "/mine") == "newmine")
+
+
+def test_an_agent_whose_save_outlasts_its_timeout_gets_its_zero(scene: Scene) -> None:
+    cluster, proxy = scene.up_behind_proxy("--runtime=runc")
+    add_task(cluster, "false")
+    narrow(proxy)
+    body = f'await environment.exec("{LONG_SAVE.format(42)}; sleep 999")'
+    trial = harbor_trial(cluster, f"{TASK}[agent]\ntimeout_sec = 5\n", "", agent(body))
+    promise(trial["reward_valid"] and reward_of(trial) == 0, trial["exception_info"])

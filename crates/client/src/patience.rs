@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use forklog_core::retry::{FOREVER, retry_while};
-use forklog_core::{Error, ErrorKind, LeaseId, Result, STALL_MIN, SessionId};
+use forklog_core::{Error, ErrorCode, ErrorKind, LeaseId, Result, STALL_MIN, SessionId};
 use forklog_protocol::api::{
     ListBases, Merge, MergeMany, Merged, MergedMany, Pause, Saved, Show, ShowUnsaved,
 };
@@ -35,6 +35,11 @@ pub(crate) struct Delays {
     counted_until: Option<Instant>,
 }
 
+/// A host that says that it is saving has answered, and its caller's timeout starts afresh.
+fn is_failure(error: &Error) -> bool {
+    error.is_retryable() && !error.is(ErrorCode::Saving)
+}
+
 impl Client {
     /// How often a failing server or a stall of the cluster has kept a long call waiting.
     pub fn silences(&self) -> u64 {
@@ -62,7 +67,10 @@ impl Client {
         let series = self.servers.series(call);
         loop {
             let reply = tokio::select! {
-                answer = self.take_turns(&series) => answer?,
+                answer = self.take_turns(&series) => match answer {
+                    Err(error) if error.is(ErrorCode::Saving) => continue,
+                    answer => answer?,
+                },
                 error = self.stalled() => return Err(error),
             };
             if is_final(&reply) {
@@ -90,14 +98,14 @@ impl Client {
             let server = servers.next().expect("there is always a server");
             self.servers.ask(server, series).inspect(move |answer| {
                 let lost = match answer {
-                    Err(error) if error.is_retryable() => began.elapsed(),
+                    Err(error) if is_failure(error) => began.elapsed(),
                     _ => self.servers.net().0.stalled_in(began.elapsed()),
                 };
                 self.delays.lock().silences += u64::from(lost >= STALL_MIN);
             })
         };
         let should_repeat = |error: &Error| {
-            error.is_retryable()
+            is_failure(error)
                 && first_failure.get_or_insert_with(Instant::now).elapsed() < self.timeout
         };
         let answer = retry_while(attempt, should_repeat).await;

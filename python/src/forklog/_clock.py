@@ -33,10 +33,11 @@ class Clock:
                 self._stood += time.monotonic() - self._stopped_at
 
     @contextlib.asynccontextmanager
-    async def limit(self, seconds: float | None) -> AsyncIterator[None]:
+    async def limit(self, seconds: float | None) -> AsyncIterator[asyncio.Timeout]:
         """As `asyncio.timeout`, by this clock."""
         if seconds is None:
-            yield
+            async with asyncio.timeout(None) as scope:
+                yield scope
             return
         loop, end = asyncio.get_running_loop(), self.read() + seconds
         timer: asyncio.TimerHandle
@@ -45,12 +46,12 @@ class Clock:
             nonlocal timer
             if (left := end - self.read()) > 0:
                 timer = loop.call_later(max(left, SLEEP_MIN), look)
-            else:
+            elif not scope.expired():
                 scope.reschedule(loop.time())
 
         async with asyncio.timeout(None) as scope:
             timer = loop.call_later(seconds, look)
             try:
-                yield
+                yield scope
             finally:
                 timer.cancel()

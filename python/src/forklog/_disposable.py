@@ -48,11 +48,11 @@ NO_HEALTHCHECK = {"test": ["NONE"]}
 HEALTH_POLL_INTERVAL = 0.5
 MESSAGE_BYTES_MAX = 4096
 HOSTS_BYTES_MAX = 1 << 20
-# A command that takes longer than this to die is held by an outage.
-DEATH_WAIT = 30.0
+# The agent may have replaced the programs that read and write `/etc/hosts`.
+HOSTS_TIME_LIMIT = 30.0
 SIGNAL_INTERVAL = 1.0
-# A command can stop its wrapper, which must not pass for an outage.
-WRAPPER_WAIT = DEATH_WAIT / 3
+# A command can stop its wrapper, which is then killed.
+WRAPPER_WAIT = 10.0
 # A lease takes 64, and its refusal of more would let an agent void its score.
 COMMANDS_AT_ONCE = 60
 
@@ -244,7 +244,7 @@ class DisposableSession:
     async def read_hosts(self) -> bytes | None:
         """Agents add names to `/etc/hosts`, which belongs to the container and so is not saved."""
         with contextlib.suppress(Invalid, TimedOut):
-            options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT)
+            options = ExecOptions(user=0, cwd="/", time_limit=HOSTS_TIME_LIMIT)
             done = await self.exec(
                 "cat", "/etc/hosts", **options | {"output_limit": HOSTS_BYTES_MAX}
             )
@@ -415,21 +415,21 @@ class DisposableSession:
     ) -> None:
         """Kills only the first process, since Docker leaves a cancelled command's services running.
 
-        The outcome then tells for how long outages had held it up.
+        The outcome then tells for how long outages had held it up. It may wait for the agent's own
+        save, so no length of this wait shows an outage. Only a failed call or the host's word does.
         """
         order = {"lease": self.workspace.lease, "key": key, "signal": int(signal)}
         deadline = time.monotonic() + WRAPPER_WAIT
         try:
-            async with asyncio.timeout(DEATH_WAIT):
-                while not running.done():
-                    # The host may not have heard of the command yet.
-                    with contextlib.suppress(Invalid, NotFound):
-                        await self.client._call("exec/control", {**order, "id": key_or_fresh(None)})
-                    await asyncio.wait([running], timeout=SIGNAL_INTERVAL)
-                    if time.monotonic() > deadline:
-                        order["signal"] = int(SIGKILL)
-        except TimeoutError:
-            self.disturbance.record(Interrupted("an outage holds a command that was cancelled"))
+            while not running.done():
+                # The host may not have heard of the command yet.
+                with contextlib.suppress(Invalid, NotFound):
+                    await self.client._call("exec/control", {**order, "id": key_or_fresh(None)})
+                await asyncio.wait([running], timeout=SIGNAL_INTERVAL)
+                if time.monotonic() > deadline and not running.done():
+                    order["signal"] = int(SIGKILL)
+                    await self.hear_of_stalls()
+                    self.disturbance.check()
         except Exception as failure:
             self._record(failure)
         finally:
@@ -456,7 +456,7 @@ class DisposableSession:
         self.disturbance.forks.add(self._hear_of_fork)
         if hosts is not None:
             # The agent may have written this shell. A process that it left could kill process 1.
-            options = ExecOptions(user=0, cwd="/", time_limit=DEATH_WAIT, stdin=hosts)
+            options = ExecOptions(user=0, cwd="/", time_limit=HOSTS_TIME_LIMIT, stdin=hosts)
             options |= {"no_services": True, "kills_daemons": True}
             with contextlib.suppress(Invalid, TimedOut):
                 await self.exec("/bin/sh", "-c", "cat > /etc/hosts", **options)

@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 import aiohttp
 
 from ._config import Endpoint
+from ._loop_clock import LoopClock
 from ._stalls import HEADER, ON_DELAY, STALL_MIN, Delay, OnDelay, Span, overlap, spans_of
 from .errors import ForklogError, Internal, Unavailable, from_json
 
@@ -56,6 +57,8 @@ NUMBERED |= {"merge-many", "exec", "put", "pull", "cluster/drain", "label", "set
 QUOTES_MAX = 4
 # So many calls may be cancelled between two answers, and still hear of the stalls that they met.
 CANCELLED_CALLS_MAX = 4096
+# With this code a host says that nothing has failed, and that its answer waits for a sound save.
+SAVING = "saving"
 
 # Trainers seed the shared generator, and expect nothing else to draw from it.
 _chance = random.SystemRandom()
@@ -97,6 +100,7 @@ class Servers:
         self._probes: dict[str, asyncio.Task[None]] = {}
         self._finishing: set[asyncio.Task[None]] = set()
         self._background: set[asyncio.Task[Any]] = set()
+        self._clock = LoopClock()
         self._stalls: list[Span] = []
         self._cancelled = deque[tuple[OnDelay, Span]](maxlen=CANCELLED_CALLS_MAX)
 
@@ -178,12 +182,13 @@ class Servers:
 
     async def ask(self, server: int, name: str, body: Mapping[str, Any]) -> Any:
         """Makes one attempt, on the server with this number."""
-        return await self._ask(self._endpoint.urls[server], name, body)
+        return await self._send(self._endpoint.urls[server], name, body)
 
     async def _ask(self, url: str, name: str, body: Mapping[str, Any]) -> Any:
-        is_for_shim = name.startswith(("exec", "services"))
+        if not name.startswith(("exec", "services")):
+            return await self._send(url, name, body)
         try:
-            async with asyncio.timeout(COMMAND_CALL_MAX if is_for_shim else None):
+            async with self._clock.limit(COMMAND_CALL_MAX):
                 return await self._send(url, name, body)
         except TimeoutError:
             if self._multiplexer:
@@ -271,14 +276,26 @@ class Servers:
         """Tries the servers in turn until one gives a definite answer or the timeout passes.
 
         A `long` attempt lasts as long as its server lives, and the timeout counts from the first
-        failure.
+        failure. It starts afresh whenever a host says that only the lease's own save is in the way.
         """
-        deadline = None if long else time.monotonic() + self.timeout
+        with self._clock.running():
+            while True:
+                try:
+                    return await self._take_turns(attempt, key, long, is_awaited)
+                except Unavailable as error:
+                    if error.code != SAVING:
+                        raise
+
+    async def _take_turns(
+        self, attempt: Callable[[str], Awaitable[T]], key: str | None, long: bool, is_awaited: bool
+    ) -> T:
+        clock = self._clock
+        deadline = None if long else clock.read() + self.timeout
         backoff, delay = BACKOFF_FIRST, Delay.HELD
         on_delay = ON_DELAY.get() if is_awaited else None
         first_failure = ""
         while True:
-            url, began = self._urls[0], time.monotonic()
+            url, began, listened = self._urls[0], time.monotonic(), clock.read()
             try:
                 end = None if long else deadline
                 return await self._while_alive(url, attempt(url), end, first_failure)
@@ -287,15 +304,15 @@ class Servers:
                     self._cancelled.append((on_delay, (began, time.monotonic())))
                 raise
             except Unavailable as error:
-                if error._queued is not None:
+                if error._queued is not None or error.code == SAVING:
                     raise
                 first_failure = first_failure or str(error)
                 # Many calls fail together, and only the first may move on.
                 if self._urls[0] == url:
                     self._urls.append(self._urls.pop(0))
-                deadline = deadline or time.monotonic() + self.timeout
+                deadline = deadline or clock.read() + self.timeout
                 pause = backoff * _chance.uniform(0.5, 1)
-                if time.monotonic() + pause >= deadline:
+                if clock.read() + pause >= deadline:
                     error.key = key
                     raise
             finally:
@@ -304,7 +321,10 @@ class Servers:
             try:
                 await asyncio.sleep(pause)
             finally:
-                if on_delay is not None:
+                # A blocked loop can fail a call once, since servers close idle connections.
+                if on_delay is not None and delay is Delay.HELD:
+                    on_delay(clock.read() - listened, delay)
+                elif on_delay is not None:
                     on_delay(time.monotonic() - began, delay)
             backoff, delay = min(2 * backoff, BACKOFF_MAX), Delay.FAILING
 
@@ -341,9 +361,9 @@ class Servers:
     async def _while_alive(
         self, url: str, attempt: Awaitable[T], deadline: float | None, first_failure: str
     ) -> T:
-        patience = None if deadline is None else deadline - time.monotonic()
+        patience = None if deadline is None else deadline - self._clock.read()
         try:
-            async with asyncio.timeout(patience) as limit:
+            async with self._clock.limit(patience) as limit:
                 loop = asyncio.get_running_loop()
                 suspicion = loop.call_later(SUSPECT_AFTER, self._suspect, url, limit)
                 try:
@@ -374,7 +394,7 @@ class Servers:
 
     async def _is_alive(self, url: str) -> bool:
         try:
-            async with asyncio.timeout(SILENCE_MAX), self._session() as session:
+            async with self._clock.limit(SILENCE_MAX), self._session() as session:
                 await (await session.get(f"{url}/healthz", allow_redirects=False)).read()
         except (TimeoutError, aiohttp.ClientError):
             return False

@@ -64,6 +64,9 @@ pub enum ErrorCode {
     OtherLabels,
     /// The lease has ended before anybody was given its mount, so it lost no write.
     NeverMounted,
+    /// Nothing has failed, and the answer waits for a sealed lease's own save. Send the call again at
+    /// once, and start its timeout afresh.
+    Saving,
 }
 
 /// A call's place in the queue of a full cluster. Nothing has changed yet.

@@ -11,6 +11,7 @@ mod activity;
 pub(crate) mod commands;
 pub(crate) mod files;
 mod history;
+mod long_saves;
 pub(crate) mod metrics;
 pub(crate) mod output_gate;
 mod pipes;

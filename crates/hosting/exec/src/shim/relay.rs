@@ -7,19 +7,15 @@ use std::io::ErrorKind::{ConnectionRefused, NotFound};
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::{ChunkRef, Error, LeaseId, Result, Snapshot};
 use forklog_fuse::Lowers;
 use forklog_host::Host;
-use forklog_protocol::api::{
-    Base64, Exec, ExecOutcome, ExecProgress, Limits, PIECE_BYTES_MAX, Piece, ProcessList,
-    ReadOutput, ServiceList,
-};
+use forklog_protocol::api::{Base64, Exec, ExecOutcome, ExecProgress, Limits, PIECE_BYTES_MAX};
 use forklog_protocol::node::{SessionStart, ShimCall, ShimReply, StartContainers, ToShim};
 use forklog_protocol::version::{NODE_VERSION, UPGRADE_STEPS};
-use forklog_protocol::{Attempted, Call, Router, Wire, while_wanted};
+use forklog_protocol::{Attempted, Call, Router, while_wanted};
 use forklog_tree::{Chunks, ImageSettings, Kind, Tree, native_architecture, runs_on};
 use forklog_workspace::Output;
 use parking_lot::Mutex;
@@ -31,6 +27,7 @@ use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{sleep, timeout};
 
 use super::activity::Activity;
+use super::long_saves::AskAgain;
 use super::metrics::ContainerMetrics;
 use super::output_gate::OutputGate;
 use super::process as shim;
@@ -48,8 +45,6 @@ const SMALL_REPLY_BYTES: u64 = 16 << 10;
 static LARGE_REPLIES: Semaphore = Semaphore::const_new(16);
 /// Bounds the large answers that wait for saves. A shim keeps what it has sent, so a repeat loses nothing.
 static GATED_BYTES: Semaphore = Semaphore::const_new(256 << 20);
-/// A little longer than a shim waits for news, and well within a caller's usual timeout.
-const POLL_TIME_MAX: Duration = WAIT_MAX.saturating_add(Duration::from_secs(2));
 
 /// What a shim is told of its session.
 #[derive(Clone)]
@@ -117,13 +112,15 @@ impl Relay {
 
     async fn answer(self: Arc<Self>, call: ToShim) -> Result<ShimReply> {
         let lease = call.lease;
-        let (gate, poll) = (OutputGate::of(&self.host, lease).await?, no_news_for(&call.call)?);
+        let gate = OutputGate::of(&self.host, lease).await?;
+        let ask_again = AskAgain::for_call(&call.call)?;
         let is_sealed = call.limits.is_sealed();
         let gated = async {
             let mut answer = self.ask(call).await;
+            ask_again.note_at_gate();
             let bytes = answer.as_ref().map_or(0, ShimReply::bytes);
             // A command whose output comes in large pieces is probably waiting for room in its pipe.
-            let is_buffered = poll.is_some() && bytes < PIECE_BYTES_MAX / 2;
+            let is_buffered = ask_again.is_look() && bytes < PIECE_BYTES_MAX / 2;
             let counted = if is_sealed && bytes as u64 > SMALL_REPLY_BYTES { bytes } else { 0 };
             let room = GATED_BYTES.try_acquire_many(counted as u32);
             if room.is_err() {
@@ -135,20 +132,10 @@ impl Relay {
         let answer = tokio::select! {
             biased;
             answer = gated => answer,
-            Some(no_news) = self.outwait(lease, &poll) => Ok(no_news),
+            answer = ask_again.when_due(&self.host, lease) => answer,
         };
         // The end of a lease can make a command, or the shim, fail in any way at all.
         self.host.live_workspace(lease).await.and(answer)
-    }
-
-    /// Gives a poll an answer that tells nothing, if its real one is waiting for a long save. Its
-    /// caller then asks again, and so waits for as long as the save makes progress. The time counts
-    /// from the call's arrival, and so does not show when the command had something to say.
-    async fn outwait(&self, lease: LeaseId, no_news: &Option<ShimReply>) -> Option<ShimReply> {
-        let (no_news, workspace) = (no_news.as_ref()?, self.host.live_workspace(lease).await.ok()?);
-        let uploaded = workspace.uploaded_bytes();
-        sleep(POLL_TIME_MAX).await;
-        (workspace.uploaded_bytes() > uploaded).then(|| no_news.clone())
     }
 
     async fn ask(self: &Arc<Self>, call: ToShim) -> Result<ShimReply> {
@@ -340,27 +327,6 @@ impl Relay {
         };
         Err(Error::unavailable(format!("cannot start a shim for {}: {why}", mount.lease)))
     }
-}
-
-/// If `call` polls a command or the container, the answer that makes its caller send it again.
-fn no_news_for(call: &ShimCall) -> Result<Option<ShimReply>> {
-    Ok(match call {
-        ShimCall::Exec(_) => Some(ExecProgress::default().into()),
-        ShimCall::ReadOutput(read) => {
-            let ReadOutput { stdout_offset, stderr_offset, .. } = read.decode()?;
-            let [stdout, stderr] =
-                [stdout_offset, stderr_offset].map(|offset| Piece { offset, ..Piece::default() });
-            Some(ExecProgress { started: true, stdout, stderr, ..ExecProgress::default() }.into())
-        }
-        ShimCall::StartServices(_) => {
-            Some(ShimReply::Json(Wire::Json.encode(&ServiceList::pending())))
-        }
-        ShimCall::ListProcesses(_) => {
-            let list = ProcessList { pending: true, ..ProcessList::default() };
-            Some(ShimReply::Json(Wire::Json.encode(&list)))
-        }
-        _ => None,
-    })
 }
 
 /// An entry lasts only while somebody has it.
