@@ -60,6 +60,8 @@ class LimitOptions(TypedDict, total=False):
     """The host's architecture as images name it, such as `"arm64"`."""
     sealed: bool | None
     """Whether only its container can reach its files, so that programs need not wait for saves."""
+    file_system: str | None
+    """What a sealed session's container works on: `"overlay"` or `"fuse"`."""
 
 
 class SessionOptions(LimitOptions, StartupOptions, total=False):

@@ -120,6 +120,7 @@ class Limits(Model):
     runtime: str | None = None
     architecture: str | None = None
     sealed: bool = False
+    file_system: str = "fuse"
 
 
 class Service(Model):

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use forklog_core::{Error, Result};
-use forklog_protocol::api::{Cpus, Fsync, Limits, Memory, Network, Owner};
+use forklog_protocol::api::{Cpus, FileSystem, Fsync, Limits, Memory, Network, Owner};
 
 #[derive(clap::Args)]
 pub struct Key {
@@ -76,13 +76,16 @@ pub struct LimitFlags {
     /// Give it a path on its host, and let `fsync` wait for the save
     #[arg(long, conflicts_with = "sealed")]
     no_sealed: bool,
+    /// What a sealed session's container works on. An overlay is faster, and needs runc or crun
+    #[arg(long, value_name = "overlay|fuse")]
+    file_system: Option<FileSystem>,
 }
 
 impl From<LimitFlags> for Limits {
     fn from(flags: LimitFlags) -> Self {
-        let LimitFlags { cpus, memory, network, runtime, architecture, sealed, no_sealed } = flags;
+        let LimitFlags { cpus, memory, network, runtime, architecture, sealed, no_sealed, file_system } = flags;
         let sealed = (sealed || no_sealed).then_some(sealed);
-        Self { cpus, memory, network, runtime, architecture, sealed, processes: None }
+        Self { cpus, memory, network, runtime, architecture, sealed, file_system, processes: None }
     }
 }
 

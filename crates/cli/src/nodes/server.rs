@@ -8,7 +8,7 @@ use forklog_client::machine_name;
 use forklog_core::retry::FOREVER;
 use forklog_core::{Env, Result, WorkBudget, membership_thread};
 use forklog_net::{ListenArgs, Listener, SameStore, Throttle};
-use forklog_protocol::api::{ClusterStatus, Cpus, Limits, ListHosts, Memory, Network};
+use forklog_protocol::api::{ClusterStatus, Cpus, FileSystem, Limits, ListHosts, Memory, Network};
 use forklog_protocol::{Call, Caller, Incoming, Router};
 use forklog_registry::Allowed;
 use forklog_server::{Collection, Config, Server};
@@ -64,6 +64,9 @@ pub struct ServerArgs {
     /// Seal each new session of an image, unless it is created with --no-sealed
     #[arg(long)]
     default_sealed: bool,
+    /// What the sealed sessions of a new family work on, where its image allows [default: fuse]
+    #[arg(long, value_name = "overlay|fuse")]
+    default_file_system: Option<FileSystem>,
 }
 
 fn at_least_a_second(text: &str) -> Result<Duration, String> {
@@ -93,6 +96,7 @@ impl ServerArgs {
                 memory: self.default_memory,
                 network: self.default_network,
                 sealed: self.default_sealed.then_some(true),
+                file_system: self.default_file_system,
                 ..Limits::default()
             },
             collection: Collection {

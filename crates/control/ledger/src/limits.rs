@@ -29,14 +29,17 @@ pub struct Recorded {
 }
 
 impl Recorded {
+    /// An open session is always on FUSE, whatever its sealed ancestors chose.
     pub fn in_force(&self) -> Limits {
-        self.asked.clone().or(&self.defaults)
+        let all = self.asked.clone().or(&self.defaults);
+        Limits { file_system: all.file_system.filter(|_| all.is_sealed()), ..all }
     }
 
     /// The limits that only a container can keep. A session with none may also simply be mounted.
     /// The cluster's defaults are not among them, unless they seal the session.
     pub fn binding(&self) -> Limits {
-        Limits { sealed: self.in_force().sealed.filter(|it| *it), ..self.asked.clone() }
+        let Limits { sealed, file_system, .. } = self.in_force();
+        Limits { sealed: sealed.filter(|it| *it), file_system, ..self.asked.clone() }
     }
 }
 

@@ -6,7 +6,7 @@
 
 use forklog_core::{Position, SessionId};
 use forklog_protocol::Address;
-use forklog_protocol::api::{Cpus, Limits, Memory, MergePolicy, Network, Owner, Point, Preset};
+use forklog_protocol::api::{Cpus, FileSystem, Limits, Memory, MergePolicy, Network, Owner, Point, Preset};
 use forklog_protocol::node::HostRun;
 use ipnet::Ipv4Net;
 use serde::de::DeserializeOwned;
@@ -176,8 +176,7 @@ impl Stored for Limits {
     type Form = StoredLimits;
 
     fn store(&self) -> StoredLimits {
-        let Self { cpus, memory, network, runtime, architecture, sealed: _, processes: _ } =
-            self.clone();
+        let Self { cpus, memory, network, runtime, architecture, .. } = self.clone();
         let network = network.map(|network| match network {
             Network::None => StoredNetwork::None,
             Network::Out => StoredNetwork::Out,
@@ -200,7 +199,7 @@ impl Stored for Limits {
         });
         let cpus = cpu_thousandths.map(|thousandths| Cpus { thousandths });
         let memory = memory_bytes.map(|bytes| Memory { bytes });
-        Self { cpus, memory, network, runtime, architecture, sealed: None, processes: None }
+        Self { cpus, memory, network, runtime, architecture, ..Self::default() }
     }
 }
 
@@ -208,16 +207,20 @@ impl Stored for Limits {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct AddedLimits {
     sealed: Option<bool>,
+    is_on_overlay: Option<bool>,
 }
 
 impl AddedLimits {
     pub fn of(limits: &Limits) -> Self {
-        Self { sealed: limits.sealed }
+        let is_on_overlay = limits.file_system.map(|it| it == FileSystem::Overlay);
+        Self { sealed: limits.sealed, is_on_overlay }
     }
 
     pub fn add_to(self, limits: Limits) -> Limits {
-        let Self { sealed } = self;
-        Limits { sealed, ..limits }
+        let Self { sealed, is_on_overlay } = self;
+        let file_system =
+            is_on_overlay.map(|it| if it { FileSystem::Overlay } else { FileSystem::Fuse });
+        Limits { sealed, file_system, ..limits }
     }
 }
 

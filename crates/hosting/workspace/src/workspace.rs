@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use forklog_core::{Error, ErrorKind, LeaseId, Position, Result, UploadId};
 use forklog_protocol::api::{Fsync, Owner};
-use forklog_protocol::node::{Grant, Ticket};
+use forklog_protocol::node::{Files, Grant, Ticket};
 use forklog_tree::{Ino, Tree};
 use futures::FutureExt;
 use futures::future::try_join;
@@ -186,6 +186,45 @@ impl Workspace {
 
     pub fn is_sealed(&self) -> bool {
         self.saver.as_ref().is_some_and(|saver| saver.is_sealed())
+    }
+
+    /// Whether programs work on an overlay, so that this hears of their changes only at each cut.
+    pub fn is_on_overlay(&self) -> bool {
+        self.granted().is_ok_and(|files| files.given.is_on_overlay())
+    }
+
+    /// The files as the lease began.
+    pub fn granted(&self) -> Result<&Files> {
+        Ok(&self.leased()?.granted)
+    }
+
+    /// Starts a save that nobody waits for, once the saver has rested.
+    pub fn save_soon(&self) {
+        if let Some(saver) = &self.saver {
+            saver.cut_within(Duration::ZERO);
+        }
+    }
+
+    /// Starts a save at once, and does not wait for it.
+    pub fn save_now(&self) {
+        if let Some(saver) = &self.saver {
+            saver.cut_now();
+        }
+    }
+
+    /// Tells of a sync call that the kernel may have answered by itself. Outputs wait for the next save.
+    pub fn note_sync(&self) {
+        if let Some(saver) = &self.saver {
+            saver.note_sync();
+        }
+    }
+
+    /// As [`note_sync`](Self::note_sync), for a [capture](Mounted::capture) that will have every change
+    /// up to this call. Outputs then wait only for the save that is under way.
+    pub fn note_sync_in_cut(&self) {
+        if let Some(saver) = &self.saver {
+            saver.note_sync_in_cut();
+        }
     }
 
     /// The upload that it writes to now, which a successor's grant must name.
@@ -446,7 +485,10 @@ impl Workspace {
 
     /// Makes what programs have stored to mapped pages visible to a query.
     pub async fn take_in_mmap_writes(&self) -> FsResult<()> {
-        let Some(saver) = &self.saver else { return Ok(()) };
+        // An overlay is captured only by the saver, or a save could hold half of a capture.
+        let Some(saver) = self.saver.as_ref().filter(|_| !self.is_on_overlay()) else {
+            return Ok(());
+        };
         Box::pin(saver.flush_for_query()).await.or(Err(Errno::IO))
     }
 

@@ -38,6 +38,10 @@ pub struct Limits {
     /// Whether the session's files can be reached only through its container. An answer leaves it
     /// out for a session that nobody has sealed or unsealed, which is not sealed.
     pub sealed: Option<bool>,
+    /// What a sealed session's container works on. An answer leaves it out if nobody has chosen, which
+    /// means `fuse`.
+    #[schema(inline)]
+    pub file_system: Option<FileSystem>,
     /// The most processes and threads. Nobody asks for it, and any host can give it. Clients do not
     /// see it, so it goes at the end of each row and message that carries it.
     #[serde(skip)]
@@ -49,9 +53,11 @@ pub struct Limits {
 /// so it must have them all.
 impl Serialize for Limits {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let Self { cpus, memory, network, runtime, architecture, sealed, processes: _ } = self;
+        let Self { cpus, memory, network, runtime, architecture, sealed, file_system, processes: _ } = self;
         let has_sealed = sealed.is_some() || !to.is_human_readable();
-        let mut fields = to.serialize_struct("Limits", 5 + usize::from(has_sealed))?;
+        let has_file_system = file_system.is_some() || !to.is_human_readable();
+        let count = 5 + usize::from(has_sealed) + usize::from(has_file_system);
+        let mut fields = to.serialize_struct("Limits", count)?;
         fields.serialize_field("cpus", cpus)?;
         fields.serialize_field("memory", memory)?;
         fields.serialize_field("network", network)?;
@@ -59,6 +65,9 @@ impl Serialize for Limits {
         fields.serialize_field("architecture", architecture)?;
         if has_sealed {
             fields.serialize_field("sealed", sealed)?;
+        }
+        if has_file_system {
+            fields.serialize_field("file_system", file_system)?;
         }
         fields.end()
     }
@@ -74,8 +83,12 @@ impl Limits {
         self.sealed == Some(true)
     }
 
+    pub fn is_on_overlay(&self) -> bool {
+        self.is_sealed() && self.file_system == Some(FileSystem::Overlay)
+    }
+
     pub fn is_complete(&self) -> bool {
-        let Self { cpus, memory, network, runtime, architecture, sealed: _, processes: _ } = self;
+        let Self { cpus, memory, network, runtime, architecture, .. } = self;
         cpus.and(*memory).and(network.as_ref()).and(runtime.as_ref()).is_some()
             && architecture.is_some()
     }
@@ -90,6 +103,7 @@ impl Limits {
             runtime: self.runtime.or_else(|| rest.runtime.clone()),
             architecture: self.architecture.or_else(|| rest.architecture.clone()),
             sealed: self.sealed.or(rest.sealed),
+            file_system: self.file_system.or(rest.file_system),
             processes: self.processes.or(rest.processes),
         }
     }
@@ -119,6 +133,8 @@ impl Limits {
             architecture: (self.architecture.clone())
                 .filter(|_| self.architecture != most.architecture),
             sealed: None,
+            file_system: (self.file_system)
+                .filter(|_| self.is_on_overlay() && self.file_system != most.file_system),
             processes: None,
         }
     }
@@ -134,8 +150,44 @@ impl fmt::Display for Limits {
             self.runtime.as_ref().map(|it| format!("runtime={it}")),
             self.architecture.as_ref().map(|it| format!("architecture={it}")),
             self.sealed.map(|it| format!("sealed={it}")),
+            self.file_system.map(|it| format!("file-system={it}")),
         ];
         f.write_str(&Vec::from_iter(fields.into_iter().flatten()).join(" "))
+    }
+}
+
+/// The data path between a container's programs and its session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum FileSystem {
+    /// A mount for each lease, which hears of every change as it is made.
+    Fuse,
+    /// The kernel's overlayfs, in whose upper layer each save finds the changes.
+    ///
+    /// Programs run on it about as fast as under Docker, and siblings share their cached pages. It is no
+    /// default until it has passed the history checker on older kernels, and is nowhere slower than
+    /// `fuse`. Choose it for rollouts of short commands. See `journal/overlay-data-path.md`.
+    Overlay,
+}
+
+impl FromStr for FileSystem {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match text {
+            "fuse" => Ok(Self::Fuse),
+            "overlay" => Ok(Self::Overlay),
+            _ => Err(Error::invalid(format!("the file system is overlay or fuse, not {text:?}"))),
+        }
+    }
+}
+
+impl fmt::Display for FileSystem {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Fuse => "fuse",
+            Self::Overlay => "overlay",
+        })
     }
 }
 

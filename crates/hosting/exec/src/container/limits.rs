@@ -37,6 +37,7 @@ impl OfferArgs {
             runtime: runtime.file_name().map(|name| name.to_string_lossy().into_owned()),
             architecture: Some(forklog_tree::native_architecture().to_owned()),
             sealed: None,
+            file_system: None,
             processes: Some(processes),
         };
         let or = |cpus, memory| {

@@ -97,11 +97,21 @@ impl OutputGate {
         is_admitted
     }
 
-    /// Call it before a cut, and give the count to [`Self::note_saved`] once that is committed. It is
-    /// `None` if no sync depends on this save.
-    pub fn begin_save(&self) -> Option<u64> {
+    /// Counts a sync that the kernel has answered without asking.
+    pub fn count_sync(&self) {
+        self.state.lock().syncs += 1;
+    }
+
+    /// Call it before a cut. The save then covers every sync that has been counted so far.
+    pub fn begin_save(&self) {
         let state = &mut *self.state.lock();
         state.covered = state.syncs;
+    }
+
+    /// The count to give to [`Self::note_saved`] once the save is committed. It is `None` if no sync
+    /// depends on this save.
+    pub fn covered(&self) -> Option<u64> {
+        let state = self.state.lock();
         (state.covered > *self.saved.borrow()).then_some(state.covered)
     }
 

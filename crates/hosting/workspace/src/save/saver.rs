@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use forklog_core::{Error, LeaseId, PackId, Position, Result, Snapshot, UploadId};
 use forklog_protocol::api::Fsync;
-use forklog_protocol::node::{ConfirmLease, Grant, Ticket};
+use forklog_protocol::node::{ConfirmLease, Files, Grant, Ticket};
 use forklog_tree::{Ino, PackWriter};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, oneshot, watch};
@@ -68,6 +68,8 @@ pub struct Saver {
     /// The grant's, which selects the ids of new inodes.
     pub upload: UploadId,
     pub fsync: Fsync,
+    /// The files as the lease began.
+    pub granted: Files,
     shared: Arc<Shared>,
     uploader: Arc<Uploader>,
     garbage: Garbage,
@@ -151,6 +153,7 @@ impl Saver {
             upload: grant.upload,
             // A sealed lease's `fsync` that may not run ahead must wait, or its outputs would go ungated.
             fsync: if is_sealed { Fsync::Wait } else { grant.files.fsync },
+            granted: grant.files.clone(),
             shared,
             uploader,
             metadata: Mutex::new(account.charge(0)),
@@ -248,6 +251,20 @@ impl Saver {
             biased;
             released = hold => released,
             cause = self.shared.failure.wait() => Err(cause.clone()),
+        }
+    }
+
+    pub fn note_sync(self: &Arc<Self>) {
+        if let Some(gate) = &self.output_gate {
+            gate.count_sync();
+            self.cut_within(SAVE_INTERVAL);
+        }
+    }
+
+    pub fn note_sync_in_cut(&self) {
+        if let Some(gate) = &self.output_gate {
+            gate.count_sync();
+            gate.begin_save();
         }
     }
 
@@ -457,7 +474,7 @@ impl Saver {
                 < FLUSHING_DATA_BYTES
     }
 
-    fn cut_now(self: &Arc<Self>) {
+    pub fn cut_now(self: &Arc<Self>) {
         self.agenda.lock().is_urgent = true;
         self.cut_within(Duration::ZERO);
     }
@@ -509,11 +526,12 @@ impl Saver {
         if self.shared.view().closed {
             return self.answer_after_close(waiters, log).await;
         }
-        let mut syncs = self.output_gate.as_ref().and_then(|gate| Some((gate, gate.begin_save()?)));
+        let gate = self.output_gate.as_ref().inspect(|gate| gate.begin_save());
         let before = log.position;
         let cut = self.cut(is_for(Purpose::Close), is_for(Purpose::HandOver)).await?;
+        let mut syncs = gate.and_then(|gate| Some((gate, gate.covered()?)));
         // Nothing tells of further stores, and a program that has made some is likely to make more.
-        if self.saw_mmap_writes.swap(false, SeqCst) {
+        if self.saw_mmap_writes.swap(false, SeqCst) && !self.granted.given.is_on_overlay() {
             self.cut_within(SAVE_INTERVAL);
         }
         if let Some(cut) = cut {

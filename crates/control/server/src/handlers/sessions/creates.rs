@@ -124,6 +124,8 @@ async fn create_here(
         forklog_ledger::limits::ask(&mut txn, &[session], as_stored(&call.limits)?).await?;
         leader.seal_by_default(&mut txn, session.family).await?;
         leader.settle_limits(&mut txn, session).await?;
+        leader.choose_file_system(&mut txn, session).await?;
+        leader.check_file_system(&txn, session, &call.limits).await?;
         forklog_ledger::startup::record(&mut txn, [session], startup);
         call_key.record(&mut txn, &session);
         Ok(Created { session })

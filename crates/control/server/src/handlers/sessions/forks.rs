@@ -159,9 +159,10 @@ impl ShardLeader {
             Inheritance::of(txn, from, count, labels, changes, startup).await?;
         let now = self.node.env.now();
         let children = sessions::fork(txn, &mut parent, from, count, &labels, now).await?;
-        let asked = changes.or(&forklog_ledger::limits::of(txn, parent.id).await?.asked);
+        let asked = changes.clone().or(&forklog_ledger::limits::of(txn, parent.id).await?.asked);
         let ids = Vec::from_iter(children.iter().map(|child| child.id));
         forklog_ledger::limits::ask(txn, &ids, asked).await?;
+        self.check_file_system(txn, ids[0], &changes).await?;
         forklog_ledger::startup::record(txn, ids, startup);
         Ok((from, children))
     }
