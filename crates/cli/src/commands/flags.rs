@@ -83,7 +83,16 @@ pub struct LimitFlags {
 
 impl From<LimitFlags> for Limits {
     fn from(flags: LimitFlags) -> Self {
-        let LimitFlags { cpus, memory, network, runtime, architecture, sealed, no_sealed, file_system } = flags;
+        let LimitFlags {
+            cpus,
+            memory,
+            network,
+            runtime,
+            architecture,
+            sealed,
+            no_sealed,
+            file_system,
+        } = flags;
         let sealed = (sealed || no_sealed).then_some(sealed);
         Self { cpus, memory, network, runtime, architecture, sealed, file_system, processes: None }
     }

@@ -39,6 +39,8 @@ use crate::signals::{Signals, is_signalled};
 
 /// A program that the last host was just starting may share its lock for a moment.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
+/// Where a host that has no --cache-dir keeps the disks of layers.
+const DEFAULT_DISK_DIR: &str = "/var/tmp";
 
 #[derive(clap::Args)]
 #[command(
@@ -225,7 +227,8 @@ impl HostArgs {
             written => written?,
         }
         let quota = LayerQuota { bytes: mebibytes(self.quota_mib), inodes: self.quota_inodes };
-        let _disks = LayerDisks::serve(&mount_dir, self.cache.cache_dir.as_deref(), quota)?;
+        let disk_dir = self.cache.cache_dir.clone().unwrap_or_else(|| DEFAULT_DISK_DIR.into());
+        let _disks = LayerDisks::serve(&mount_dir, &disk_dir, quota)?;
         let mounts = MountArgs { must_hear_syncfs: !self.allow_unheard_syncfs, ..self.mounts };
         let fuse = Arc::new(Fuse::inherit(self.mount_dir, mounts, &inherited)?);
         match check_syncfs(fuse.saves_on_syncfs(), self.allow_unheard_syncfs) {

@@ -6,7 +6,9 @@
 
 use forklog_core::{Position, SessionId};
 use forklog_protocol::Address;
-use forklog_protocol::api::{Cpus, FileSystem, Limits, Memory, MergePolicy, Network, Owner, Point, Preset};
+use forklog_protocol::api::{
+    Cpus, FileSystem, Limits, Memory, MergePolicy, Network, Owner, Point, Preset,
+};
 use forklog_protocol::node::HostRun;
 use ipnet::Ipv4Net;
 use serde::de::DeserializeOwned;

@@ -30,8 +30,8 @@ mod procfs;
 mod self_calls;
 
 pub use attach::{
-    LoopDevice, MOUNT_POINT, check, clear_dead_mounts, may_mount, mount_dir_of, mount_table,
-    place_of,
+    DiskImage, LoopDevice, MOUNT_POINT, check, clear_dead_mounts, may_mount, mount_dir_of,
+    mount_table, place_of,
 };
 pub use context::would_save_on_syncfs;
 pub use handover::FROZEN_FORMAT;

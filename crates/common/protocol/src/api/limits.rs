@@ -53,7 +53,16 @@ pub struct Limits {
 /// so it must have them all.
 impl Serialize for Limits {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let Self { cpus, memory, network, runtime, architecture, sealed, file_system, processes: _ } = self;
+        let Self {
+            cpus,
+            memory,
+            network,
+            runtime,
+            architecture,
+            sealed,
+            file_system,
+            processes: _,
+        } = self;
         let has_sealed = sealed.is_some() || !to.is_human_readable();
         let has_file_system = file_system.is_some() || !to.is_human_readable();
         let count = 5 + usize::from(has_sealed) + usize::from(has_file_system);

@@ -172,9 +172,7 @@ fn seal(path: &Path, mode: Option<u32>) -> io::Result<()> {
     let seal = || set_seal(&File::options().read(true).custom_flags(flags).open(path)?, mode);
     match seal() {
         // The mount may be going just because the host is out of descriptors.
-        Err(error) if error.raw_os_error() == Some(libc::EMFILE) => {
-            with_own_descriptors(None, seal)
-        }
+        Err(error) if error.raw_os_error() == Some(libc::EMFILE) => with_own_descriptors(&[], seal),
         sealed => sealed,
     }
 }

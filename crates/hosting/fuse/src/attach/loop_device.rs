@@ -18,6 +18,7 @@ const GET_FREE: libc::Ioctl = 0x4C82;
 const CONFIGURE: libc::Ioctl = 0x4C0A;
 /// The device is free again once nothing has it open or mounted, even after a crash.
 const AUTOCLEAR: u32 = 4;
+const DIRECT_IO: u32 = 16;
 /// Everyone who asks at once is offered the same device, and all but one lose it.
 const ATTEMPTS: usize = 1000;
 
@@ -26,7 +27,8 @@ const ATTEMPTS: usize = 1000;
 #[repr(C)]
 struct Config {
     backing_file: u32,
-    before_flags: [u32; 14],
+    block_bytes: u32,
+    before_flags: [u32; 13],
     flags: u32,
     after_flags: [u32; 60],
 }
@@ -43,10 +45,20 @@ impl LoopDevice {
     }
 
     pub fn claim(backing_file: BorrowedFd<'_>) -> io::Result<Self> {
+        Self::configure(backing_file, AUTOCLEAR, 0)
+    }
+
+    /// Its writes bypass the file's cache. They would otherwise dirty a second page for each that they
+    /// clean, and a container that is short of memory would be killed for writing.
+    pub fn claim_uncached(backing_file: BorrowedFd<'_>) -> io::Result<Self> {
+        Self::configure(backing_file, AUTOCLEAR | DIRECT_IO, super::BLOCK_BYTES as u32)
+    }
+
+    fn configure(backing_file: BorrowedFd<'_>, flags: u32, block_bytes: u32) -> io::Result<Self> {
         let open = |path: &str| File::options().read(true).write(true).open(path);
         let control = open("/dev/loop-control")?;
         let backing_file = backing_file.as_raw_fd() as u32;
-        let config = Config { backing_file, flags: AUTOCLEAR, ..Config::new_zeroed() };
+        let config = Config { backing_file, block_bytes, flags, ..Config::new_zeroed() };
         for _ in 0..ATTEMPTS {
             // SAFETY: this request takes no argument.
             let number = checked(unsafe { libc::ioctl(control.as_raw_fd(), GET_FREE) })?;

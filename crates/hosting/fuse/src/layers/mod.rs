@@ -155,7 +155,7 @@ impl Layers {
     pub fn restore_xattrs(&self, overlay: BorrowedFd<'_>) -> io::Result<()> {
         let xattrs = &self.layer().xattrs;
         match xattrs.restores_any() {
-            true => with_own_descriptors(Some(overlay), || xattrs.restore(overlay)),
+            true => with_own_descriptors(&[overlay], || xattrs.restore(overlay)),
             false => Ok(()),
         }
     }

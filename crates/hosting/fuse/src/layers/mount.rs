@@ -40,7 +40,7 @@ impl LowerMount {
         let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
         let open_top = || Ok(openat(&anchor, ".", flags, Mode::empty())?);
         // Only the first of these sends requests, for which a thread must not hold the host's descriptors.
-        with_own_descriptors(Some(anchor.as_fd()), || open_top().map(drop)).map_err(failed)?;
+        with_own_descriptors(&[anchor.as_fd()], || open_top().map(drop)).map_err(failed)?;
         let pins = Pins::new(open_top().map_err(failed)?);
         let _ = files.pins.set(pins.clone());
         Ok(Arc::new(Self { connection, pins, _reader: reader, _anchor: anchor }))

@@ -143,7 +143,7 @@ impl Keeper {
             block_signals();
             // SAFETY: the caller keeps it open until the report, after which this thread has a copy.
             let top = unsafe { BorrowedFd::borrow_raw(top) };
-            let _ = report.send(leave_descriptors_behind(Some(top)));
+            let _ = report.send(leave_descriptors_behind(&[top]));
             let mut pins = HashMap::new();
             for order in queue {
                 match order {

@@ -41,7 +41,7 @@ struct Job {
 pub fn invalidate_pages(device: &Device, inodes: &[u64]) -> io::Result<()> {
     let send = || send_notices(device, inodes);
     // A host that has no descriptor left must still be able to pause its leases.
-    send().or_else(|_| with_own_descriptors(Some(device.as_fd()), send))
+    send().or_else(|_| with_own_descriptors(&[device.as_fd()], send))
 }
 
 fn send_notices(device: &Device, inodes: &[u64]) -> io::Result<()> {

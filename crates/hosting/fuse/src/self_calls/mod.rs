@@ -11,7 +11,7 @@
 mod owner;
 mod reaper;
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
@@ -45,7 +45,7 @@ impl SelfCalls {
         let (report, started) = mpsc::channel();
         std::thread::Builder::new().name("fuse-self-calls".into()).spawn(move || {
             block_signals();
-            let helpers = leave_descriptors_behind(None)
+            let helpers = leave_descriptors_behind(&[])
                 .and_then(|()| Ok((Reaper::start()?, start_standing_threads()?)));
             let standing = helpers.as_ref().ok().map(|(_, standing)| standing.clone());
             let thread = std::fs::read_link("/proc/thread-self");
@@ -146,10 +146,10 @@ pub fn block_signals() {
 
 /// Runs `work`, which can open files even when the daemon has no descriptor left. Of the daemon's
 /// own it can use only `kept`. Blocks.
-pub fn with_own_descriptors(
-    kept: Option<BorrowedFd<'_>>,
-    work: impl FnOnce() -> io::Result<()> + Send,
-) -> io::Result<()> {
+pub fn with_own_descriptors<T: Send>(
+    kept: &[BorrowedFd<'_>],
+    work: impl FnOnce() -> io::Result<T> + Send,
+) -> io::Result<T> {
     let work = || {
         block_signals();
         leave_descriptors_behind(kept).and_then(|()| work())
@@ -161,16 +161,23 @@ pub fn with_own_descriptors(
 }
 
 /// Gives this thread a descriptor table of its own, with only the standard streams and `kept` in it.
-pub fn leave_descriptors_behind(kept: Option<BorrowedFd<'_>>) -> io::Result<()> {
+pub fn leave_descriptors_behind(kept: &[BorrowedFd<'_>]) -> io::Result<()> {
     let close = |first: i32, last: i32| {
         // SAFETY: the other threads keep their table, and this one owns no descriptor yet.
         let status =
             unsafe { libc::syscall(libc::SYS_close_range, first, last, libc::CLOSE_RANGE_UNSHARE) };
         if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
     };
-    let highest = kept.map_or(2, |fd| fd.as_raw_fd().max(2));
-    close(highest + 1, i32::MAX)?;
-    if highest > 3 { close(3, highest - 1) } else { Ok(()) }
+    let kept = BTreeSet::from_iter(kept.iter().map(|fd| fd.as_raw_fd().max(2)).chain([2]));
+    // The first call copies the table only up to where its range begins.
+    let mut last = i32::MAX;
+    for number in kept.into_iter().rev() {
+        if number < last {
+            close(number + 1, last)?;
+        }
+        last = number - 1;
+    }
+    Ok(())
 }
 
 /// A directory of a mount, or its loop device, held open in the table of the self-calls.

@@ -95,7 +95,8 @@ impl ShardLeader {
     pub(crate) async fn settle_limits(&self, txn: &mut Txn, session: SessionId) -> Result<Demand> {
         let (mut recorded, node) = (limits::of(txn, session).await?, &self.node);
         if !recorded.defaults.is_complete() {
-            let mut defaults = Limits { sealed: None, file_system: None, ..node.default_limits.clone() };
+            let mut defaults =
+                Limits { sealed: None, file_system: None, ..node.default_limits.clone() };
             if node.hosts.has_runtimes() {
                 let architecture = self.base_of(txn, session.family).await?.architecture().await?;
                 let known = recorded.in_force().or(&defaults);
