@@ -229,7 +229,8 @@ impl HostArgs {
         let quota = LayerQuota { bytes: mebibytes(self.quota_mib), inodes: self.quota_inodes };
         let disk_dir = self.cache.cache_dir.clone().unwrap_or_else(|| DEFAULT_DISK_DIR.into());
         let _disks = LayerDisks::serve(&mount_dir, &disk_dir, quota)?;
-        let mounts = MountArgs { must_hear_syncfs: !self.allow_unheard_syncfs, ..self.mounts };
+        let must_hear_syncfs = !self.allow_unheard_syncfs;
+        let mounts = MountArgs { must_hear_syncfs, disk_dir, ..self.mounts };
         let fuse = Arc::new(Fuse::inherit(self.mount_dir, mounts, &inherited)?);
         match check_syncfs(fuse.saves_on_syncfs(), self.allow_unheard_syncfs) {
             // Stopping after an upgrade would break every program in the inherited mounts.
@@ -242,7 +243,7 @@ impl HostArgs {
         };
         let servers = Servers::new(net, seeds).with_outages(cache.outages());
         servers.learn_members(&LiveUpgrade::known_servers().unwrap_or_default());
-        let lowers = fuse.lowers();
+        let (lowers, overlays) = (fuse.lowers(), fuse.overlays());
         let parts = Parts {
             env: Env::real(),
             servers: servers.clone(),
@@ -287,7 +288,7 @@ impl HostArgs {
         host.register(&mut router);
         let stalls = StallWatch::start(host.clone(), &mount_dir)
             .map_err(|cause| Error::unavailable(format!("cannot count stalls: {cause}")))?;
-        let containers = Relay::new(host.clone(), mount_dir, runtime, chunks, lowers, is_signalled)
+        let containers = Relay::new(host.clone(), mount_dir, runtime, chunks, lowers, overlays, is_signalled)
             .register(&mut router)?;
         cache.serve(&mut router);
         same_store.register(&mut router);

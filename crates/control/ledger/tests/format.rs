@@ -13,7 +13,7 @@ use forklog_ledger::uploads::{self, Purpose};
 use forklog_ledger::{Writer, families, leases, mirrors, namespaces, private, repair, sessions};
 use forklog_ledger::{limits, origins, stored};
 use forklog_log::{Shard, Txn};
-use forklog_protocol::api::{BeginImport, Labels, Limits, MergePolicy, Owner};
+use forklog_protocol::api::{BeginImport, FileSystem, Labels, Limits, MergePolicy, Owner};
 use forklog_protocol::node::HostRun;
 use forklog_protocol::{Address, Archive, Author};
 use forklog_tree::{Extent, Ino, Key};
@@ -281,15 +281,15 @@ async fn the_limits_of_version_6_are_frozen() -> Result<()> {
     let txn = &mut shard.begin(0).await?;
     let (session, _, old) = put_frozen_family(txn);
     let (asked, defaults) = asked_and_defaults()?;
-    let asked = Limits { sealed: Some(false), ..asked };
+    let asked = Limits { sealed: Some(false), file_system: Some(FileSystem::Overlay), ..asked };
     let defaults = Limits { sealed: Some(true), processes: Some(9), ..defaults };
     families::set_era(txn, session.family, 5).await?;
     limits::ask(txn, &[session], asked.clone()).await?;
     limits::add_defaults(txn, session.family, &defaults).await?;
 
     let rows = txn.scan(Bytes::new()..Bytes::from_static(&[0xff]), usize::MAX).await?;
-    assert_eq!(rows[0].1, [&[3], &old[1..], &[1, 5], STORED_DEFAULTS, &[1, 9, 1, 1]].concat());
-    assert_eq!(rows[1].1, [ASKED_ROW, &[1, 1, 0]].concat());
+    assert_eq!(rows[0].1, [&[3], &old[1..], &[1, 5], STORED_DEFAULTS, &[1, 9, 1, 1, 0]].concat());
+    assert_eq!(rows[1].1, [ASKED_ROW, &[1, 1, 0, 1, 1]].concat());
     let recorded = limits::of(txn, session).await?;
     assert_eq!((recorded.asked, recorded.defaults), (asked, defaults));
     assert_eq!(families::get(txn, session.family).await?.era_ms, Some(5));

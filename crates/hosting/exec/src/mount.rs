@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use forklog_core::{Error, LeaseId, Position, Result};
@@ -18,6 +19,9 @@ const LIVE_XATTR: &str = "system.forklog.live";
 const DAMAGE_XATTR: &str = "system.forklog.damage";
 const SYNC_XATTR: &str = "system.forklog.sync";
 const STORES_XATTR: &str = "system.forklog.stores";
+
+/// See [`ask_instead`].
+static STAND_IN: OnceLock<&'static Path> = OnceLock::new();
 
 /// Where a lease is or was mounted. Whatever asks the mount blocks while its host is frozen.
 #[derive(Clone, Debug)]
@@ -189,7 +193,14 @@ pub(crate) fn take_in_stores(path: &Path) -> rustix::io::Result<()> {
     attribute(path, STORES_XATTR).map(drop)
 }
 
+/// From now on this process puts every question about a mount to the one at `path`. It is for a shim
+/// whose workspace is an overlay, which would answer none.
+pub(crate) fn ask_instead(path: &'static Path) {
+    STAND_IN.get_or_init(|| path);
+}
+
 fn attribute(path: &Path, name: &str) -> rustix::io::Result<String> {
+    let path = STAND_IN.get().copied().unwrap_or(path);
     let mut value = [0; libc::PATH_MAX as usize];
     let len = rustix::io::retry_on_intr(|| rustix::fs::getxattr(path, name, &mut value))?;
     Ok(String::from_utf8_lossy(&value[..len]).into_owned())

@@ -5,6 +5,7 @@
 //! | `mounter`, `mount`, `blanks`, `handover` | making a mount, carrying it through an upgrade, and removing it |
 //! | `lower` | the read-only mount of a lease's `--image` |
 //! | `layers` | the read-only mounts that overlays share: bases, and the deltas of forks |
+//! | `overlay` | the other data path, on which programs work in the kernel's overlayfs |
 //! | `attach` | a mount's place in the machine: its directory, its loop device and the mount table |
 //! | `fuse` | the kernel's messages, and the device that carries them |
 //! | `connection` | serving one mount's requests |
@@ -24,6 +25,7 @@ mod layers;
 mod lower;
 mod mount;
 mod mounter;
+mod overlay;
 mod pages;
 mod priority;
 mod procfs;
@@ -38,4 +40,5 @@ pub use handover::FROZEN_FORMAT;
 pub use layers::{IDLE_LOWERS_MAX, Layers, SharedLowers, Unfit};
 pub use lower::Lowers;
 pub use mounter::{Fuse, MountArgs};
+pub use overlay::{Assembly, Overlay, Overlays, Parts, abandon_disk};
 pub use priority::reset_new_thread;

@@ -16,6 +16,7 @@ use crate::context::MountContext;
 use crate::layers::SharedLowers;
 use crate::lower::Lowers;
 use crate::mount::{Mount, blocking, poll_until};
+use crate::overlay::{OverlayMount, Overlays};
 
 /// More would only take the threads for blocking calls, which every save needs too.
 const UNMOUNTS_AT_ONCE: usize = 32;
@@ -31,6 +32,9 @@ pub struct MountArgs {
     /// Refuses a new mount in which `syncfs` would save nothing.
     #[arg(skip)]
     pub must_hear_syncfs: bool,
+    /// Where the disks of overlays are kept.
+    #[arg(skip)]
+    pub disk_dir: PathBuf,
 }
 
 /// Mounts workspaces through FUSE.
@@ -39,6 +43,7 @@ pub struct Fuse {
     blanks: Arc<Blanks>,
     lowers: Arc<Lowers>,
     shared_lowers: Arc<SharedLowers>,
+    overlays: Arc<Overlays>,
     turns: Arc<Turns>,
 }
 
@@ -64,6 +69,8 @@ impl Fuse {
         let (blanks, lowers) = (Blanks::new(context.clone()), Lowers::new(context.clone()));
         let shared_lowers = SharedLowers::new(context.clone());
         Ok(Self { blanks, lowers, shared_lowers, context, turns })
+        let overlays = Overlays::new(&context, args.disk_dir);
+        Ok(Self { blanks, lowers, overlays, context, turns })
     }
 
     pub fn lowers(&self) -> Arc<Lowers> {
@@ -72,6 +79,8 @@ impl Fuse {
 
     pub fn shared_lowers(&self) -> &Arc<SharedLowers> {
         &self.shared_lowers
+    pub fn overlays(&self) -> Arc<Overlays> {
+        self.overlays.clone()
     }
 
     /// Whether `syncfs` reaches the mounts. That takes root, and loop devices.
@@ -99,9 +108,28 @@ impl Fuse {
 #[async_trait]
 impl Mounter for Fuse {
     async fn mount(&self, lease: LeaseId, workspace: Workspace) -> Result<Arc<dyn Mounted>> {
-        let mount = self.blanks.take().await?;
-        mount.show(workspace).await?;
-        self.publish(lease, |_| Ok(mount)).await
+        let show = async {
+            let mount = self.blanks.take().await?;
+            mount.show(workspace.clone()).await?;
+            self.publish(lease, |_| Ok(mount)).await
+        };
+        if !workspace.is_on_overlay() {
+            return show.await;
+        }
+        match tokio::join!(show, self.overlays.make_disk(&workspace)) {
+            (Ok(control), Ok(disk)) => {
+                let overlay = self.overlays.open(lease, workspace, disk);
+                Ok(Arc::new(OverlayMount { overlay, control }))
+            }
+            (Ok(control), Err(cause)) => {
+                control.unmount().await;
+                Err(cause)
+            }
+            (Err(cause), disk) => {
+                blocking(move || drop(disk)).await;
+                Err(cause)
+            }
+        }
     }
 
     fn expect(&self, mounts: usize) {

@@ -40,6 +40,8 @@ const EMPTY_FILE: &str = "/tmp/empty";
 const NAME_SERVICE: &str = "/tmp/etc";
 /// It is in the container's own `/dev`, so it leaves no mount point in the workspace.
 const INIT: &str = "/dev/init";
+/// A container on an overlay finds the files of git's hook here.
+const CONTROL: &str = "/dev/.forklog";
 /// Where a container has files of its own, on top of its root.
 pub const COVERED_PATHS: [&str; 6] =
     ["/dev", "/proc", "/sys", "/etc/hostname", "/etc/hosts", RESOLVER_SETTINGS];
@@ -76,6 +78,8 @@ pub async fn prepare(
         binds.extend(points.tables.iter().map(|table| spec::bind(EMPTY_FILE, table, "ro")));
     }
     binds.push(spec::bind(INIT_FILE, INIT, "ro"));
+    let is_on_overlay = settings.limits.is_on_overlay();
+    binds.extend(is_on_overlay.then(|| spec::bind(super::overlay::CONTROL, CONTROL, "ro")));
     match settings.image {
         // Only this bind of the workspace honours set-id bits, which `sudo` needs.
         Some(_) => mount_remount(layout.root, MountFlags::BIND | MountFlags::NODEV, "")?,
@@ -106,6 +110,7 @@ pub async fn prepare(
             limits: &limits,
             processes,
             is_gvisor,
+            is_on_overlay,
             network: network.is_some().then_some(NETWORK.as_ref()),
             filter: filter.as_ref(),
         };

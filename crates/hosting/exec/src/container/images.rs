@@ -20,14 +20,25 @@ use crate::registry::{ACCEPT_PAUSE, address, bind_patiently, listen_async};
 
 const SOCKET: &str = "images";
 
-/// Answers shims for as long as the host runs.
 pub fn serve(lowers: Arc<Lowers>, mount_dir: &Path) -> io::Result<()> {
-    let listener = bind_patiently(mount_dir, SOCKET, listen_async)?;
+    serve_shims(mount_dir, SOCKET, move |shim| answer(lowers.clone(), shim))
+}
+
+/// Answers shims at a `socket` of the registry, for as long as the host runs.
+pub fn serve_shims<F: Future<Output = io::Result<()>> + Send + 'static>(
+    mount_dir: &Path,
+    socket: &'static str,
+    answer: impl Fn(UnixStream) -> F + Send + 'static,
+) -> io::Result<()> {
+    let listener = bind_patiently(mount_dir, socket, listen_async)?;
+    // A lease's files are its namespace's data, which no other user of this machine may read.
+    let is_own = |shim: &UnixStream| shim.peer_cred().is_ok_and(|it| it.uid() == geteuid().as_raw());
     tokio::spawn(async move {
         let listener = listener.await;
         loop {
             match listener.accept().await {
-                Ok((shim, _)) => drop(tokio::spawn(answer(lowers.clone(), shim))),
+                Ok((shim, _)) if is_own(&shim) => drop(tokio::spawn(answer(shim))),
+                Ok(_) => {}
                 Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
             }
         }
@@ -36,10 +47,6 @@ pub fn serve(lowers: Arc<Lowers>, mount_dir: &Path) -> io::Result<()> {
 }
 
 async fn answer(lowers: Arc<Lowers>, mut shim: UnixStream) -> io::Result<()> {
-    // An image is its namespace's data, which no other user of this machine may read.
-    if shim.peer_cred()?.uid() != geteuid().as_raw() {
-        return Ok(());
-    }
     let mut lease = String::new();
     shim.read_to_string(&mut lease).await?;
     let mount = spawn_blocking(move || lowers.mount_for(lease.parse()?)).await?;

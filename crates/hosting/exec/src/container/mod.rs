@@ -13,6 +13,7 @@ pub(crate) mod lifecycle;
 pub(crate) mod limits;
 pub mod losses;
 mod mount_points;
+pub(crate) mod overlay;
 pub(crate) mod processes;
 pub(crate) mod rooted;
 pub(crate) mod runtime;

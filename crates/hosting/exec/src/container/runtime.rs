@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use forklog_core::{Error, Result};
-use forklog_protocol::api::{Base64, Limits, Network};
+use forklog_protocol::api::{Base64, FileSystem, Limits, Network};
 use forklog_protocol::node::Offer;
 use rustix::mount::{MountFlags, mount};
 use serde::{Deserialize, Serialize};
@@ -64,11 +64,15 @@ impl RuntimeArgs {
             find(Path::new(crate::network::HELPER))?;
         }
         let found = find(program)?;
+        let kind = kind_of(&found)?;
+        let mut offer = self.offer.offer(program, self.container_processes);
+        // Under any other runtime a program's calls may not be the kernel's own.
+        offer.most.file_system = [RUNC, CRUN].contains(&&*kind).then_some(FileSystem::Overlay);
         Ok(Some(Runtime {
-            kind: kind_of(&found)?,
+            kind,
             program: found,
             arguments: self.runtime_arg.clone(),
-            offer: self.offer.offer(program, self.container_processes),
+            offer,
             processes: self.container_processes,
             zombies: super::zombies::allowance(),
         }))
@@ -85,7 +89,7 @@ impl Runtime {
     /// itself. Blocks.
     pub fn check(&self) -> Result<()> {
         let trial = || {
-            self.try_out(|bundle, id| {
+            self.try_out(false, |bundle, id| {
                 // gVisor gives its streams to the user that it runs as, so none may be `/dev/null`.
                 let mut run = self.trial_command(bundle);
                 let output = run.args(["run", id]).stdin(Stdio::piped()).output()?;
@@ -108,7 +112,7 @@ impl Runtime {
 
     /// The seccomp filter as crun compiles it. That takes a third of a container's start, and crun
     /// can be given the result. `None` for any other runtime, which then compiles its own. Blocks.
-    pub(crate) fn compile_filter(&self) -> Option<Base64> {
+    pub(crate) fn compile_filter(&self, is_on_overlay: bool) -> Option<Base64> {
         let compile = |bundle: &Path, id: &str| {
             let run = |words: &[&str]| {
                 let mut command = self.trial_command(bundle);
@@ -119,13 +123,14 @@ impl Runtime {
             run(&["delete", "--force"])?;
             Ok(filter.ok().filter(|it| is_made && !it.is_empty()))
         };
-        let filter = (self.kind == CRUN).then(|| self.try_out(compile));
+        let filter = (self.kind == CRUN).then(|| self.try_out(is_on_overlay, compile));
         Some(Base64::new(&filter?.ok()??))
     }
 
     /// Gives `work` a bundle and an id for a container that writes `/trial` in its root.
     fn try_out<T: Send>(
         &self,
+        is_on_overlay: bool,
         work: impl FnOnce(&Path, &str) -> io::Result<T> + Send,
     ) -> io::Result<T> {
         let limits =
@@ -144,6 +149,7 @@ impl Runtime {
             limits: &limits,
             processes: self.processes,
             is_gvisor: self.is_gvisor(),
+            is_on_overlay,
             network: None,
             filter: None,
         };

@@ -26,7 +26,7 @@ const NEW_NAMESPACES: libc::c_int = libc::CLONE_NEWNS
     | libc::CLONE_NEWPID
     | libc::CLONE_NEWNET;
 
-pub fn profile() -> Result<LinuxSeccomp> {
+pub fn profile(is_on_overlay: bool) -> Result<LinuxSeccomp> {
     let rule = |names: &str, action| {
         let names = Vec::from_iter(names.split_whitespace().map(String::from));
         LinuxSyscallBuilder::default().names(names).action(action)
@@ -42,6 +42,12 @@ pub fn profile() -> Result<LinuxSeccomp> {
     let personalities = PERSONALITIES.map(|value| ("personality", ScmpCmpEq, value));
     let mut rules = vec![
         rule(ALLOWED, ScmpActAllow).build()?,
+        // While it waits for its pipe it would keep a disk from being frozen. Linux gives this errno for
+        // any file that cannot be spliced, so programs copy instead.
+        match is_on_overlay {
+            true => rule("splice", ScmpActErrno).errno_ret(libc::EINVAL as u32).build()?,
+            false => rule("splice", ScmpActAllow).build()?,
+        },
         // A filter cannot read the flags of `clone3`, and this errno makes programs use `clone`.
         rule("clone3", ScmpActErrno).errno_ret(libc::ENOSYS as u32).build()?,
     ];

@@ -77,6 +77,7 @@ pub struct Plan<'a> {
     pub processes: u32,
     /// The init joins no namespace there, and so need trace nothing.
     pub is_gvisor: bool,
+    pub is_on_overlay: bool,
     /// The network namespace to join. Without one it gets a new one, with only a loopback.
     pub network: Option<&'a Path>,
     /// The seccomp profile, already compiled by crun.
@@ -174,7 +175,7 @@ impl Plan<'_> {
             .cgroups_path(&self.cgroup)
             .resources(self.resources()?)
             .sysctl(HashMap::from(sysctls))
-            .seccomp(seccomp::profile()?)
+            .seccomp(seccomp::profile(self.is_on_overlay)?)
             .masked_paths(
                 [paths(&MASKED_IN_PROC), strings(MASKED_IN_SYS), thermal_counters()].concat(),
             )

@@ -33,6 +33,7 @@ use super::services::Services;
 use crate::container::bundle::{COVERED_PATHS, WORKSPACE};
 use crate::container::lifecycle::Containers;
 use crate::container::limits::ContainerLimits;
+use crate::container::overlay;
 use crate::container::runtime::{Runtime, no_runtime};
 use crate::process::{close_all_but, exited, fork};
 use crate::registry::{ACCEPT_PAUSE, address, ask_host, is_listed, listen, registry_of};
@@ -135,6 +136,11 @@ impl Shim {
         let Some(record) = Record::take_over(&registration, &unnamed)? else {
             return std::fs::remove_file(address(&registration, &unnamed)).map(|()| None);
         };
+        if settings.limits.is_on_overlay() {
+            // A host of another kind is never given such a session, but an upgrade can change its flags.
+            settings.container_limits().map_err(io::Error::other)?;
+            overlay::assemble(&registry, settings.lease)?;
+        }
         listener.set_nonblocking(true)?;
         Ok(Some(Self {
             settings,
@@ -181,7 +187,7 @@ impl Shim {
         };
         tokio::select! {
             () = answer_calls => {}
-            _ = exited(host) => {}
+            _ = exited(host) => overlay::abandon(),
         }
         containers.stop().await;
         Ok(())

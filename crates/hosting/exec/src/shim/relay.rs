@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::{ChunkRef, Error, LeaseId, Result, Snapshot};
-use forklog_fuse::Lowers;
+use forklog_fuse::{Lowers, Overlays};
 use forklog_host::Host;
 use forklog_protocol::api::{Base64, Exec, ExecOutcome, ExecProgress, Limits, PIECE_BYTES_MAX};
 use forklog_protocol::node::{SessionStart, ShimCall, ShimReply, StartContainers, ToShim};
@@ -34,7 +34,7 @@ use super::process as shim;
 use super::{SIGNAL_SPREAD, WAIT_MAX, to_the_end};
 use crate::LeaseMount;
 use crate::container::bundle::COVERED_PATHS;
-use crate::container::images;
+use crate::container::{images, overlay};
 use crate::container::lifecycle::{DropImage, StartContainer, UseImage, unknown_image};
 use crate::container::runtime::{Runtime, no_runtime};
 use crate::network::frames;
@@ -60,9 +60,10 @@ pub struct Relay {
     mount_dir: PathBuf,
     runtime: Option<Runtime>,
     lowers: Arc<Lowers>,
+    overlays: Arc<Overlays>,
     chunks: Chunks,
-    /// The first shim waits for it, so that an upgrade need not.
-    filter: OnceCell<Option<Base64>>,
+    /// For containers on FUSE and on an overlay. The first shim waits for it, so that an upgrade need not.
+    filters: [OnceCell<Option<Base64>>; 2],
     /// The shims that are being started.
     starts: Mutex<HashMap<LeaseId, Arc<OnceCell<()>>>>,
     image_turns: Mutex<HashMap<LeaseId, Arc<tokio::sync::Mutex<()>>>>,
@@ -76,6 +77,7 @@ impl Relay {
         runtime: Option<Runtime>,
         chunks: Chunks,
         lowers: Arc<Lowers>,
+        overlays: Arc<Overlays>,
         is_signalled: fn() -> bool,
     ) -> Self {
         Self {
@@ -84,8 +86,9 @@ impl Relay {
             mount_dir,
             runtime,
             lowers,
+            overlays,
             chunks,
-            filter: OnceCell::new(),
+            filters: Default::default(),
             starts: Mutex::default(),
             image_turns: Mutex::default(),
         }
@@ -93,6 +96,7 @@ impl Relay {
 
     pub fn register(self, router: &mut Router) -> Result<ContainerMetrics> {
         let metrics = images::serve(self.lowers.clone(), &self.mount_dir)
+            .and_then(|()| overlay::serve(self.overlays.clone(), &self.mount_dir))
             .and_then(|()| frames::serve(self.host.clone(), &self.mount_dir))
             .and_then(|()| ContainerMetrics::listen(&self.mount_dir))
             .map_err(|cause| Error::unavailable(format!("cannot listen for commands: {cause}")))?;
@@ -294,13 +298,17 @@ impl Relay {
     }
 
     async fn start_shim(&self, mount: &LeaseMount, tree: &Tree, terms: &Terms) -> Result<()> {
+        let is_on_overlay = terms.limits.is_on_overlay();
+        if is_on_overlay {
+            self.overlays.of(mount.lease)?.prepared().await?;
+        }
         let compile = async || {
             let runtime = self.runtime.clone()?;
-            tokio::task::spawn_blocking(move || runtime.compile_filter()).await.ok()?
+            tokio::task::spawn_blocking(move || runtime.compile_filter(is_on_overlay)).await.ok()?
         };
         let (image, extras) = tree.image_settings().await?.map(|it| (it.config, it.extras)).unzip();
         let settings = shim::Settings {
-            filter: self.filter.get_or_init(compile).await.clone(),
+            filter: self.filters[usize::from(is_on_overlay)].get_or_init(compile).await.clone(),
             lease: mount.lease,
             mount_dir: mount.mount_dir.clone(),
             fixed_path: tree.fixed_path().await?.to_string().into(),

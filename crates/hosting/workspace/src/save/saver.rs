@@ -241,8 +241,13 @@ impl Saver {
     pub async fn release(self: &Arc<Self>, output: Output) -> Result<()> {
         let Some(gate) = &self.output_gate else { return Ok(()) };
         let hold = async {
-            if let Some(mount) = self.mount() {
-                mount.report_syncs().await?;
+            match self.mount() {
+                Some(mount) => mount.report_syncs().await?,
+                // An overlay that has gone can no longer tell which syncs it had answered.
+                None if self.granted.given.is_on_overlay() => {
+                    return Err(Error::lease_ended(self.lease));
+                }
+                None => {}
             }
             gate.hold(output, || self.cut_now()).await;
             Ok(())

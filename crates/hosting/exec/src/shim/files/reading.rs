@@ -62,7 +62,7 @@ struct Reading {
     /// Once it is closed, a piece can be read only while `path` still names the file.
     file: Option<Arc<File>>,
     ino: u64,
-    edition: u64,
+    edition: Option<u64>,
     size: u64,
     start: u64,
     /// The hashes of the pieces that were given, from `start` on.
@@ -288,7 +288,12 @@ impl Reading {
                 return Ok(());
             }
             take_in_stores(&paths.workspace)?;
-            if edition_and_size(file)?.0 == self.edition {
+            let is_same = match (self.edition, edition_and_size(file)?.0) {
+                (Some(first), now) => now == Some(first),
+                // Nothing there records a rewrite, so bytes that have been read twice alike must do.
+                (None, _) => after.0 > self.size,
+            };
+            if is_same {
                 return Ok(());
             }
             if after.0 != self.size {
@@ -322,12 +327,16 @@ impl Reading {
     }
 }
 
-fn edition_and_size(file: &File) -> io::Result<(u64, u64)> {
+/// An overlay has no editions.
+fn edition_and_size(file: &File) -> io::Result<(Option<u64>, u64)> {
+    if rustix::fs::fstatfs(file)?.f_type == libc::OVERLAYFS_SUPER_MAGIC {
+        return Ok((None, file.metadata()?.len()));
+    }
     let mut value = [0; 64];
     let len = rustix::io::retry_on_intr(|| rustix::fs::fgetxattr(file, EDITION_XATTR, &mut value))?;
     let parse = || {
         let (edition, size) = str::from_utf8(&value[..len]).ok()?.split_once(' ')?;
-        edition.parse().ok().zip(size.parse().ok())
+        edition.parse().ok().map(Some).zip(size.parse().ok())
     };
     parse().ok_or_else(|| io::ErrorKind::InvalidData.into())
 }

@@ -1,0 +1,128 @@
+//! Reads an upper layer as it was at one instant.
+//!
+//! A freeze gives an instant at any time, but stops every writer for three of the kernel's grace periods,
+//! about 100 ms. So a cut first tries without one. If the processes are [at rest](super::rest), each change
+//! from then on moves a ctime. If none has moved once all is read, then nothing has changed meanwhile.
+//!
+//! A program can hold a lock of the disk's while it waits for this process to serve the lower layer. A
+//! thread that waits for that lock must not keep a killed host's FUSE devices open, so all of this runs
+//! with a descriptor table of its own, as [self-calls](crate::self_calls) do.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use forklog_workspace::{Changes, Upper};
+use rustix::fs::{Dev, fstat, syncfs};
+use rustix::time::{ClockId, clock_gettime};
+
+use super::disk::Disk;
+use super::rest::are_at_rest;
+use super::syncs::SyncWatch;
+use crate::self_calls::with_own_descriptors;
+
+/// A process is often caught in a moment's work, such as the init's after a command has ended.
+const REST_ATTEMPTS: u32 = 4;
+const REST_PAUSE: Duration = Duration::from_millis(1);
+const TICK_MAX: Duration = Duration::from_millis(25);
+const TICK_PAUSE: Duration = Duration::from_micros(200);
+/// Between two freezes writers run for as long as the first has stopped them, up to this.
+const TURN_MAX: Duration = Duration::from_secs(1);
+
+/// What a shim has made of the layers.
+pub struct Assembly {
+    /// The overlay's top directory. While it is open, a shim's exit does not unmount the overlay, which
+    /// would write all that is dirty to a disk that is about to be dropped.
+    pub root: OwnedFd,
+    /// The `/proc` of the shim's PID namespace.
+    pub processes: OwnedFd,
+}
+
+pub struct Cutter {
+    pub upper: Upper,
+    disk: Arc<Disk>,
+    syncs: Arc<SyncWatch>,
+    /// `None` before the first shim, and between two.
+    assembly: Option<(Assembly, [Dev; 2])>,
+    next_freeze: Instant,
+}
+
+impl Cutter {
+    pub fn new(upper: Upper, disk: Arc<Disk>, syncs: Arc<SyncWatch>) -> Self {
+        Self { upper, disk, syncs, assembly: None, next_freeze: Instant::now() }
+    }
+
+    pub fn set_assembly(&mut self, assembly: Option<Assembly>) -> io::Result<()> {
+        // A mapping names the overlay's device or the disk's, depending on the kernel.
+        let with_devices = |it: Assembly| {
+            let devices = [fstat(&it.root)?.st_dev, fstat(&self.disk.top)?.st_dev];
+            io::Result::Ok((it, devices))
+        };
+        self.assembly = assembly.map(with_devices).transpose()?;
+        Ok(())
+    }
+
+    /// Whether there is anything to cut, and with `only_at_rest` whether that would need no freeze. Blocks.
+    pub fn is_due(&self, only_at_rest: bool) -> bool {
+        let look = || Ok(self.upper.has_changed() && (!only_at_rest || self.come_to_rest()));
+        self.apart(look).unwrap_or(false)
+    }
+
+    /// What has changed since the last cut, if anything has. It waits for no store or server. Blocks.
+    pub fn cut(&mut self) -> io::Result<Option<Changes>> {
+        self.syncs.report_in_cut()?;
+        let (changes, stall) = self.apart(|| {
+            if !self.upper.has_changed() {
+                return Ok((None, Duration::ZERO));
+            } else if let Some(changes) = self.read_at_rest() {
+                return Ok((Some(changes), Duration::ZERO));
+            }
+            self.read_frozen().map(|(changes, stall)| (Some(changes), stall))
+        })?;
+        self.next_freeze = self.next_freeze.max(Instant::now() + stall.min(TURN_MAX));
+        self.syncs.check().map(|()| changes)
+    }
+
+    fn read_at_rest(&self) -> Option<Changes> {
+        outwait_tick();
+        self.come_to_rest().then_some(())?;
+        // A failure may only mean that something has moved. If not, the frozen reading meets it too.
+        self.upper.read().ok().filter(|changes| self.upper.still_shows(changes))
+    }
+
+    /// Also says for how long writers were stopped.
+    fn read_frozen(&self) -> io::Result<(Changes, Duration)> {
+        std::thread::sleep(self.next_freeze.saturating_duration_since(Instant::now()));
+        // Writers need not wait for this part of the write-back.
+        syncfs(&self.disk.top)?;
+        let began = Instant::now();
+        self.disk.freeze()?;
+        let changes = self.syncs.report_in_cut().and_then(|()| self.upper.read());
+        self.syncs.thaw()?;
+        Ok((changes?, began.elapsed()))
+    }
+
+    fn come_to_rest(&self) -> bool {
+        let Some((Assembly { processes, .. }, devices)) = &self.assembly else { return false };
+        (0..REST_ATTEMPTS).any(|attempt| {
+            std::thread::sleep(REST_PAUSE * attempt);
+            are_at_rest(processes.as_fd(), *devices)
+        })
+    }
+
+    fn apart<T: Send>(&self, work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
+        let mut kept = self.upper.descriptors().to_vec();
+        kept.extend(self.disk.descriptors());
+        kept.extend(self.assembly.as_ref().map(|(it, _)| it.processes.as_fd()));
+        with_own_descriptors(&kept, work)
+    }
+}
+
+/// Files are stamped by a clock that moves in ticks, so a change can hide behind another of the same tick.
+fn outwait_tick() {
+    let (began, now) = (Instant::now(), clock_gettime(ClockId::Realtime));
+    while clock_gettime(ClockId::RealtimeCoarse) <= now && began.elapsed() < TICK_MAX {
+        std::thread::sleep(TICK_PAUSE);
+    }
+}

@@ -1,0 +1,235 @@
+//! One lease's overlay, from its grant to its end.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use forklog_core::{Error, LeaseId, Result};
+use forklog_workspace::{Health, Mounted, Upper, Workspace};
+use tokio::sync::{Mutex, OwnedMappedMutexGuard, OwnedMutexGuard, SetOnce};
+use tokio::time::{Instant, sleep};
+
+use super::cuts::{Assembly, Cutter};
+use super::disk::{Disk, abandon_disk};
+use super::syncs::SyncWatch;
+use crate::layers::{Layers, SharedLowers};
+use crate::mount::{blocking, failed};
+
+/// How often the upper is searched for changes that nobody has asked to save.
+const LOOK_INTERVAL: Duration = Duration::from_secs(2);
+/// A large upper is searched less often, so that this takes at most one part in so many of a core.
+const LOOK_SHARE: u32 = 100;
+/// For how long such changes wait for the programs to come to rest, before they are frozen instead.
+const BUSY_INTERVAL: Duration = Duration::from_secs(10);
+
+/// What a shim needs to mount the overlay.
+pub struct Parts {
+    pub lower: OwnedFd,
+    /// The layers in that mount, from the top down.
+    pub lower_directories: [String; 2],
+    pub disk: OwnedFd,
+}
+
+pub struct Overlay {
+    lease: LeaseId,
+    files: Workspace,
+    disk: Arc<Disk>,
+    syncs: Arc<SyncWatch>,
+    layers: SetOnce<Result<Arc<Layers>>>,
+    /// It is there from when the layers are until the lease's end.
+    cutter: Arc<Mutex<Option<Cutter>>>,
+    last_cut: parking_lot::Mutex<Instant>,
+}
+
+impl Overlay {
+    pub(super) fn start(
+        lease: LeaseId,
+        files: Workspace,
+        disk: Disk,
+        lowers: Arc<SharedLowers>,
+        dir: PathBuf,
+    ) -> Arc<Self> {
+        let disk = Arc::new(disk);
+        let syncs = Arc::new(SyncWatch::new(disk.clone(), files.clone()));
+        let (layers, cutter, last_cut) = (SetOnce::new(), Arc::default(), Instant::now().into());
+        let this = Arc::new(Self { lease, files, disk, syncs, layers, cutter, last_cut });
+        let overlay = this.clone();
+        tokio::spawn(async move {
+            let work = async {
+                let _ = overlay.layers.set(overlay.make_layers(&lowers, dir).await);
+                overlay.save_in_background().await;
+            };
+            tokio::select! {
+                biased;
+                _ = overlay.files.failed() => {}
+                () = work => {}
+            }
+        });
+        this
+    }
+
+    /// Returns once a shim can mount it. That may wait for the store.
+    pub async fn prepared(&self) -> Result<()> {
+        self.layers().await.map(drop)
+    }
+
+    /// For a shim that has taken the lease. An upper can be in only one overlay, so this lets go of an
+    /// earlier shim's.
+    pub async fn parts(&self) -> Result<Parts> {
+        let (layers, mut cutter, disk) = (self.layers().await?, self.lock().await?, self.disk.clone());
+        blocking(move || {
+            cutter.set_assembly(None).map_err(failed)?;
+            let (lower, disk) = (layers.mount().map_err(failed)?, disk.mount().map_err(failed)?);
+            Ok(Parts { lower, lower_directories: layers.dirs(), disk })
+        })
+        .await
+    }
+
+    /// Takes what the shim has mounted. No program may run before this returns. [`SyncWatch`] says what
+    /// the `error_probe` is.
+    pub async fn assembled(&self, assembly: Assembly, error_probe: OwnedFd) -> Result<()> {
+        let (layers, mut cutter, syncs) = (self.layers().await?, self.lock().await?, self.syncs.clone());
+        let take = move || {
+            if syncs.error_probe.get().is_none() {
+                layers.restore_xattrs(assembly.root.as_fd())?;
+                cutter.upper.note_mounted()?;
+                syncs.begin()?;
+                syncs.error_probe.get_or_init(|| error_probe);
+            }
+            cutter.set_assembly(Some(assembly))
+        };
+        blocking(take).await.map_err(failed)
+    }
+
+    async fn make_layers(&self, lowers: &Arc<SharedLowers>, dir: PathBuf) -> Result<Arc<Layers>> {
+        let granted = self.files.granted()?;
+        let layers = lowers.give(self.lease, &self.files, granted).await?;
+        let layers = Arc::new(layers.map_err(|unfit| {
+            Error::invalid(format!("the session cannot be on an overlay: {unfit}"))
+                .with_hint("fork it with --file-system fuse")
+        })?);
+        let (top, below) = (self.disk.top.try_clone().map_err(failed)?, layers.clone());
+        let spool = blocking(move || tempfile::tempfile_in(dir)).await.map_err(failed)?;
+        let origins = Arc::new(move |node| below.ino_of_node(node));
+        let upper = Upper::create(top, spool, origins, &self.files).await.map_err(failed)?;
+        *self.cutter.lock().await = Some(Cutter::new(upper, self.disk.clone(), self.syncs.clone()));
+        Ok(layers)
+    }
+
+    async fn layers(&self) -> Result<Arc<Layers>> {
+        tokio::select! {
+            biased;
+            cause = self.files.failed() => Err(cause),
+            layers = self.layers.wait() => layers.clone(),
+        }
+    }
+
+    async fn lock(&self) -> Result<OwnedMappedMutexGuard<Option<Cutter>, Cutter>> {
+        let cutter = OwnedMutexGuard::try_map(self.cutter.clone().lock_owned().await, Option::as_mut);
+        cutter.map_err(|_| Error::lease_ended(self.lease))
+    }
+
+    /// Whether any shim has ever mounted it, so that it can have changed.
+    fn is_in_use(&self) -> bool {
+        self.syncs.error_probe.get().is_some()
+    }
+
+    async fn save_in_background(&self) {
+        let mut pause = LOOK_INTERVAL;
+        loop {
+            sleep(pause).await;
+            let Ok(cutter) = self.lock().await else { return };
+            let (is_in_use, is_overdue) = (self.is_in_use(), self.last_cut.lock().elapsed() > BUSY_INTERVAL);
+            let look = move || {
+                let began = Instant::now();
+                let is_due = is_in_use && cutter.is_due(!is_overdue);
+                (is_due, began.elapsed())
+            };
+            let (is_due, took) = blocking(look).await;
+            if is_due {
+                self.files.save_soon();
+            }
+            pause = (took * LOOK_SHARE).clamp(LOOK_INTERVAL, BUSY_INTERVAL.max(took * 10));
+        }
+    }
+
+    async fn capture(&self) -> Result<()> {
+        if !self.is_in_use() {
+            return Ok(());
+        }
+        let mut cutter = self.lock().await?;
+        let (cut, mut cutter) = blocking(move || (cutter.cut(), cutter)).await;
+        *self.last_cut.lock() = Instant::now();
+        match cut.map_err(|cause| self.give_up(&cause))? {
+            Some(changes) => {
+                cutter.upper.apply(changes, &self.files).await.map_err(|it| self.give_up(&it))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// The disk may no longer have what programs wrote, so the session goes back to its last save.
+    fn give_up(&self, cause: &io::Error) -> Error {
+        let error = Error::fenced(format!("the disk of {} has failed: {cause}", self.lease))
+            .with_hint("resume the session again; its host may be out of disk space");
+        self.files.fail(error.clone());
+        error
+    }
+
+    fn close(&self) {
+        // A cut may be waiting for a program that waits for the store. The lease's end does not.
+        let (cutter, disk) = (self.cutter.clone(), self.disk.clone());
+        tokio::spawn(async move {
+            let cutter = cutter.lock().await.take();
+            blocking(move || (abandon_disk(disk.top.as_fd()), drop(cutter), drop(disk))).await;
+        });
+    }
+}
+
+/// A lease that is on an overlay. It has a FUSE mount too, which shows none of its files. Its shim asks
+/// that one for saves and for its health, as it does on the other data path.
+pub struct OverlayMount {
+    pub overlay: Arc<Overlay>,
+    pub control: Arc<dyn Mounted>,
+}
+
+#[async_trait]
+impl Mounted for OverlayMount {
+    fn path(&self) -> String {
+        self.control.path()
+    }
+
+    async fn capture(&self) -> Result<()> {
+        self.overlay.capture().await
+    }
+
+    async fn report_syncs(&self) -> Result<()> {
+        self.overlay.syncs.report().map_err(|cause| self.overlay.give_up(&cause))
+    }
+
+    fn may_have_stores(&self) -> bool {
+        false
+    }
+
+    fn health(&self) -> Health {
+        let mut health = self.control.health();
+        if let Some(Ok(layers)) = self.overlay.layers.get() {
+            health.waits = layers.waits(health.waits);
+        }
+        health
+    }
+
+    async fn unmount(&self) {
+        self.overlay.close();
+        self.control.unmount().await;
+    }
+
+    async fn quiesce(&self) -> Result<()> {
+        let lease = self.overlay.lease;
+        Err(Error::invalid(format!("{lease} is on an overlay, which cannot be handed over"))
+            .with_hint("drain the host with `forklog drain`, and then upgrade it"))
+    }
+}

@@ -1,0 +1,78 @@
+//! Hears of a lease's sync calls, and of the writes that its disk has lost.
+//!
+//! The kernel answers a sync call by itself, but only after it has written to the disk. So a count of
+//! written sectors that has moved stands for a sync call. Write-back and copy-ups move it too, which
+//! costs an early save and nothing else.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, OnceLock};
+
+use forklog_workspace::Workspace;
+use parking_lot::Mutex;
+
+use super::disk::{Disk, THAW_SECTORS};
+
+pub struct SyncWatch {
+    disk: Arc<Disk>,
+    files: Workspace,
+    /// The count up to which the workspace has been told. The telling happens under this lock, so an
+    /// output that finds no news can rely on the gate.
+    told: Mutex<u64>,
+    /// The top directory of an empty overlay on the same disk, which is mounted as `volatile`. An `fsync`
+    /// of it writes nothing, and fails if any write-back on the disk has ever failed.
+    pub error_probe: OnceLock<OwnedFd>,
+}
+
+impl SyncWatch {
+    pub fn new(disk: Arc<Disk>, files: Workspace) -> Self {
+        // No program runs before the overlay is mounted.
+        Self { disk, files, told: Mutex::new(u64::MAX), error_probe: OnceLock::new() }
+    }
+
+    /// Call it before the first program runs. What has been written so far is no sync call.
+    pub fn begin(&self) -> io::Result<()> {
+        *self.told.lock() = self.disk.written_sectors()?;
+        Ok(())
+    }
+
+    /// Call it before an output passes the gate.
+    pub fn report(&self) -> io::Result<()> {
+        self.tell(Workspace::note_sync).and_then(|()| self.check())
+    }
+
+    /// Call it in a cut, before the instant that it saves.
+    pub fn report_in_cut(&self) -> io::Result<()> {
+        self.tell(Workspace::note_sync_in_cut)
+    }
+
+    /// A page whose write-back has failed reads as zeroes once it is evicted. So neither an output nor
+    /// a cut may be used unless this succeeds afterwards.
+    pub fn check(&self) -> io::Result<()> {
+        self.error_probe.get().map(rustix::fs::fsync).transpose()?;
+        self.disk.check_metadata()
+    }
+
+    /// Thaws the disk. Were its own write taken for a sync call, each freeze would cause the next.
+    pub fn thaw(&self) -> io::Result<()> {
+        let frozen = *self.told.lock();
+        *self.told.lock() = frozen + THAW_SECTORS;
+        let thawed = self.disk.thaw();
+        let told = &mut *self.told.lock();
+        if self.disk.written_sectors()? < frozen + THAW_SECTORS {
+            *told = frozen;
+        }
+        thawed
+    }
+
+    fn tell(&self, note: fn(&Workspace)) -> io::Result<()> {
+        let told = &mut *self.told.lock();
+        let count = self.disk.written_sectors()?;
+        if count > *told {
+            self.disk.check_host_has_room()?;
+            note(&self.files);
+            *told = count;
+        }
+        Ok(())
+    }
+}
