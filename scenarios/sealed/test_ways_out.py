@@ -157,6 +157,16 @@ def test_a_sync_that_was_heard_of_survives_the_host(
     promise(survives_being_heard(saves, way))
 
 
+@pytest.mark.parametrize("way", [stdout, stdout_after_syncfs, exit_code, get, forwarded_bytes, udp])
+def test_a_sync_on_an_overlay_that_was_heard_of_survives_the_host(
+    own_network: None, scene: Scene, way: Way
+) -> None:
+    network = f"--network={NEAR}/32" if way is udp else "--network=none"
+    saves = SlowSaves.start(scene, "--sealed", "--file-system=overlay", network)
+    saves.delay = SAVE_SECONDS
+    promise(survives_being_heard(saves, way))
+
+
 @pytest.mark.parametrize("way", [exit_code, show, forwarded_bytes, udp])
 def test_the_same_write_is_lost_with_no_gate(own_network: None, scene: Scene, way: Way) -> None:
     """A background `fsync` is a sealed one without the gate, so the test above can fail."""

@@ -1,0 +1,166 @@
+"""Each save of an overlay is one instant, and has every change that came before it."""
+
+import struct
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, Mount, Scene, eventually, promise
+
+from .leases import Disk, background, compiled, out, resume, start
+
+HEADER = """
+#include <fcntl.h>
+#include <stdio.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+static volatile long *map(const char *path) {
+    int fd = open(path, O_RDWR | O_CREAT, 0644);
+    if (ftruncate(fd, sizeof(long))) return 0;
+    void *page = mmap(0, sizeof(long), PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+    close(fd);
+    return page;
+}
+"""
+# It counts in three files in turn, by a store, a write and a rename.
+COUNTER = """
+int main(void) {
+    volatile long *stored = map("stored");
+    int written = open("written", O_WRONLY | O_CREAT, 0644);
+    for (long count = 1;; count++) {
+        *stored = count;
+        if (pwrite(written, &count, sizeof count, 0) < 0) return 1;
+        int next = open("next", O_WRONLY | O_CREAT, 0644);
+        if (write(next, &count, sizeof count) < 0 || close(next)) return 1;
+        rename("next", "renamed");
+        if (count == 1 && write(1, "\\n", 1) < 0) return 1;
+    }
+}
+"""
+# It makes one store for each line of its input, and sleeps in between. With an argument, its page is
+# read-only while it sleeps.
+SLEEPER = """
+int main(int count, char **words) {
+    volatile long *stored = map("stored");
+    char byte;
+    do {
+        mprotect((void *)stored, 1, PROT_READ | PROT_WRITE);
+        ++*stored;
+        if (count > 1) mprotect((void *)stored, 1, PROT_READ);
+    } while (write(1, "\\n", 1) > 0 && read(0, &byte, 1) > 0);
+}
+"""
+SPLICER = """
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+int main(void) {
+    int ends[2];
+    if (pipe(ends) || write(ends[1], "x", 1) < 0) return 255;
+    return splice(ends[0], 0, open("out", O_WRONLY | O_CREAT, 0644), 0, 1, 0) < 0 ? errno : 0;
+}
+"""
+
+
+def saved_number(cluster: Cluster, at: str, name: str) -> int:
+    into = Path("number")
+    with into.open("wb") as output:
+        assert cluster.start("cat", at, f"work/{name}", stdout=output).wait() == 0
+    return struct.unpack("l", into.read_bytes())[0]
+
+
+def sync(cluster: Cluster, mount: Mount) -> str:
+    return f"{mount.session}@{cluster.call('sync', mount.lease)['position']}"
+
+
+@pytest.mark.parametrize("runtime", ["runc", "crun"])
+def test_files_pass_between_containers_calls_and_both_kinds_of_fork(
+    scene: Scene, runtime: str
+) -> None:
+    cluster = scene.up(f"--runtime={runtime}")
+    parent = start(cluster, "mkdir -p work; echo old > work/edited; echo old > work/removed")
+    Path("given").write_text("given\n")
+    cluster.call("put", parent.lease, "given", "/work/put")
+    out(cluster, parent, "echo new >> edited; rm removed; cp put copied", "--sync")
+    child = resume(cluster, cluster.cli("fork", f"{parent.session}@saved"))
+    assert out(cluster, child, "cat *; echo child > copied") == "given\nold\nnew\ngiven\n"
+    cluster.call("get", child.lease, "/work/copied", "got")
+    assert Path("got").read_text() == "child\n"
+    disk = Disk.of(child)
+    cluster.call("pause", child.lease)
+    opened = cluster.resume(cluster.cli("fork", child.session, "--no-sealed")).path / "work"
+    files = {it.name: it.read_text() for it in opened.iterdir()}
+    assert files == {"copied": "child\n", "edited": "old\nnew\n", "put": "given\n"}
+    eventually(disk.is_freed)
+
+
+def test_a_lease_that_changes_nothing_saves_nothing(cluster: Cluster) -> None:
+    parent = start(cluster)
+    cluster.call("pause", parent.lease)
+    child = resume(cluster, cluster.cli("fork", parent.session))
+    before = cluster.call("show", child.session)["position"]
+    out(cluster, child, "ls -lR /bin; sync")
+    assert cluster.call("pause", child.lease)["position"] == before
+
+
+def test_a_cut_beside_a_busy_writer_is_one_instant(cluster: Cluster) -> None:
+    mount = start(cluster, compiled(HEADER + COUNTER))
+    background(cluster, mount, "/program")
+    seen = set()
+    for _ in range(8):
+        at = sync(cluster, mount)
+        counts = [saved_number(cluster, at, it) for it in ("stored", "written", "renamed")]
+        promise(counts == sorted(counts, reverse=True) and counts[0] - counts[2] <= 1, counts)
+        seen.add(counts[0])
+    assert len(seen) > 1
+
+
+@pytest.mark.parametrize("argument", ["", "read-only"])
+def test_a_store_to_a_page_that_was_dirty_is_saved(cluster: Cluster, argument: str) -> None:
+    mount = start(cluster, compiled(HEADER + SLEEPER))
+    sleeper = background(cluster, mount, f"/program {argument}")
+    assert sleeper.stdin and sleeper.stdout
+    for count in range(1, 4):
+        promise(saved_number(cluster, sync(cluster, mount), "stored") == count)
+        sleeper.stdin.write(b"\n")
+        sleeper.stdin.flush()
+        assert sleeper.stdout.readline()
+
+
+def test_a_cut_beside_sleeping_processes_needs_no_freeze(cluster: Cluster) -> None:
+    """A freeze writes to the disk. So may the kernel at any time, but not for every cut."""
+    mount = start(cluster)
+    background(cluster, mount, "exec 3> log; echo; sleep 999")
+    disk = Disk.of(mount)
+
+    def saves_unwritten() -> bool:
+        before = disk.written_sectors()
+        text = out(cluster, mount, "echo line >> log; cat log", "--sync")
+        assert cluster.run("cat", f"{mount.session}@saved", "work/log").out == text
+        return disk.written_sectors() == before
+
+    eventually(saves_unwritten)
+
+
+@pytest.mark.parametrize("then", ["exit", "while :; do :; done"])
+def test_changes_are_saved_with_no_call(cluster: Cluster, then: str) -> None:
+    mount = start(cluster, "", "--cpus=0.2")
+    background(cluster, mount, f"echo text > file; echo; {then}")
+    eventually(lambda: cluster.run("cat", f"{mount.session}@saved", "work/file").out == "text\n")
+
+
+def test_splice_is_refused_as_for_a_file_that_has_none(cluster: Cluster) -> None:
+    assert cluster.exec(start(cluster, compiled(SPLICER)), "/program").code == 22
+    assert cluster.exec(cluster.container(compiled(SPLICER)), "/program").code == 0
+
+
+def test_a_log_that_grows_can_be_fetched(cluster: Cluster) -> None:
+    mount = start(cluster, "", "--cpus=0.5")
+    background(cluster, mount, "seq 300000 > log; echo; while :; do echo more; done >> log")
+    cluster.call("get", mount.lease, "/work/log", "got")
+    lines = Path("got").read_text().splitlines()
+    assert lines[:300000] == [str(it + 1) for it in range(300000)]
+    assert set(lines[300000:]) <= {"more"}

@@ -1,0 +1,125 @@
+"""An overlay's lease under faults: it loses no synced write, and leaves nothing frozen or attached."""
+
+import os
+import signal
+import threading
+from pathlib import Path
+
+from harness import PATIENCE, Cluster, Mount, Request, Scene, eventually, promise, sh
+from harness.processes import kill_and_await
+
+from .leases import Disk, background, out, resume, start
+
+WRITER = "echo; read line; echo > file"
+
+
+def with_stuck_writer(cluster: Cluster, mount: Mount) -> Disk:
+    out(cluster, mount, "echo saved > kept", "--sync")
+    writer, disk = background(cluster, mount, WRITER), Disk.of(mount)
+    disk.freeze()
+    assert writer.stdin
+    writer.stdin.close()
+    processes = Path(f"/proc/{disk.shim}/root/proc")
+
+    def is_stuck() -> bool:
+        return any("(sh) D" in it.read_text() for it in processes.glob("[0-9]*/stat"))
+
+    eventually(is_stuck)
+    return disk
+
+
+def test_a_host_that_dies_in_a_cut_leaves_no_disk(cluster: Cluster) -> None:
+    disk = with_stuck_writer(cluster, start(cluster))
+    cluster.call("cluster", "kill", "host-0")
+    eventually(disk.is_freed)
+
+
+def test_the_next_host_frees_a_disk_whose_shim_died_too(cluster: Cluster) -> None:
+    mount = start(cluster)
+    disk = with_stuck_writer(cluster, mount)
+    os.kill(disk.shim, signal.SIGKILL)
+    kill_and_await(cluster.pid("host-0"))
+    assert not disk.is_freed()
+    cluster.call("cluster", "restart", "host-0")
+    eventually(disk.is_freed)
+    assert out(cluster, resume(cluster, mount.session, "--takeover"), "cat kept") == "saved\n"
+
+
+def test_the_next_shim_has_what_a_killed_one_had_not_saved(cluster: Cluster) -> None:
+    mount = start(cluster, "mkdir -p work; echo old > work/one; ln work/one work/two")
+    out(cluster, mount, "echo new >> one; echo made > three")
+    kill_and_await(Disk.of(mount).shim)
+    # One command is told that the lease's processes have been lost.
+    eventually(lambda: cluster.exec(mount, "true").code == 0)
+    assert out(cluster, mount, "echo last >> two; cat one three") == "old\nnew\nlast\nmade\n"
+    cluster.call("pause", mount.lease)
+    saved = out(cluster, resume(cluster, mount.session), "cat one three; stat -c %h two")
+    assert saved == "old\nnew\nlast\nmade\n2\n"
+
+
+def test_writers_go_on_while_a_cut_waits_for_the_store(scene: Scene) -> None:
+    flags = ["--runtime=runc", "--host-arg=--unsaved-memory-mib=1"]
+    cluster, proxy = scene.up_behind_proxy(*flags)
+    mount, has_pack, released = start(cluster, "", "--cpus=0.5"), threading.Event(), threading.Event()
+    scene.cleanup.callback(released.set)
+
+    def hold(request: Request) -> None:
+        if request.method == "PUT" and "/packs/" in request.path:
+            has_pack.set()
+            released.wait(PATIENCE * 2)
+
+    proxy.rule = hold
+    script = "echo; head -c 40000000 /dev/urandom > large; while :; do echo >> count; done"
+    background(cluster, mount, script)
+    count = Disk.of(mount).upper / "work/count"
+    eventually(count.exists)
+    saver = cluster.start("sync", mount.lease)
+    assert has_pack.wait(PATIENCE)
+    size = count.stat().st_size
+    eventually(lambda: count.stat().st_size > size)
+    assert saver.poll() is None
+    released.set()
+    assert saver.wait() == 0
+
+
+def test_a_writer_past_the_quota_is_refused_and_the_lease_goes_on(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runc", "--host-arg=--quota-mib=16", "--host-arg=--quota-inodes=2000")
+    mount = start(cluster)
+    for script in ["cat /dev/zero > large", "mkdir many; cd many; seq 3000 | xargs touch"]:
+        result = cluster.exec(mount, script)
+        assert result.code != 0 and "No space left" in result.err
+        cluster.call("sync", mount.lease)
+        out(cluster, mount, "rm -rf large many")
+    out(cluster, mount, "echo text > file")
+    cluster.call("pause", mount.lease)
+    assert out(cluster, resume(cluster, mount.session), "ls; cat file") == "file\ntext\n"
+
+
+def test_a_write_that_the_hosts_disk_has_lost_ends_the_lease(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runc")
+    disks = cluster.directory / "nodes/host-0/disk"
+    sh(f"mount -t tmpfs -o size=24m disks {disks}", scene.directory)
+    scene.cleanup.callback(sh, f"umount --lazy {disks}", scene.directory)
+    mount = start(cluster)
+    out(cluster, mount, "echo saved > kept; head -c 4000000 /dev/zero > room", "--sync")
+    # The command ignores its error, and the host has room again by the time that it is heard from.
+    filler, upper = disks / "filler", Disk.of(mount).upper
+    sh(f"cat /dev/zero > {filler} || :", scene.directory)
+    with cluster.frozen("host-0"):
+        script = "head -c 2000000 /dev/urandom > lost; ! sync lost"
+        sh(script, upper / "work")
+        filler.unlink()
+    promise(cluster.run("--json", "exec", mount.lease, "--", "echo").kind == "fenced")
+    later = resume(cluster, mount.session, "--takeover")
+    promise(out(cluster, later, "ls; cat kept") == "kept\nroom\nsaved\n")
+
+
+def test_an_upgrade_in_place_is_refused_until_the_host_is_drained(cluster: Cluster) -> None:
+    mount, other = start(cluster), cluster.container()
+    refused = cluster.run("cluster", "restart", "host-0", "--keep-mounts")
+    assert refused.code != 0 and "drain" in refused.err
+    out(cluster, mount, "echo text > file")
+    cluster.call("pause", mount.lease)
+    cluster.call("cluster", "restart", "host-0", "--keep-mounts")
+    out(cluster, other, "true")
+    assert out(cluster, resume(cluster, mount.session), "cat file") == "text\n"
