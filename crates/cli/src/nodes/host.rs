@@ -288,8 +288,9 @@ impl HostArgs {
         host.register(&mut router);
         let stalls = StallWatch::start(host.clone(), &mount_dir)
             .map_err(|cause| Error::unavailable(format!("cannot count stalls: {cause}")))?;
-        let containers = Relay::new(host.clone(), mount_dir, runtime, chunks, lowers, overlays, is_signalled)
-            .register(&mut router)?;
+        let containers =
+            Relay::new(host.clone(), mount_dir, runtime, chunks, lowers, overlays, is_signalled)
+                .register(&mut router)?;
         cache.serve(&mut router);
         same_store.register(&mut router);
         let routes = forklog_net::routes(router.into(), &credentials, &throttle);

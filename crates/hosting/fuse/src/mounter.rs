@@ -68,9 +68,8 @@ impl Fuse {
         let turns = Arc::new(Turns { withdrawing, unmounting });
         let (blanks, lowers) = (Blanks::new(context.clone()), Lowers::new(context.clone()));
         let shared_lowers = SharedLowers::new(context.clone());
-        Ok(Self { blanks, lowers, shared_lowers, context, turns })
-        let overlays = Overlays::new(&context, args.disk_dir);
-        Ok(Self { blanks, lowers, overlays, context, turns })
+        let overlays = Overlays::new(&context, shared_lowers.clone(), args.disk_dir);
+        Ok(Self { blanks, lowers, shared_lowers, overlays, context, turns })
     }
 
     pub fn lowers(&self) -> Arc<Lowers> {
@@ -79,6 +78,8 @@ impl Fuse {
 
     pub fn shared_lowers(&self) -> &Arc<SharedLowers> {
         &self.shared_lowers
+    }
+
     pub fn overlays(&self) -> Arc<Overlays> {
         self.overlays.clone()
     }

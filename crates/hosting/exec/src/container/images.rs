@@ -32,7 +32,8 @@ pub fn serve_shims<F: Future<Output = io::Result<()>> + Send + 'static>(
 ) -> io::Result<()> {
     let listener = bind_patiently(mount_dir, socket, listen_async)?;
     // A lease's files are its namespace's data, which no other user of this machine may read.
-    let is_own = |shim: &UnixStream| shim.peer_cred().is_ok_and(|it| it.uid() == geteuid().as_raw());
+    let is_own =
+        |shim: &UnixStream| shim.peer_cred().is_ok_and(|it| it.uid() == geteuid().as_raw());
     tokio::spawn(async move {
         let listener = listener.await;
         loop {

@@ -54,7 +54,8 @@ pub fn serve(overlays: Arc<Overlays>, mount_dir: &Path) -> io::Result<()> {
 async fn answer(overlays: Arc<Overlays>, shim: UnixStream) -> io::Result<()> {
     let (lease, []) = receive(&shim).await?;
     let overlay = overlays.of(lease).map_err(io::Error::other)?;
-    let Parts { lower, lower_directories, disk } = overlay.parts().await.map_err(io::Error::other)?;
+    let Parts { lower, lower_directories, disk } =
+        overlay.parts().await.map_err(io::Error::other)?;
     greeting::send(&shim, &lower_directories, &[lower.as_fd(), disk.as_fd()])?;
     let ((), [root, processes, error_probe]) = receive(&shim).await?;
     overlay.assembled(Assembly { root, processes }, error_probe).await.map_err(io::Error::other)?;

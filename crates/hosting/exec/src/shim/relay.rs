@@ -34,9 +34,9 @@ use super::process as shim;
 use super::{SIGNAL_SPREAD, WAIT_MAX, to_the_end};
 use crate::LeaseMount;
 use crate::container::bundle::COVERED_PATHS;
-use crate::container::{images, overlay};
 use crate::container::lifecycle::{DropImage, StartContainer, UseImage, unknown_image};
 use crate::container::runtime::{Runtime, no_runtime};
+use crate::container::{images, overlay};
 use crate::network::frames;
 use crate::registry::{address, greeted};
 

@@ -79,7 +79,8 @@ impl Overlay {
     /// For a shim that has taken the lease. An upper can be in only one overlay, so this lets go of an
     /// earlier shim's.
     pub async fn parts(&self) -> Result<Parts> {
-        let (layers, mut cutter, disk) = (self.layers().await?, self.lock().await?, self.disk.clone());
+        let (layers, mut cutter, disk) =
+            (self.layers().await?, self.lock().await?, self.disk.clone());
         blocking(move || {
             cutter.set_assembly(None).map_err(failed)?;
             let (lower, disk) = (layers.mount().map_err(failed)?, disk.mount().map_err(failed)?);
@@ -91,7 +92,8 @@ impl Overlay {
     /// Takes what the shim has mounted. No program may run before this returns. [`SyncWatch`] says what
     /// the `error_probe` is.
     pub async fn assembled(&self, assembly: Assembly, error_probe: OwnedFd) -> Result<()> {
-        let (layers, mut cutter, syncs) = (self.layers().await?, self.lock().await?, self.syncs.clone());
+        let (layers, mut cutter, syncs) =
+            (self.layers().await?, self.lock().await?, self.syncs.clone());
         let take = move || {
             if syncs.error_probe.get().is_none() {
                 layers.restore_xattrs(assembly.root.as_fd())?;
@@ -128,7 +130,8 @@ impl Overlay {
     }
 
     async fn lock(&self) -> Result<OwnedMappedMutexGuard<Option<Cutter>, Cutter>> {
-        let cutter = OwnedMutexGuard::try_map(self.cutter.clone().lock_owned().await, Option::as_mut);
+        let cutter =
+            OwnedMutexGuard::try_map(self.cutter.clone().lock_owned().await, Option::as_mut);
         cutter.map_err(|_| Error::lease_ended(self.lease))
     }
 
@@ -142,7 +145,8 @@ impl Overlay {
         loop {
             sleep(pause).await;
             let Ok(cutter) = self.lock().await else { return };
-            let (is_in_use, is_overdue) = (self.is_in_use(), self.last_cut.lock().elapsed() > BUSY_INTERVAL);
+            let (is_in_use, is_overdue) =
+                (self.is_in_use(), self.last_cut.lock().elapsed() > BUSY_INTERVAL);
             let look = move || {
                 let began = Instant::now();
                 let is_due = is_in_use && cutter.is_due(!is_overdue);

@@ -61,15 +61,21 @@ pub struct Overlays {
 
 impl Overlays {
     /// It starts to free the disks that the host's earlier runs have left frozen.
-    pub(crate) fn new(context: &Arc<MountContext>, dir: PathBuf) -> Arc<Self> {
+    pub(crate) fn new(
+        context: &MountContext,
+        lowers: Arc<SharedLowers>,
+        dir: PathBuf,
+    ) -> Arc<Self> {
         let mut hasher = DefaultHasher::new();
         context.batches.mounts.hash(&mut hasher);
         let host = format!("{:016x}-", hasher.finish());
         let tag = format!("{host}{:016x}-", RandomState::new().hash_one(()));
         let own = tag.clone();
-        std::thread::spawn(move || abandon_disks(|it| it.starts_with(&host) && !it.starts_with(&own)));
+        std::thread::spawn(move || {
+            abandon_disks(|it| it.starts_with(&host) && !it.starts_with(&own))
+        });
         Arc::new(Self {
-            lowers: SharedLowers::new(context.clone()),
+            lowers,
             dir,
             tag,
             image: OnceCell::new(),
@@ -96,9 +102,11 @@ impl Overlays {
         check_descriptors()?;
         let (quota, _) = files.space();
         let make = async {
-            let format = || blocking(move || DiskImage::format(quota, FORMAT_OPTIONS, 0).map(Arc::new));
+            let format =
+                || blocking(move || DiskImage::format(quota, FORMAT_OPTIONS, 0).map(Arc::new));
             let image = self.image.get_or_try_init(format).await?.clone();
-            let (_turn, dir, tag) = (self.making.acquire().await, self.dir.clone(), self.tag.clone());
+            let (_turn, dir, tag) =
+                (self.making.acquire().await, self.dir.clone(), self.tag.clone());
             blocking(move || Disk::new(&image, &dir, &tag)).await
         };
         make.await.map_err(|cause| {

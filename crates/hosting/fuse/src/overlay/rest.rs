@@ -26,7 +26,8 @@ const ASYNCHRONOUS_IO: &str = "/[aio]";
 /// can name a file of the overlay. Whatever cannot be told counts as not at rest. Blocks.
 pub fn are_at_rest(processes: BorrowedFd<'_>, devices: [Dev; 2]) -> bool {
     let mut threads_left = THREADS_MAX;
-    let mut rests = |process: u32| match is_at_rest(processes, process, devices, &mut threads_left) {
+    let mut rests = |process: u32| match is_at_rest(processes, process, devices, &mut threads_left)
+    {
         Ok(is_at_rest) => is_at_rest,
         // One that has gone has finished all its calls, and its children inherit no dirty page.
         Err(_) => open(processes, &process.to_string())
@@ -84,7 +85,8 @@ impl Status {
         let field = |name: &str| text.lines().find_map(|it| Some(it.strip_prefix(name)?.trim()));
         let count = |name| field(name)?.parse::<u64>().ok();
         let parse = || {
-            let switches = count("voluntary_ctxt_switches:")? + count("nonvoluntary_ctxt_switches:")?;
+            let switches =
+                count("voluntary_ctxt_switches:")? + count("nonvoluntary_ctxt_switches:")?;
             Some(Self { state: field("State:")?.chars().next()?, switches })
         };
         parse().ok_or_else(|| ErrorKind::InvalidData.into())
