@@ -1,9 +1,9 @@
 """Which sessions are on an overlay, and which are refused one."""
 
 import pytest
-from images import busybox_layer, write_image
 
 from harness import Cluster, Mount, Scene
+from images import busybox_layer, write_image
 
 from .leases import ON_OVERLAY, resume, root_type
 
@@ -56,7 +56,11 @@ def test_the_clusters_default_passes_over_what_would_be_refused(scene: Scene) ->
     cluster = scene.up("--runtime=runc", "--server-arg=--default-file-system=overlay")
     image = cluster.image()
     resume(cluster, cluster.create(image, "--sealed"))
-    others = [(image, []), (cluster.base(), ["--sealed"]), (image_of_32_bits(cluster), ["--sealed"])]
+    others = [
+        (image, []),
+        (cluster.base(), ["--sealed"]),
+        (image_of_32_bits(cluster), ["--sealed"]),
+    ]
     for base, flags in others:
         assert file_system(cluster, cluster.create(base, *flags)) is None
 

@@ -38,8 +38,8 @@ int main(void) {
     }
 }
 """
-# It makes one store for each line of its input, and sleeps in between. With an argument, its page is
-# read-only while it sleeps.
+# It makes one store for each line of its input, and sleeps in between. With an argument, its page
+# is read-only while it sleeps.
 SLEEPER = """
 int main(int count, char **words) {
     volatile long *stored = map("stored");

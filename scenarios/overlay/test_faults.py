@@ -1,4 +1,4 @@
-"""An overlay's lease under faults: it loses no synced write, and leaves nothing frozen or attached."""
+"""Under faults an overlay loses no synced write, and leaves nothing frozen or attached."""
 
 import os
 import signal
@@ -60,7 +60,11 @@ def test_the_next_shim_has_what_a_killed_one_had_not_saved(cluster: Cluster) -> 
 def test_writers_go_on_while_a_cut_waits_for_the_store(scene: Scene) -> None:
     flags = ["--runtime=runc", "--host-arg=--unsaved-memory-mib=1"]
     cluster, proxy = scene.up_behind_proxy(*flags)
-    mount, has_pack, released = start(cluster, "", "--cpus=0.5"), threading.Event(), threading.Event()
+    mount, has_pack, released = (
+        start(cluster, "", "--cpus=0.5"),
+        threading.Event(),
+        threading.Event(),
+    )
     scene.cleanup.callback(released.set)
 
     def hold(request: Request) -> None:
@@ -83,7 +87,9 @@ def test_writers_go_on_while_a_cut_waits_for_the_store(scene: Scene) -> None:
 
 
 def test_a_writer_past_the_quota_is_refused_and_the_lease_goes_on(scene: Scene) -> None:
-    cluster = scene.up("--runtime=runc", "--host-arg=--quota-mib=16", "--host-arg=--quota-inodes=2000")
+    cluster = scene.up(
+        "--runtime=runc", "--host-arg=--quota-mib=16", "--host-arg=--quota-inodes=2000"
+    )
     mount = start(cluster)
     for script in ["cat /dev/zero > large", "mkdir many; cd many; seq 3000 | xargs touch"]:
         result = cluster.exec(mount, script)
@@ -99,7 +105,6 @@ def test_a_write_that_the_hosts_disk_has_lost_ends_the_lease(scene: Scene) -> No
     cluster = scene.up("--runtime=runc")
     disks = cluster.directory / "nodes/host-0/disk"
     sh(f"mount -t tmpfs -o size=24m disks {disks}", scene.directory)
-    scene.cleanup.callback(sh, f"umount --lazy {disks}", scene.directory)
     mount = start(cluster)
     out(cluster, mount, "echo saved > kept; head -c 4000000 /dev/zero > room", "--sync")
     # The command ignores its error, and the host has room again by the time that it is heard from.
