@@ -6,8 +6,8 @@
 |---|---|---|
 | A repository keeps its objects in `/var/cache`, by a symlink or as alternates. The source commits, and the target writes anything in that place. | The refs came and the objects stayed behind, so `HEAD` named nothing. | fixed |
 | Git ignores `*.log`, and an untracked store has `MANIFEST` and `3.log`. The source writes both, and the target any ignored file. | The manifest comes without its log. | a limit |
-| The source moves a store into `/tmp` and makes a new one. The caller settles the conflict with `--keep-target`. | The old segments stay beside the new index. | open |
-| A repository's `objects` is a symlink. One side prunes a commit, and the other tags it. | The tag names nothing. | open |
+| The source moves a store into `/tmp` and makes a new one. The caller settles the conflict with `--keep-target`. | The old segments stay beside the new index. | fixed |
+| A repository's `objects` is a symlink. One side prunes a commit, and the other tags it. | The tag names nothing. | fixed |
 
 **Cause.** A zone is whole, but nothing tells a merge that files outside it depend on files inside. The first was new with zones,
 since scratch files that did not conflict used to merge.
@@ -37,13 +37,31 @@ The two stories can have the same paths, bytes, times and histories, and a merge
 Bringing the log would mix two builds, leaving the manifest would drop an edit, and a conflict would refuse two ordinary builds
 in a source tree with an untracked file. The answer lists the log in `left_behind`, and `--take-source` brings it.
 
-## What is open
+## The moved store
 
-**The moved store.** A glob settles only the paths that conflict, and the new index is an edit that does not. Taking back the whole
-directory is the repair that 0.7 guessed at. Refusing `--keep-target` for such a move would end the documented way to keep a moved file.
-We have neither a rule nor a proof.
+A glob settles only the paths that conflict, and the new index was an edit that did not. Now, if a side moved a *directory* whose
+files conflict in this way, and made a new one in its place, all that it put there conflicts too. The rule adds conflicts only to a merge that
+has one already, and the directory is known by its inode, as a moved file is.
 
-**The pruned object.** The rule that keeps both sides' objects sees only those inside a git directory, and no zone is needed for this.
-Widening the new conflict to old objects would refuse every `git gc` behind a symlink.
+| option | trouble |
+|---|---|
+| take back the whole directory | That is the repair that 0.7 guessed at. |
+| refuse `--keep-target` for such a move | It ends the documented way to keep a moved file. |
+| let every change beside a moved file conflict | `mv notes /tmp; echo x > log` under `--keep-target '*'` would drop an unrelated edit. |
+| **let the successor's files conflict** | `mv d/* /tmp; echo new > d/index` is not seen. |
 
-**Tests.** `crates/files/merge/tests/merges/borrowed.rs`, and the last four in `scenarios/merges/test_moves_into_zones.py`.
+That last story is a limit. It has the same paths, bytes and inodes as the unrelated edit of the third row, so no rule can
+give them different answers. It is the general limit that a glob settles only what conflicts, and the manual says so.
+
+## The pruned object
+
+The rule that keeps both sides' objects sees only those inside a git directory, and no zone is needed for this. Letting every
+removed object conflict would refuse every `git gc` behind a symlink. But only a change to a repository can give an object a new
+name. So a removed object conflicts only if the *other* side changed a repository that borrows objects, and a glob for that side keeps it.
+
+Keeping such objects unasked would merge more, but it would split a zone, and bring back files that only look like objects.
+
+Our first test had the source prune. The mirror image was as wrong, and needed more: what only the target removed has no row. So a merge
+that changes a borrower, or removes a file that is named like an object, now lists the target's changes, at a cost that follows their number.
+
+**Tests.** `crates/files/merge/tests/merges/borrowed.rs`, and the second half of `scenarios/merges/test_moves_into_zones.py`.

@@ -2,11 +2,11 @@
 
 import pytest
 
-from harness import TRIGGER, Cluster, known_issue, promise
+from harness import Cluster, promise
 from merges.test_merge_limits import work
-from merges.test_merged_units import CODE, GIT, merge, paths
+from merges.test_merged_units import CLONE, CODE, GIT, forks, merge, paths
 from merges.test_suggested_globs import sides
-from merges.units import below, files_of
+from merges.units import below, exported, files_of, mounted, rows, sql, table
 
 NAMES = ["data/a", "notes", "log"]
 
@@ -117,31 +117,94 @@ def test_refs_come_with_objects_that_lie_in_a_scratch_place(
     promise(newest == "second\n", newest)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Under `--preset code`, if a repository's `objects` is a symlink, an object that one side"
-    " pruned is removed although a new ref of the other side needs it.",
-)
-def test_a_pruned_object_behind_a_symlink_stays_for_the_other_sides_ref(cluster: Cluster) -> None:
-    first = f"mkdir -p var/cache; git init -q work; {COMMIT} first; {COMMIT} second"
-    prune = "cd work; git reset -q HEAD~; git reflog expire --expire=now --all; git prune"
-    source, target = sides(cluster, first + f"; {LINK}" * TRIGGER, prune, "git -C work tag kept")
-    is_applied = merge(cluster, source, target, CODE)["applied"]
+PRUNE = "cd work; git reset -q HEAD~; git reflog expire --expire=now --all; git prune"
+
+
+@pytest.mark.parametrize("place", ["var/cache", "srv"])
+@pytest.mark.parametrize("pruner", ["source", "target"])
+def test_a_pruned_object_behind_a_symlink_stays_for_the_other_sides_ref(
+    cluster: Cluster, place: str, pruner: str
+) -> None:
+    first = f"mkdir -p var/cache; git init -q work; {COMMIT} first; {COMMIT} second; {LINK}"
+    scripts, flag = [PRUNE, "git -C work tag kept"], "--keep-target"
+    if pruner == "target":
+        scripts, flag = scripts[::-1], "--take-source"
+    source, target = sides(cluster, first.replace("var/cache", place), *scripts)
+    conflicts = paths(merge(cluster, source, target, CODE), "conflicts")
+    promise(conflicts and all(it.startswith(f"{place}/objects/") for it in conflicts), conflicts)
+    promise(merge(cluster, source, target, CODE, f"{flag}=/{place}/objects")["applied"])
     kept = work(cluster, target, "git -C work log -1 --format=%s kept 2>&1 || true")
-    promise(not is_applied or kept == "second\n", kept)
+    promise(kept == "second\n", kept)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If the source moved a directory into a zone that stays behind and filled it anew,"
-    " settling that conflict with `--keep-target` puts the old files beside the new ones.",
-)
+def test_a_prune_behind_a_symlink_merges_beside_a_side_that_left_git_alone(
+    cluster: Cluster,
+) -> None:
+    first = f"mkdir -p var/cache; git init -q work; {COMMIT} first; {COMMIT} second; {LINK}"
+    source, target = sides(cluster, first, PRUNE, "touch work/own")
+    promise(merge(cluster, source, target, CODE)["applied"])
+    theirs, result = (below(files_of(cluster, it), "var/cache") for it in (source, target))
+    promise(result == theirs)
+
+
+OLD_STORE = "mkdir -p tmp d; echo old | tee d/index > d/segment"
+NEW_STORE = "mv d tmp; mkdir d; echo new | tee d/index > d/next"
+
+
 def test_a_moved_store_that_is_kept_is_not_mixed_with_its_successor(cluster: Cluster) -> None:
-    first = "mkdir -p tmp d; echo old | tee d/index > d/segment"
-    theirs = "mv d tmp" + "; mkdir d; echo new > d/index" * TRIGGER
-    source, target = sides(cluster, first, theirs, "touch tmp/own")
-    merge(cluster, source, target, CODE, "--keep-target=/d")
-    promise(len(set(below(files_of(cluster, target), "d").values())) == 1)
+    source, target = sides(cluster, OLD_STORE, NEW_STORE, "touch tmp/own")
+    before = below(files_of(cluster, target), "d")
+    conflicts = paths(merge(cluster, source, target, CODE, "--keep-target=segment"), "conflicts")
+    promise(conflicts == ["d/index", "d/next"], conflicts)
+    promise(merge(cluster, source, target, CODE, "--keep-target=/d")["applied"])
+    promise(below(files_of(cluster, target), "d") == before)
+
+
+@pytest.mark.parametrize("flag", ["--take-source=/tmp/d", "--take-source=/d"])
+def test_a_moved_stores_successor_can_come_whole(cluster: Cluster, flag: str) -> None:
+    source, target = sides(cluster, OLD_STORE, NEW_STORE, "touch tmp/own")
+    promise(merge(cluster, source, target, CODE, flag)["applied"])
+    promise(below(files_of(cluster, target), "d") == below(files_of(cluster, source), "d"))
+
+
+def test_a_store_that_the_target_moved_comes_back_without_its_successor(cluster: Cluster) -> None:
+    source, target = sides(cluster, OLD_STORE, "touch tmp/own", NEW_STORE)
+    flags = ["--take-source=/tmp", "--take-source=/d"]
+    promise(merge(cluster, source, target, CODE, *flags)["applied"])
+    promise(files_of(cluster, target) == files_of(cluster, source))
+
+
+@pytest.mark.parametrize(
+    ("flag", "expected"),
+    [
+        ("--keep-target=/app.db", "app.db"),
+        ("--keep-target=/app.db-wal", "app.db"),
+        ("--take-source=/tmp/app.db", "tmp/app.db"),
+    ],
+)
+def test_a_database_that_moved_into_a_zone_keeps_its_log_at_either_name(
+    cluster: Cluster, flag: str, expected: str
+) -> None:
+    with mounted(cluster, parent := cluster.create(cluster.image("rm -r bin"))) as top:
+        sql(top / "app.db", table("closed"))
+        sql(top / "app.db", table("logged"), is_killed=True)
+    source, target = forks(cluster, parent, "mv app.db* tmp", "touch tmp/own")
+    whole = rows(files_of(cluster, target), "app.db")
+    conflicts = paths(merge(cluster, source, target, CODE), "conflicts")
+    promise({"app.db", "app.db-wal"} <= set(conflicts), conflicts)
+    promise(merge(cluster, source, target, CODE, flag)["applied"])
+    files = files_of(cluster, target)
+    promise([it for it in files if it.endswith("-wal")] == [f"{expected}-wal"], list(files))
+    promise(rows(files, expected) == whole and "logged" in str(whole))
+
+
+def test_a_removed_directory_that_is_asked_for_goes_with_its_repository(cluster: Cluster) -> None:
+    parent = cluster.create(cluster.image(f"rm -r bin; mkdir tmp/d; touch tmp/d/a; ({CLONE})"))
+    source, target = forks(cluster, parent, "rm -r tmp/d", "echo t | tee tmp/d/a > tmp/d/r/b")
+    promise(paths(merge(cluster, source, target, CODE), "conflicts") == ["tmp/d/r/b"])
+    for _ in range(2):
+        promise(merge(cluster, source, target, CODE, "--take-source=/tmp/d")["applied"])
+        promise(not (exported(cluster, target) / "tmp/d").exists())
 
 
 def test_an_untracked_stores_ignored_log_stays_behind_until_asked_for(cluster: Cluster) -> None:

@@ -212,6 +212,9 @@ async fn run_passes(inputs: &Inputs<'_, impl Ancestry>) -> Result<Plan> {
     }
     let zones = Box::pin(apply_policy(&mut table, &git, job)).await?;
     refused.extend(git.hidden_edits(&mut table).await?);
+    if policy.is_for_code() {
+        refused.extend(Box::pin(git.pruned_objects(&mut table)).await?);
+    }
     structure::attach_orphans(&mut table.rows);
     if policy.is_for_code() {
         refused.extend(git.restore_removed(&mut table).await?);

@@ -13,7 +13,7 @@
 //! No rule here looks at which paths conflict, so a repeat and a merge back decide alike. Each
 //! rule that repaired a special case has made new faults: see `journal/merge-zones.md`.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use forklog_core::Result;
@@ -21,6 +21,7 @@ use forklog_protocol::api::ConflictKind;
 use forklog_tree::Ino;
 use futures::FutureExt;
 
+use crate::changes::all_below;
 use crate::files::Files;
 use crate::git::{Git, Status};
 use crate::path::{Path, is_within, parents};
@@ -118,7 +119,8 @@ impl Zones {
             }
         }
         for mover in Side::BOTH {
-            refuse_lost_moves(&mut table.rows, mover, table.policy);
+            let lost = refuse_lost_moves(&mut table.rows, mover, table.policy);
+            refuse_successors(table, mover, &lost).await?;
         }
         Ok(zones)
     }
@@ -309,8 +311,8 @@ async fn add_old_names(table: &mut Table<'_, impl Ancestry>) -> Result<()> {
 
 /// Makes a conflict of each old name of a file that both sides have, if `mover` moved it to a place
 /// in a zone that comes from the other side. A new file of its kind under the old name is an edit
-/// that kept a backup, and no move.
-fn refuse_lost_moves(rows: &mut Rows, mover: Side, policy: &Policy) {
+/// that kept a backup, and no move. It returns those old names.
+fn refuse_lost_moves(rows: &mut Rows, mover: Side, policy: &Policy) -> Vec<Path> {
     let mut new_names = HashMap::<Ino, Vec<Path>>::new();
     for (path, row) in rows.iter().filter(|(_, row)| row.bound_to == Some(mover.other())) {
         if let Some(ino) = arrival(row, mover) {
@@ -326,6 +328,7 @@ fn refuse_lost_moves(rows: &mut Rows, mover: Side, policy: &Policy) {
     };
     let lost = HashMap::<Ino, _>::from_iter(new_names.into_iter().map(renames));
 
+    let mut old_names = Vec::new();
     for (path, row) in rows.iter_mut().filter(|(_, row)| row.outcome == Outcome::Take(mover)) {
         let Some(old) = row.version(mover.other()).as_ref().filter(|_| !row.is_excluded) else {
             continue;
@@ -337,12 +340,50 @@ fn refuse_lost_moves(rows: &mut Rows, mover: Side, policy: &Policy) {
         let moved = lost.get(&old.ino).or(row.ancestor_inos.iter().find_map(|ino| lost.get(ino)));
         if let Some(renames) = moved.cloned() {
             let clash = Clash { kind: ConflictKind::RenameEdit, renames: Some(renames) };
-            (row.outcome, row.rule) = (Outcome::Conflict(clash), None);
-            // The caller may settle this either way, even inside a zone.
-            (row.bound_to, row.is_left_behind) = (None, false);
-            row.winner = policy.preferred(path, row.is_dir_on_a_side());
+            contest(path, row, Outcome::Conflict(clash), policy);
+            old_names.push(path.clone());
         }
     }
+    old_names
+}
+
+/// If `mover` moved a whole directory with such files and made a new one in its place, all that it
+/// put there conflicts too. Otherwise a glob that kept the old files would mix the two directories.
+async fn refuse_successors(
+    table: &mut Table<'_, impl Ancestry>,
+    mover: Side,
+    old_names: &[Path],
+) -> Result<()> {
+    let dir = |row: &Row, side| Some(row.version(side).as_ref().filter(|it| it.is_dir())?.ino);
+    let in_zones = table.rows.values().filter(|row| row.bound_to == Some(mover.other()));
+    let moved = HashSet::<Ino>::from_iter(in_zones.filter_map(|row| dir(row, mover)));
+    let mut successors = Vec::new();
+    for path in BTreeSet::from_iter(old_names.iter().flat_map(|it| parents(it))) {
+        let row = &table.rows[path];
+        if let (Some(new), Some(old)) = (dir(row, mover), dir(row, mover.other()))
+            && new != old
+            && moved.contains(&old)
+        {
+            successors.push((path.to_vec(), new));
+        }
+    }
+    let (files, policy) = (table.sides.of(mover), table.policy);
+    let paths = all_below(files, successors, &mut HashSet::new(), policy.exclusion()).await?;
+    table.add(paths.iter().cloned().collect()).await?;
+    for path in paths {
+        let row = row_mut(&mut table.rows, &path);
+        if row.differs && !row.is_excluded && row.outcome == Outcome::Take(mover) {
+            contest(&path, row, Outcome::conflict(ConflictKind::RenameEdit), policy);
+        }
+    }
+    Ok(())
+}
+
+/// Makes a conflict that the caller may settle either way, even inside a zone.
+fn contest(path: &[u8], row: &mut Row, conflict: Outcome, policy: &Policy) {
+    (row.outcome, row.rule) = (conflict, None);
+    (row.bound_to, row.is_left_behind) = (None, false);
+    row.winner = policy.preferred(path, row.is_dir_on_a_side());
 }
 
 /// A zone's file keeps the directories above it although the other side removed them, as an ignored

@@ -1,17 +1,21 @@
-//! A repository may keep its objects elsewhere, by a symlink or as alternates, and so in a zone.
+//! A repository may keep its objects elsewhere, by a symlink or as alternates. The rule that keeps both
+//! sides' objects does not see those, and they may lie in a zone.
 //!
 //! No link is followed, since it may lead through other links or name a mount's path. An object is
 //! known by its name instead, and any repository that borrows objects is taken to need it.
 
+use std::collections::BTreeSet;
+
 use forklog_core::Result;
 use forklog_tree::Kind;
+use futures::FutureExt;
 
-use super::Git;
-use crate::Ancestry;
+use super::{Git, git_dir_names};
 use crate::files::Files;
-use crate::path::{Path, join, split};
+use crate::path::{Path, join, parents, split};
 use crate::row::{Row, Side};
 use crate::table::Table;
+use crate::{Ancestry, in_batches};
 
 impl Git {
     /// The new objects that the zones would drop, if the merge changes a repository that borrows
@@ -19,9 +23,42 @@ impl Git {
     pub async fn dropped_objects(&self, table: &Table<'_, impl Ancestry>) -> Result<Vec<Path>> {
         let dropped = table.rows.iter().filter(|(path, row)| is_dropped(row) && is_object(path));
         let dropped = Vec::from_iter(dropped.map(|(path, _)| path.clone()));
-        if dropped.is_empty() {
-            return Ok(dropped);
+        let is_needed = !dropped.is_empty() && self.changes_a_borrower(table).await?;
+        Ok(if is_needed { dropped } else { Vec::new() })
+    }
+
+    /// The objects that one side removed while the other changed a repository that borrows objects,
+    /// perhaps by giving one of them a name. They must end as conflicts, unless the caller's glob
+    /// keeps them. A `git gc` beside a side that left such repositories alone merges as usual.
+    pub async fn pruned_objects(&self, table: &mut Table<'_, impl Ancestry>) -> Result<Vec<Path>> {
+        let mut keepers = Vec::new();
+        if self.changes_a_borrower(table).await? {
+            // What only the target removed has no row yet.
+            let objects = target_changes(table).await?.into_iter().filter(|it| is_object(it));
+            let (objects, target) = (Vec::from_iter(objects), &table.sides.target);
+            let entries = in_batches(&objects, |path| target.resolve(path)).await?;
+            let gone = objects.into_iter().zip(entries).filter(|(_, entry)| entry.is_none());
+            table.add(gone.map(|(path, _)| path).collect()).await?;
+            keepers.push(Side::Source);
         }
+        if table.rows.iter().any(|(path, row)| is_pruned(path, row, Side::Target))
+            && has_target_changed_a_borrower(table).await?
+        {
+            keepers.push(Side::Target);
+        }
+        let mut refused = Vec::new();
+        for (path, row) in &mut table.rows {
+            match keepers.iter().find(|keeper| is_pruned(path, row, **keeper)) {
+                Some(&keeper) if row.winner == Some(keeper) => row.bind(keeper),
+                Some(_) => refused.push(path.clone()),
+                None => {}
+            }
+        }
+        Ok(refused)
+    }
+
+    /// Whether the merge brings a change to a repository that borrows objects on either side.
+    async fn changes_a_borrower(&self, table: &Table<'_, impl Ancestry>) -> Result<bool> {
         for dir in &self.repositories {
             let start = join(dir, b"");
             let inside = table.rows.range(start.clone()..);
@@ -30,12 +67,42 @@ impl Git {
             }
             for side in Side::BOTH {
                 if borrows_objects(table.sides.of(side), dir).await? {
-                    return Ok(dropped);
+                    return Ok(true);
                 }
             }
         }
-        Ok(Vec::new())
+        Ok(false)
     }
+}
+
+async fn target_changes(table: &mut Table<'_, impl Ancestry>) -> Result<Vec<Path>> {
+    let ancestors = table.usual_ancestors();
+    let changes = table.target_changes_where(&ancestors, |_, _| async { Ok(true) }.boxed()).await?;
+    Ok(changes.into_keys().collect())
+}
+
+async fn has_target_changed_a_borrower(table: &mut Table<'_, impl Ancestry>) -> Result<bool> {
+    let changes = target_changes(table).await?;
+    let dirs = Vec::from_iter(BTreeSet::from_iter(changes.iter().flat_map(|path| parents(path))));
+    let target = &table.sides.target;
+    let is_borrower = async |dir: &&[u8]| match target.resolve(dir).await? {
+        Some(entry) if entry.kind == Kind::Directory => {
+            Ok(git_dir_names(target, entry.ino).await?.is_repository()
+                && borrows_objects(target, dir).await?)
+        }
+        _ => Ok(false),
+    };
+    Ok(in_batches(&dirs, is_borrower).await?.contains(&true))
+}
+
+/// Whether `keeper` has an object of the ancestor that the result would lack.
+fn is_pruned(path: &[u8], row: &Row, keeper: Side) -> bool {
+    row.version(keeper).is_some()
+        && row.result().is_none()
+        && !row.ancestor_inos.is_empty()
+        && !row.is_excluded
+        && !row.is_dir_on_a_side()
+        && is_object(path)
 }
 
 /// Whether a side added a file to a zone, and the result lacks it although the caller did not exclude it.
