@@ -12,7 +12,7 @@ from pathlib import Path
 from random import Random
 from typing import Protocol
 
-from . import soak
+from . import sealed_run, soak
 from .bases import Bases
 from .checks import UNDER_OUTAGES
 from .client import Client, Refused, fresh_key
@@ -214,6 +214,12 @@ def _under_outages(options: Options, client: Client, cluster: Path, servers: lis
     return finished
 
 
+def _sealed(options: Options, client: Client, cluster: Path, servers: list[str]) -> bool:
+    with _cluster(options, client, *sealed_run.prepare(options)):
+        sealed_run.play(options, client, Faults(client, cluster, options.seed, [], servers, []))
+    return True
+
+
 def _run(options: Options) -> bool:
     if options.out.exists() and any(options.out.iterdir()):
         sys.exit(f"{options.out} is not empty")
@@ -223,15 +229,22 @@ def _run(options: Options) -> bool:
     os.environ["FORKLOG_CLUSTER"] = str(cluster)
     servers = [f"server-{number}" for number in range(options.servers)]
     client = _client(options, "faults")
+    play, required = _under_faults, tuple[str, ...]()
+    if options.outages:
+        play, required = _under_outages, UNDER_OUTAGES
+    elif options.sealed:
+        play, required = _sealed, sealed_run.REQUIRED
     try:
-        play = _under_outages if options.outages else _under_faults
         finished = play(options, client, cluster, servers)
     except Refused as refusal:
         client.recorder.add(Broken(str(refusal)))
         finished = False
     print(f"seed {options.seed}")
     history = History(load([options.out / "records"]))
-    passed = report(history, UNDER_OUTAGES if options.outages else ()) and finished
+    if options.plant_open_gate:
+        passed = sealed_run.catches_open_gate(history) and finished
+    else:
+        passed = report(history, required) and finished
     if passed:
         client.attempt("cluster", "down", "--purge", timeout=60)
     else:
@@ -287,6 +300,17 @@ def _parser() -> argparse.ArgumentParser:
         "--outages",
         action="store_true",
         help="in place of the usual faults: partitions, long outages, and takeovers in upgrades",
+    )
+    run.add_argument(
+        "--sealed",
+        action="store_true",
+        help="in place of the usual work: strike a host as soon as a sealed lease tells of a sync",
+    )
+    run.add_argument("--file-system", help="with --sealed: the sessions' data path")
+    run.add_argument(
+        "--plant-open-gate",
+        action="store_true",
+        help="with --sealed and a debug build: open the gate, and pass only if that is caught",
     )
     run.add_argument(
         "--soak",

@@ -64,6 +64,7 @@ from .record import (
 )
 from .remote import OWN_RESULT, PUT_ONCE, PUT_SAVED, WHOLE_ROOT
 from .remote_checks import FINAL, FINAL_APART, ONE_VERSION, finality, versions
+from .sealed_checks import gates
 from .siblings import APART, OWN_EXIT
 from .teams import NAMESPACES
 from .time_limits import KEPT, KILLS_ALL, OWN_TIME, time_limits
@@ -459,6 +460,7 @@ CHECKS: tuple[Callable[[History], Verdicts], ...] = (
     finality,
     time_limits,
     versions,
+    gates,
     positions,
     stamps,
     merges,

@@ -307,6 +307,29 @@ class Got(Event):
 
 
 @dataclass
+class Told(Event):
+    """The last step that a sealed lease's program told of on one way out, after syncing it."""
+
+    lease: str
+    way: str
+    step: int
+
+
+@dataclass
+class Recovered(Event):
+    """What the next holder found of a sealed lease's steps, which began after `steps_before`.
+
+    `steps` is `None` if the files, whose `sums` these are, are no prefix of the program's work.
+    """
+
+    lease: str
+    position: str
+    steps_before: int
+    steps: int | None
+    sums: dict[str, list[str]]
+
+
+@dataclass
 class Drained(Event):
     """A host has been draining since `began`."""
 

@@ -42,10 +42,10 @@ def report(history: History, required: tuple[str, ...] = ()) -> bool:
             if shown[kind] <= _SHOWN_OF_A_KIND:
                 print(f"BREACH of '{verdict.promise}': {verdict.evidence}")
 
-    print(f"{'promise':34}{'checked':>8}{'broken':>8}")
+    print(f"{'promise':40}{'checked':>8}{'broken':>8}")
     for promise, count in checked.items():
         note = "" if count else "  NEVER EXERCISED"
-        print(f"  {promise:32}{count:8}{broken[promise]:8}{note}")
+        print(f"  {promise:38}{count:8}{broken[promise]:8}{note}")
     passed = not broken and all(checked.values())
     if samples := history.all(Sampled):
         passed &= levels_off(samples)

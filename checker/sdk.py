@@ -7,6 +7,7 @@ import traceback
 from base64 import b64encode
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import Future
+from contextlib import suppress
 from threading import Thread
 from typing import Any
 
@@ -24,6 +25,8 @@ def offers(args: tuple[str, ...]) -> bool:
     """Whether one call of the SDK does what the command does, and tells as much."""
     # The SDK would renew a lease by itself, and its clients all have one token.
     if any(word.startswith(("--ttl", "--token-file")) for word in args):
+        return False
+    if "--sealed" in args:
         return False
     match args:
         case ["export", at, _]:
@@ -56,7 +59,10 @@ _PARSER = _parser()
 
 def _mount(workspace: forklog.Workspace | forklog.AsyncWorkspace) -> Answer:
     fields = ("session", "host", "lease", "epoch", "position")
-    mount = {"path": str(workspace.path), **{name: getattr(workspace, name) for name in fields}}
+    mount = {name: getattr(workspace, name) for name in fields}
+    # A sealed lease has no path.
+    with suppress(forklog.Invalid):
+        mount["path"] = str(workspace.path)
     return mount | {"ended": True} if workspace.ended else mount
 
 

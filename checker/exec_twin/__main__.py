@@ -40,6 +40,7 @@ class Job:
     cluster: Cluster
     bases: list[str]
     root: Path
+    flags: list[str]
 
 
 def _commands(job: Job) -> list[Command]:
@@ -72,7 +73,7 @@ def _play(job: Job) -> Counter[str]:
         subprocess.run(["cp", "-a", job.root, bundle / "root"], check=True)
         plain = stack.enter_context(closing(Plain(job.runtime, bundle, image.SETTINGS[which])))
         plain.start(LIMITS)
-        ours = Ours(job.cluster, job.bases[which], LIMITS, Random(job.seed))
+        ours = Ours(job.cluster, job.bases[which], LIMITS, Random(job.seed), *job.flags)
         stack.callback(ours.close)
         beside = stack.enter_context(ThreadPoolExecutor(1))
         for command in _commands(job):
@@ -114,7 +115,16 @@ def _compare(options: argparse.Namespace, runtime: Path, root: Path, layer: byte
                 bases.append(cluster.call("import", "--oci", home / "layout")["base"])
                 shutil.rmtree(home / "layout")
             jobs = [
-                Job(seed, options.generated, options.only, runtime, cluster, bases, root)
+                Job(
+                    seed,
+                    options.generated,
+                    options.only,
+                    runtime,
+                    cluster,
+                    bases,
+                    root,
+                    options.create_arg,
+                )
                 for seed in range(options.first, options.first + options.seeds)
             ]
             with ProcessPoolExecutor(options.jobs) as workers:
@@ -139,6 +149,9 @@ def _parser() -> argparse.ArgumentParser:
     parser.add_argument("--seeds", type=int, default=SHARES)
     parser.add_argument("--generated", type=int, default=50, help="made-up commands in each seed")
     parser.add_argument("--only", default="", help="run just the commands whose name has this")
+    parser.add_argument(
+        "--create-arg", action="append", default=[], help="a word for `create`, such as --sealed"
+    )
     parser.add_argument("--jobs", type=int, default=4, help="seeds at once")
     parser.add_argument(
         "--plant-fault",

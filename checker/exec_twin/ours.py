@@ -22,11 +22,13 @@ def _failed(kind: str, message: str) -> str:
 
 
 class Ours:
-    def __init__(self, cluster: Cluster, base: str, limits: Limits, random: Random) -> None:
+    def __init__(
+        self, cluster: Cluster, base: str, limits: Limits, random: Random, *more: str
+    ) -> None:
         self._cluster = cluster
         self._random = random
         flags = [f"--cpus={limits.cpus}", f"--memory={limits.memory_bytes}", "--network=none"]
-        self._session = cluster.call("create", base, *flags)["session"]
+        self._session = cluster.call("create", base, *flags, *more)["session"]
         self._lease: str = cluster.call("resume", self._session)["lease"]
         self._sdk = forklog.Client(cluster=cluster.directory, timeout=HUNG_SECONDS)
 

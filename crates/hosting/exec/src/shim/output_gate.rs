@@ -23,6 +23,11 @@ impl OutputGate {
     /// Call it once `output` has been taken from the container, and send on only what it returns.
     /// An error is an output too. It fails with `Fenced` if the save that it needs can never be made.
     pub async fn pass<T>(&self, kind: Output, output: Result<T>) -> Result<T> {
+        // The history checker plants this fault to show that it can catch an open gate.
+        #[cfg(debug_assertions)]
+        if std::env::var_os("FORKLOG_PLANT_OPEN_GATE").is_some() {
+            return output;
+        }
         self.0.release(kind).await.and(output)
     }
 
