@@ -59,6 +59,7 @@ pub fn plain_spawn(parent: SessionId, count: u32) -> Spawn {
         fsync,
         wait: None,
         ttl_ms: None,
+        host_timeout_ms: None,
         labels,
         limits,
         startup,
@@ -157,6 +158,7 @@ impl Client {
             fsync: Fsync::Wait,
             wait: None,
             ttl_ms: None,
+            host_timeout_ms: None,
             key: fresh_key(),
         }
     }

@@ -270,6 +270,7 @@ class AsyncClient:
         owner: Owner | None = None,
         fsync: Fsync = "wait",
         ttl: float | None = None,
+        host_timeout: float | None = None,
         key: str | None = None,
     ) -> AsyncWorkspace:
         """Takes the lease and mounts on `host`, which may be `"any"`, or else on this machine.
@@ -282,13 +283,16 @@ class AsyncClient:
 
         With a `ttl`, this client renews the lease until it is paused. If the client closes or dies,
         the cluster pauses the mount that many seconds after the last renewal.
+
+        The lease lapses once its host has been silent for `host_timeout` seconds: from 8, which is
+        the default, to 3,600.
         """
         body = {
             "session": session,
             "host": host,
             "machine": None if host else socket.gethostname(),
             "takeover": takeover,
-            **_mounting(owner, fsync, ttl),
+            **_mounting(owner, fsync, ttl, host_timeout),
             "key": key_or_fresh(key),
         }
         deadline = time.monotonic() + self._servers.timeout
@@ -297,7 +301,7 @@ class AsyncClient:
                 reply = await in_turn(
                     self._servers, lambda it: self._call("resume", it), body, session, wait
                 )
-                return self._workspace(reply, owner, fsync, ttl)
+                return self._workspace(reply, owner, fsync, ttl, host_timeout)
             except Held:
                 if not wait or time.monotonic() >= deadline:
                     raise
@@ -425,12 +429,13 @@ class AsyncClient:
         owner: Owner | None = None,
         fsync: Fsync = "wait",
         ttl: float | None = None,
+        host_timeout: float | None = None,
         labels: Labels | None = None,
         key: str | None = None,
         **options: Unpack[SessionOptions],
     ) -> AsyncWorkspaces:
         """Forks and mounts in one call: on `hosts` in turn, or else where the cluster chooses."""
-        body = {**_forking(at, count, labels, key), **_mounting(owner, fsync, ttl)}
+        body = {**_forking(at, count, labels, key), **_mounting(owner, fsync, ttl, host_timeout)}
         body |= {"hosts": as_list(hosts), **_recording(options)}
         session = _session_in(at)
         reply = await in_turn(
@@ -438,7 +443,9 @@ class AsyncClient:
         )
         if given := reply.get("owner"):
             owner = (given["uid"], given["gid"])
-        children = [self._workspace(child, owner, fsync, ttl) for child in reply["children"]]
+        children = [
+            self._workspace(child, owner, fsync, ttl, host_timeout) for child in reply["children"]
+        ]
         parent = Point(session=reply["parent"], position=reply["position"])
         return AsyncWorkspaces(self, parent, children, labels, options, wait)
 
@@ -713,9 +720,14 @@ class AsyncClient:
         return models.ClusterState(**await self._call("cluster/add-shards", {"total": total}))
 
     def _workspace(
-        self, reply: Any, owner: Owner | None, fsync: Fsync, ttl: float | None
+        self,
+        reply: Any,
+        owner: Owner | None,
+        fsync: Fsync,
+        ttl: float | None,
+        host_timeout: float | None,
     ) -> AsyncWorkspace:
-        workspace = AsyncWorkspace(self, models.Resumed(**reply), owner, fsync, ttl)
+        workspace = AsyncWorkspace(self, models.Resumed(**reply), owner, fsync, ttl, host_timeout)
         if ttl is not None:
             self._renewals.start(workspace.lease, ttl)
         return workspace
@@ -851,9 +863,12 @@ def _limiting(limits: LimitOptions) -> dict[str, Any]:
     return {"limits": given} if given else {}
 
 
-def _mounting(owner: Owner | None, fsync: Fsync, ttl: float | None) -> dict[str, Any]:
-    term = {} if ttl is None else {"ttl_ms": round(ttl * 1000)}
-    return {"owner": owner_field(owner), "fsync": fsync, **term}
+def _mounting(
+    owner: Owner | None, fsync: Fsync, ttl: float | None, host_timeout: float | None
+) -> dict[str, Any]:
+    times = {"ttl_ms": ttl, "host_timeout_ms": host_timeout}
+    given = {name: round(seconds * 1000) for name, seconds in times.items() if seconds is not None}
+    return {"owner": owner_field(owner), "fsync": fsync, **given}
 
 
 def _merge_policy(

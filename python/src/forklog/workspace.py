@@ -145,12 +145,14 @@ class AsyncWorkspace(Mount, _Pausing):
         owner: Owner | None,
         fsync: Fsync,
         ttl: float | None = None,
+        host_timeout: float | None = None,
     ) -> None:
         super().__init__(resumed)
         self.resumed = resumed
         self.owner = owner
         self.fsync = fsync
         self.ttl = ttl
+        self.host_timeout = host_timeout
         self._client = client
         # Nothing records these, so a mount that takes this one's place has to be given them again.
         self._service_changes = StartupOptions()
@@ -396,6 +398,7 @@ class AsyncWorkspaces(_Pausing):
             owner=like.owner,
             fsync=like.fsync,
             ttl=like.ttl,
+            host_timeout=like.host_timeout,
             key=key,
         )
         if like._service_changes:

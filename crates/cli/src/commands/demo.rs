@@ -111,6 +111,7 @@ impl Demo {
             fsync: Fsync::Wait,
             wait: None,
             ttl_ms: None,
+            host_timeout_ms: None,
             labels: Default::default(),
             startup: Default::default(),
             limits: Default::default(),

@@ -99,16 +99,27 @@ impl From<LimitFlags> for Limits {
 }
 
 #[derive(Clone, Copy, Default, clap::Args)]
-pub struct Ttl {
+pub struct LeaseTimes {
     /// Pause the mount once nobody has renewed it for this long, such as 90s or 20m
     #[arg(long, value_name = "DURATION", value_parser = forklog_core::parse_duration)]
     ttl: Option<Duration>,
+    /// Let the lease lapse only once its host has been silent for this long: from 8s, the default, to 1h
+    #[arg(long, value_name = "DURATION", value_parser = forklog_core::parse_duration)]
+    host_timeout: Option<Duration>,
 }
 
-impl Ttl {
-    pub fn ms(self) -> Option<u64> {
-        self.ttl.map(|ttl| ttl.as_millis().try_into().unwrap_or(u64::MAX))
+impl LeaseTimes {
+    pub fn ttl_ms(self) -> Option<u64> {
+        self.ttl.map(milliseconds)
     }
+
+    pub fn host_timeout_ms(self) -> Option<u64> {
+        self.host_timeout.map(milliseconds)
+    }
+}
+
+fn milliseconds(time: Duration) -> u64 {
+    time.as_millis().try_into().unwrap_or(u64::MAX)
 }
 
 pub fn pair(text: &str) -> Result<(String, String), &'static str> {

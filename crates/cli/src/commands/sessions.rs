@@ -11,7 +11,7 @@ use forklog_protocol::api::{
 use super::build::ImageFlags;
 use super::delete::DeleteArgs;
 use super::enter::bound_at;
-use super::flags::{Key, Labels, LimitFlags, Ttl, fsync, owner};
+use super::flags::{Key, Labels, LeaseTimes, LimitFlags, fsync, owner};
 use super::queue::{self, Waiting};
 use super::services::StartupFlags;
 use crate::context::Context;
@@ -39,7 +39,7 @@ pub enum Command {
         #[command(flatten)]
         resume: ResumeArgs,
         #[command(flatten)]
-        ttl: Ttl,
+        times: LeaseTimes,
         #[command(flatten)]
         key: Key,
     },
@@ -97,9 +97,9 @@ pub struct ResumeArgs {
     /// Whether a program's `fsync` waits for a save or only starts one
     #[arg(long, value_name = "MODE", value_parser = fsync(), default_value = "wait")]
     fsync: Fsync,
-    /// `run` has none, since it pauses by itself.
+    /// `run` has no time to live, since it pauses by itself.
     #[arg(skip)]
-    ttl: Ttl,
+    times: LeaseTimes,
 }
 
 #[derive(clap::Args)]
@@ -111,6 +111,7 @@ pub struct MountArg {
 
 #[derive(clap::Args)]
 #[command(mut_arg("ttl", |ttl| ttl.requires("resume")))]
+#[command(mut_arg("host_timeout", |timeout| timeout.requires("resume")))]
 pub struct ForkArgs {
     /// The parent. With no position its holder syncs first; S@saved does not wait for that. A lease stands for its session, and is fenced if it lost writes
     #[arg(value_name = "S[@P]")]
@@ -134,7 +135,7 @@ pub struct ForkArgs {
     #[arg(long, requires = "resume")]
     wait: bool,
     #[command(flatten)]
-    ttl: Ttl,
+    times: LeaseTimes,
     #[command(flatten)]
     labels: Labels,
     #[command(flatten)]
@@ -164,8 +165,8 @@ impl Command {
                 let created = key.with(create).await?;
                 Report::new(&created, created.session)
             }
-            Self::Resume { resume, ttl, key } => {
-                let resume = ResumeArgs { ttl, ..resume };
+            Self::Resume { resume, times, key } => {
+                let resume = ResumeArgs { times, ..resume };
                 let call = key.with(async |key| resume.resume(cx, &client, key).await);
                 let resumed = match resume.wait {
                     true => queue::until_signalled(call).await?,
@@ -247,7 +248,8 @@ impl ResumeArgs {
             takeover: self.takeover,
             owner: self.owner,
             fsync: self.fsync,
-            ttl_ms: self.ttl.ms(),
+            ttl_ms: self.times.ttl_ms(),
+            host_timeout_ms: self.times.host_timeout_ms(),
             key,
             ..plain
         };
@@ -268,7 +270,7 @@ impl ForkArgs {
             host: hosts,
             owner,
             fsync,
-            ttl,
+            times,
             labels,
             key,
             limits,
@@ -289,7 +291,8 @@ impl ForkArgs {
                 hosts,
                 owner,
                 fsync,
-                ttl_ms: ttl.ms(),
+                ttl_ms: times.ttl_ms(),
+                host_timeout_ms: times.host_timeout_ms(),
                 labels,
                 limits,
                 startup,

@@ -52,6 +52,12 @@ pub struct Assessment {
     pub probes: Probes,
 }
 
+impl Assessment {
+    /// There is no doubt of the lease, which then holds for any longer timeout too.
+    pub const LIVE: Self =
+        Self { status: Status::Live, probes: Probes { host: false, signs: false, peers: false } };
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Status {
     Live,

@@ -1,5 +1,8 @@
 //! The fence against old hosts: only the current epoch may add to a session.
 
+use std::time::Duration;
+
+use forklog_core::limits::HOST_TIMEOUT_MIN;
 use forklog_core::{Change, ChunkRef, Edits, Epoch, Error, LeaseId, Position, Result};
 use forklog_core::{EndCause, SessionId, Timestamp, UploadId};
 use forklog_log::Txn;
@@ -41,6 +44,21 @@ pub struct Terms {
     pub ttl_ms: Option<u64>,
     #[serde(with = "crate::stored")]
     pub owner: Option<Owner>,
+    /// Without it the lease has the least that is allowed.
+    #[serde(with = "crate::stored::added")]
+    pub host_timeout_ms: Option<u64>,
+}
+
+impl Terms {
+    /// For how long the lease's host may be silent.
+    pub fn host_timeout(&self) -> Duration {
+        self.host_timeout_ms.map_or(HOST_TIMEOUT_MIN, Duration::from_millis)
+    }
+
+    /// The part that a session keeps when its lease is given back.
+    pub fn of_owner(owner: Option<Owner>) -> Self {
+        Self { owner, ..Self::default() }
+    }
 }
 
 pub async fn terms(from: &impl Reader, session: SessionId) -> Result<Terms> {
@@ -176,7 +194,7 @@ pub async fn withdraw(txn: &mut Txn, session: &mut Session) -> Result<()> {
     endings::record(txn, session, endings::Cause::NeverMounted);
     if session.holder.is_some() {
         let owner = owner_before(txn, session.lease()).await?;
-        set_terms(txn, session.id, Terms { ttl_ms: None, owner }).await?;
+        set_terms(txn, session.id, Terms::of_owner(owner)).await?;
     }
     if let Some(holder) = session.holder.take() {
         close_upload(txn, session.id, &holder).await?;

@@ -160,7 +160,12 @@ async fn later_rows_are_written_as_they_were_frozen() -> Result<()> {
     let namespace = namespaces::find_or_add(txn, "team".parse()?).await?;
     let session = SessionId { family: families::allocate(txn, namespace).await?, number: 1 };
     let owner = Some(Owner { uid: 3, gid: 4 });
-    leases::set_terms(txn, session, leases::Terms { ttl_ms: Some(5), owner }).await?;
+    leases::set_terms(
+        txn,
+        session,
+        leases::Terms { ttl_ms: Some(5), ..leases::Terms::of_owner(owner) },
+    )
+    .await?;
     txn.set((), &repair::Repaired);
     let frozen = "6366 0000000000000001\n636e 0000000000000001\n6372 01
 660510000000010401010a 010105010304\n747465616d 0101";

@@ -133,7 +133,7 @@ impl ShardLeader {
     }
 
     pub(crate) async fn end_lease(&self, txn: &mut Txn, session: &mut Session) -> Result<()> {
-        let is_live = self.is_live(session);
+        let is_live = self.is_live(session).await?;
         if session.holder.is_some() {
             // A new leader may end a lease before any heartbeat has told it of that.
             self.holders.places.inherit(session.lease());

@@ -191,6 +191,7 @@ impl<'a> Chain<'a> {
             fsync: Fsync::Wait,
             wait: None,
             ttl_ms: None,
+            host_timeout_ms: None,
             labels: Labels::new(),
             startup: Default::default(),
             limits: Default::default(),

@@ -103,6 +103,7 @@ async fn mount(lab: &Lab, base: BaseId) -> Workspace {
             fsync: Fsync::Wait,
             wait: None,
             ttl_ms: None,
+            host_timeout_ms: None,
             key,
         })
         .await;

@@ -85,6 +85,10 @@ pub struct Resume {
     /// The mount is paused once nobody has called `renew` for this long: a second at least.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ttl_ms: Option<u64>,
+    /// For how long the lease's host may be silent before the lease lapses: from 8 s, which is the
+    /// default, to an hour.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub host_timeout_ms: Option<u64>,
     pub key: String,
     /// It is no part of the request that `key` names.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -202,6 +206,10 @@ pub struct Spawn {
     /// The mount is paused once nobody has called `renew` for this long: a second at least.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ttl_ms: Option<u64>,
+    /// For how long the lease's host may be silent before the lease lapses: from 8 s, which is the
+    /// default, to an hour.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub host_timeout_ms: Option<u64>,
     #[serde(default)]
     pub labels: Labels,
     #[serde(default, skip_serializing_if = "Limits::is_empty")]

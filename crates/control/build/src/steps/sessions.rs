@@ -100,6 +100,7 @@ impl<'a> Session<'a> {
             // always gives a kept place back.
             wait: Some(Wait { for_running_trial: true, ..Wait::default() }),
             ttl_ms: Some(TTL.as_millis() as u64),
+            host_timeout_ms: None,
             ..Client::resume_call(self.id, Some("any"))
         };
         let mut has_told = false;

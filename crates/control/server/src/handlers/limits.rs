@@ -1,6 +1,8 @@
 //! Refusing calls that are past a limit, before they cost anything.
 
-use forklog_core::limits::{FORK_COUNT_MAX, MESSAGE_BYTES_MAX};
+use std::time::Duration;
+
+use forklog_core::limits::{FORK_COUNT_MAX, HOST_TIMEOUT_MAX, HOST_TIMEOUT_MIN, MESSAGE_BYTES_MAX};
 use forklog_core::{BaseId, ChunkRef, Error, Result};
 use forklog_protocol::api::Labels;
 use forklog_protocol::namespace;
@@ -93,6 +95,16 @@ pub fn check_chunks(chunks: &[ChunkRef]) -> Result<()> {
 pub fn check_ttl(ttl_ms: Option<u64>) -> Result<()> {
     match ttl_ms {
         Some(..TTL_MS_MIN) => Err(Error::invalid("a time to live is a second at least")),
+        _ => Ok(()),
+    }
+}
+
+pub fn check_host_timeout(timeout_ms: Option<u64>) -> Result<()> {
+    let (least, most) = (HOST_TIMEOUT_MIN, HOST_TIMEOUT_MAX);
+    match timeout_ms.map(Duration::from_millis) {
+        Some(timeout) if !(least..=most).contains(&timeout) => {
+            Err(Error::invalid(format!("a host timeout is from {least:?} to {most:?}")))
+        }
         _ => Ok(()),
     }
 }

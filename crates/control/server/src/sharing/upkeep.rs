@@ -79,7 +79,9 @@ async fn find_lost(leader: &ShardLeader) {
                 unheard.lock().insert(lease, holder.map(|it| it.host));
             }
             let Some(host) = unheard.lock()[&lease].clone() else { return };
-            leader.watch_host(&host);
+            if let Ok(timeout) = leader.host_timeout(lease).await {
+                leader.watch_host(&host, timeout);
+            }
             // A host that is only taken for dead may come back with the lease.
             if leader.node.hosts.has_other_run(&host) && leader.has_lapsed(lease, &host).await {
                 places.note_lost(lease);

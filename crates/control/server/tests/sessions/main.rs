@@ -10,6 +10,7 @@ mod damaged_replies;
 mod deletes;
 mod endings;
 mod files;
+mod host_timeouts;
 mod hosts;
 mod keys;
 mod late_requests;

@@ -216,6 +216,7 @@ impl Rig {
             fsync: Fsync::Wait,
             wait: None,
             ttl_ms: None,
+            host_timeout_ms: None,
             key,
         }
     }
@@ -247,6 +248,7 @@ impl Rig {
             fsync: Fsync::Wait,
             wait: None,
             ttl_ms: None,
+            host_timeout_ms: None,
             labels,
             startup: Default::default(),
             limits: Default::default(),

@@ -144,6 +144,7 @@ impl Lab {
             // Nobody renews it, so the mount is paused under its agent or after that has left.
             wait: None,
             ttl_ms: self.world().odds(0.1).then(|| 5000 + self.world().below(20_000) as u64),
+            host_timeout_ms: None,
             key: self.fresh_key(),
         };
         let began = self.now();
@@ -180,6 +181,7 @@ impl Lab {
             fsync: Fsync::Wait,
             wait: None,
             ttl_ms: None,
+            host_timeout_ms: None,
             labels,
             startup: Default::default(),
             limits: Default::default(),

@@ -45,7 +45,10 @@ impl Probe {
 impl ShardLeader {
     /// Makes the probes that the detector wants, until it gives its verdict or they are used up.
     pub(crate) async fn has_lapsed(&self, lease: LeaseId, host: &HostRun) -> bool {
-        let host_timeout = HOST_TIMEOUT_MIN;
+        if self.assess(lease, host, HOST_TIMEOUT_MIN) == Assessment::LIVE {
+            return false;
+        }
+        let Ok(host_timeout) = self.host_timeout(lease).await else { return false };
         let (mut calls, mut running) = (FuturesUnordered::new(), BTreeSet::new());
         let (mut made, mut repeated) = (BTreeSet::new(), BTreeSet::new());
         loop {
@@ -75,7 +78,7 @@ impl ShardLeader {
     fn assess(&self, id: LeaseId, host: &HostRun, timeout: Duration) -> Assessment {
         let Self { node, holders, .. } = self;
         if holders.is_on_its_way(id) {
-            return Assessment { status: Status::Live, probes: Probes::default() };
+            return Assessment::LIVE;
         }
         let has_namesake = node.hosts.has_other_run(host);
         // The claims are read under the detector's lock, so they are no older than its heartbeats.
@@ -127,9 +130,13 @@ impl ShardLeader {
         self.node.read_signs_of(host.run, || self.assess(lease, host, timeout).probes.signs).await
     }
 
+    pub(crate) async fn host_timeout(&self, lease: LeaseId) -> Result<Duration> {
+        Ok(leases::terms(&self.shard, lease.session).await?.host_timeout())
+    }
+
     /// Has the detector measure the host's silence, although this server may never have heard it.
-    pub(crate) fn watch_host(&self, host: &HostRun) {
-        self.node.liveness.with(|detector, now| detector.watch(now, host.run, HOST_TIMEOUT_MIN));
+    pub(crate) fn watch_host(&self, host: &HostRun, timeout: Duration) {
+        self.node.liveness.with(|detector, now| detector.watch(now, host.run, timeout));
     }
 
     /// Whether another run has answered at the host's address, or has been heard under its name.
@@ -158,31 +165,34 @@ impl ShardLeader {
         if self.holders.is_claimed(lease) {
             return Ok(false);
         }
-        let ttl_ms = leases::terms(&self.shard, lease.session).await?.ttl_ms;
+        let terms = leases::terms(&self.shard, lease.session).await?;
         // No heartbeat may ever have shown the lease to this leader.
-        self.holders.learn_ttl(lease, ttl_ms);
+        self.holders.learn_ttl(lease, terms.ttl_ms);
         let unheard = self.holders.last_heard(lease).elapsed();
-        Ok(ttl_ms == EXPIRED && unheard >= SIGN_OF_LIFE_AFTER + HOST_TIMEOUT_MIN)
+        Ok(terms.ttl_ms == EXPIRED && unheard >= SIGN_OF_LIFE_AFTER + terms.host_timeout())
     }
 
     /// What callers are shown as `live`. By it they foresee whether the session would be `Held`.
     pub(crate) async fn shows_live(&self, session: &Session) -> Result<bool> {
         let Some(holder) = &session.holder else { return Ok(false) };
+        let (lease, host) = (session.lease(), &holder.host);
         // A host that was found dead is no longer listened for, and may yet give signs.
-        if self.assess(session.lease(), &holder.host, HOST_TIMEOUT_MIN).probes.signs {
-            self.read_signs(session.lease(), &holder.host, HOST_TIMEOUT_MIN).await?;
+        if self.assess(lease, host, HOST_TIMEOUT_MIN).probes.signs {
+            self.read_signs(lease, host, self.host_timeout(lease).await?).await?;
         }
-        Ok(self.is_live(session) && !self.is_expired_and_unheard(session.lease()).await?)
+        Ok(self.is_lease_live(lease, host).await? && !self.is_expired_and_unheard(lease).await?)
     }
 
     /// Whether the session has a lease that is not even suspected of having lapsed. It makes no probe.
-    pub(crate) fn is_live(&self, session: &Session) -> bool {
-        let holder = session.holder.as_ref();
-        holder.is_some_and(|holder| self.is_lease_live(session.lease(), &holder.host))
+    pub(crate) async fn is_live(&self, session: &Session) -> Result<bool> {
+        let Some(holder) = &session.holder else { return Ok(false) };
+        self.is_lease_live(session.lease(), &holder.host).await
     }
 
-    pub(crate) fn is_lease_live(&self, lease: LeaseId, host: &HostRun) -> bool {
-        self.assess(lease, host, HOST_TIMEOUT_MIN).status == Status::Live
+    /// It reads the lease's timeout only if the shortest one is over.
+    pub(crate) async fn is_lease_live(&self, lease: LeaseId, host: &HostRun) -> Result<bool> {
+        let is_live_with = |timeout| self.assess(lease, host, timeout).status == Status::Live;
+        Ok(is_live_with(HOST_TIMEOUT_MIN) || is_live_with(self.host_timeout(lease).await?))
     }
 
     /// Returns once the lease has lapsed, for a call that a silent host would keep waiting longer.
@@ -207,10 +217,13 @@ pub async fn revoke_ended_leases(leader: Arc<ShardLeader>) {
         let claims = leader.holders.take_unchecked(CHECKS_AT_ONCE).await;
         let view = leader.shard.view();
         let look_up = async |lease: LeaseId| {
-            leases::current(&view, lease).await?;
+            let (_, holder) = leases::current(&view, lease).await?;
             leader.holders.places.take(lease);
             let terms = leases::terms(&view, lease.session).await;
-            terms.map(|terms| leader.holders.learn_ttl(lease, terms.ttl_ms))
+            terms.map(|terms| {
+                leader.holders.learn_ttl(lease, terms.ttl_ms);
+                leader.watch_host(&holder.host, terms.host_timeout());
+            })
         };
         let found = join_all(claims.iter().map(|(lease, _)| look_up(*lease))).await;
         let mut ended = Vec::new();

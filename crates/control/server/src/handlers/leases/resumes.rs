@@ -66,12 +66,14 @@ async fn resume(
     attempt: Attempt,
 ) -> Result<Resumed> {
     limits::check_ttl(call.ttl_ms)?;
+    limits::check_host_timeout(call.host_timeout_ms)?;
     let wanted = match (&call.host, &call.machine) {
         (Some(host), _) => Wanted::hosts(std::slice::from_ref(host)),
         (None, Some(machine)) => Wanted::Machine(machine),
         (None, None) => Wanted::Anywhere,
     };
-    let terms = Terms { ttl_ms: call.ttl_ms, owner: call.owner };
+    let terms =
+        Terms { ttl_ms: call.ttl_ms, owner: call.owner, host_timeout_ms: call.host_timeout_ms };
     let mut request = Request::new(leader, call_key, attempt, wanted, terms, call.fsync).await;
     let _flight = leader.in_flight.enter(&call_key).await?;
     let admission = Box::pin(request.admit(call.session, None, wait)).await?;
@@ -96,7 +98,7 @@ async fn acquire(request: &Request<'_>, txn: &mut Txn, call: &Resume) -> Result<
             .await
             .map_err(|held| held.with_hint("--wait waits for it, and --takeover fences it"))?;
     }
-    let is_taken = call.takeover && request.leader.is_live(&session);
+    let is_taken = call.takeover && request.leader.is_live(&session).await?;
     endings::record(txn, &session, if is_taken { Cause::TakenOver } else { Cause::HostLost });
     request.acquire(txn, session.at_head(), vec![session]).await
 }
@@ -110,13 +112,14 @@ async fn spawn(
 ) -> Result<Spawned> {
     limits::check_fork(call.count, &call.labels)?;
     limits::check_ttl(call.ttl_ms)?;
+    limits::check_host_timeout(call.host_timeout_ms)?;
     if call.hosts.len() > FORK_COUNT_MAX as usize {
         return Err(Error::invalid(format!("a spawn names at most {FORK_COUNT_MAX} hosts")));
     }
     let parent = call.from.session;
     let wanted = Wanted::hosts(&call.hosts);
     let owner = call.owner.or(owner_of_last_mount(leader, parent).await?);
-    let terms = Terms { ttl_ms: call.ttl_ms, owner };
+    let terms = Terms { ttl_ms: call.ttl_ms, owner, host_timeout_ms: call.host_timeout_ms };
     let mut request = Request::new(leader, call_key, attempt, wanted, terms, call.fsync).await;
     let _flight = leader.in_flight.enter(&call_key).await?;
     // The parent may have been resumed with another since the first copy.

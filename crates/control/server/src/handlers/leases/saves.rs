@@ -7,7 +7,6 @@ use forklog_ledger::{finish, leases};
 use forklog_log::Txn;
 use forklog_protocol::api::{Pause, Save, Saved};
 use forklog_protocol::node::{AfterFlush, Flush};
-use futures::FutureExt;
 
 use crate::{Routes, ShardLeader};
 
@@ -29,8 +28,11 @@ pub(crate) async fn flush(
         }
         Ok((_, holder)) => {
             let flush = leader.flush_holder(&holder.host, Flush::new(lease, then));
-            let is_live = || leader.is_lease_live(lease, &holder.host);
-            let flush = flush.inspect(|it| had_lapsed = *it == Ok(None) && !is_live());
+            let flush = async {
+                let saved = flush.await?;
+                had_lapsed = saved.is_none() && !leader.is_lease_live(lease, &holder.host).await?;
+                Ok(saved)
+            };
             // A lease that was ended just before its release leaves its session marked, and repeats
             // of the pause are `Fenced`. So this one must be too, although the host saved everything.
             if let Some(position) = leader.confirming(flush).await?
@@ -45,7 +47,10 @@ pub(crate) async fn flush(
     }
     let mut txn = leader.begin_on(lease.session).await?;
     // The store and the lock may have kept this waiting since the verdict.
-    if had_lapsed && leases::current(&txn, lease).await.is_ok_and(|(it, _)| leader.is_live(&it)) {
+    if had_lapsed
+        && let Ok((session, _)) = leases::current(&txn, lease).await
+        && leader.is_live(&session).await?
+    {
         return Err(Error::unavailable(format!("the host of lease {lease} has just come back")));
     }
     let outcome = end(&leader, &mut txn, lease, then).await;

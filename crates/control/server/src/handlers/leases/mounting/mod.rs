@@ -184,7 +184,7 @@ impl<'a> Request<'a> {
         for (mut session, host) in all.into_iter().zip(hosts) {
             if session.id != from.session {
                 // A child keeps its owner although this lease is given back.
-                leases::set_terms(txn, session.id, Terms { ttl_ms: None, ..self.terms }).await?;
+                leases::set_terms(txn, session.id, Terms::of_owner(self.terms.owner)).await?;
             }
             let old = session.holder.as_ref();
             plan.revoked.extend(old.map(|old| (old.host.address.clone(), session.lease())));
@@ -328,6 +328,7 @@ impl<'a> Request<'a> {
         places::record(txn, &placed);
         // This notes the end of the earlier lease, which must still have the place then.
         self.leader.holders.granted(session.lease(), self.terms.ttl_ms, &self.courier);
+        self.leader.watch_host(&holder.host, self.terms.host_timeout());
         counted.grant(placed, is_move, self.leader.node.env.now().seconds.max(0) as u64);
         Ok(Assignment::new(session.lease(), holder, files))
     }
