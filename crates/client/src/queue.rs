@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use forklog_core::{Error, Result, SessionId};
-use forklog_protocol::api::{LeaveQueue, Resume, Resumed, Spawn, Spawned, Wait};
+use forklog_protocol::api::{LeaveQueue, Resume, Resumed, RollBack, RolledBack, Spawn, Spawned, Wait};
 use tokio::time::{Instant, sleep};
 
 use crate::Client;
@@ -34,6 +34,19 @@ impl Client {
         let ask =
             |wait| async move { self.call_saving(&Spawn { wait, ..call.clone() }, parent).await };
         self.in_turn(parent, &call.key, call.wait.unwrap_or_default(), ask, goes_on).await
+    }
+
+    /// As [`Self::resume_in_turn`].
+    pub async fn roll_back_in_turn(
+        &self,
+        call: &RollBack,
+        goes_on: impl FnMut(&Error) -> bool,
+    ) -> Result<RolledBack> {
+        let ask = |wait| async move {
+            self.call_saving(&RollBack { wait, ..call.clone() }, call.to.session).await
+        };
+        let wait = Wait { for_running_trial: true, ..call.wait.unwrap_or_default() };
+        self.in_turn(call.lease.session, &call.key, wait, ask, goes_on).await
     }
 
     async fn in_turn<T, F: Future<Output = Result<T>>>(

@@ -19,6 +19,7 @@ mod inspect;
 mod merge;
 mod pull;
 mod queue;
+mod roll_back;
 mod run;
 mod services;
 mod sessions;

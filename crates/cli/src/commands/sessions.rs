@@ -13,6 +13,7 @@ use super::delete::DeleteArgs;
 use super::enter::bound_at;
 use super::flags::{Key, Labels, LeaseTimes, LimitFlags, fsync, owner};
 use super::queue::{self, Waiting};
+use super::roll_back::RollBackArgs;
 use super::services::StartupFlags;
 use crate::context::Context;
 use crate::launch::refuse_in_sandbox;
@@ -51,6 +52,8 @@ pub enum Command {
     Pause(MountArg),
     /// Make children of a session, copying nothing
     Fork(ForkArgs),
+    /// Replace a lease with a mount of a checkpoint, in one step
+    RollBack(RollBackArgs),
     /// Make a base of a session's files, copying nothing
     Commit {
         /// With no position its holder syncs first; S@saved does not wait for that. A lease stands for its session, and is fenced if it lost writes
@@ -195,6 +198,7 @@ impl Command {
                 Report::new(&saved, format!("{}@{}", saved.session, saved.position))
             }
             Self::Fork(args) => args.fork(cx, &client).await?,
+            Self::RollBack(args) => args.run(cx, &client).await?,
             Self::Delete(args) => args.delete(&client).await?,
             Self::Trim { session, before } => {
                 let trimmed = client.call(&Trim { session, before: Position(before) }).await?;

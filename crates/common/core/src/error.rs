@@ -102,6 +102,8 @@ pub enum EndCause {
     Deleted,
     /// Its host could not mount it, or could not go on serving it.
     Failed,
+    /// A `roll-back` has put another lease in its place.
+    RolledBack,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]

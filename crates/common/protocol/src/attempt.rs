@@ -18,7 +18,7 @@ use serde_json::{Map, Value};
 
 use crate::api::{
     Commit, Create, Delete, DeleteBase, DrainHost, Exec, Fork, Label, Merge, MergeMany, Pull, Put,
-    Resume, SetQuota, Spawn, Trim,
+    Resume, RollBack, SetQuota, Spawn, Trim,
 };
 use crate::{Access, Call, Wire};
 
@@ -57,10 +57,11 @@ impl Attempt {
 
     /// The calls that take one: those that a leader may refuse now and allow later, those that go
     /// by a base's name, and one that a later request undoes.
-    pub const CALLS: [&str; 16] = [
+    pub const CALLS: [&str; 17] = [
         Create::NAME,
         Resume::NAME,
         Spawn::NAME,
+        RollBack::NAME,
         Fork::NAME,
         Merge::NAME,
         MergeMany::NAME,

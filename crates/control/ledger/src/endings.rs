@@ -17,6 +17,7 @@ pub enum Cause {
     Failed,
     /// Nobody was given its mount, so a repeat of its key may acquire another.
     NeverMounted,
+    RolledBack,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +35,12 @@ pub fn record(txn: &mut Txn, session: &Session, cause: Cause) {
 
 pub async fn was_never_mounted(from: &impl Reader, lease: LeaseId) -> Result<bool> {
     Ok(from.row::<Ending>(lease).await?.is_some_and(|it| it.cause == Cause::NeverMounted))
+}
+
+/// Whether the lease has ended in a way that lets its session keep its place for a move.
+pub async fn keeps_place(from: &impl Reader, lease: LeaseId) -> Result<bool> {
+    let cause = from.row::<Ending>(lease).await?.map(|it| it.cause);
+    Ok(matches!(cause, Some(Cause::Drained | Cause::HostLost | Cause::RolledBack)))
 }
 
 /// Keeps the key of a lease that has ended from acquiring another, before it is answered `Fenced`.
@@ -72,6 +79,7 @@ impl From<Cause> for EndCause {
             Cause::Drained => Self::Drained,
             Cause::TakenOver => Self::TakenOver,
             Cause::HostLost => Self::HostLost,
+            Cause::RolledBack => Self::RolledBack,
             Cause::Failed | Cause::NeverMounted => Self::Failed,
         }
     }

@@ -93,6 +93,8 @@ pub enum Cause {
         #[serde(with = "crate::stored")]
         policy: Box<MergePolicy>,
     },
+    /// It has the files of this earlier position of its session.
+    RolledBack(Position),
 }
 
 /// An edge from a session at `at` to one of its ancestors.
@@ -210,10 +212,12 @@ pub async fn fold(
     let mut snapshot_ref = SnapshotRef::of_root(root);
     let mut reached = position;
     for record in records(txn, session.id, position, session.head).await? {
-        let tail_covers_the_rest =
-            record.snapshot_ref.tail.last().is_some_and(|span| {
-                span.session == session.id.number && span.first <= position.next()
-            });
+        // The tail of a roll-back ends at the position that it returned to, and not at its own.
+        let tail_covers_the_rest = record.snapshot_ref.tail.last().is_some_and(|span| {
+            span.session == session.id.number
+                && span.first <= position.next()
+                && span.last == record.position
+        });
         if record.position > position && !tail_covers_the_rest {
             continue;
         }

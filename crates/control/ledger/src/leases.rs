@@ -16,7 +16,7 @@ use crate::places::Placed;
 use crate::private::{self, Event};
 use crate::sessions::Session;
 use crate::uploads::{self, Hold, Purpose, Upload};
-use crate::{Reader, Writer, endings, families};
+use crate::{Reader, Writer, endings, families, places};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holder {
@@ -121,13 +121,17 @@ pub async fn fenced_at(from: &impl Reader, lease: LeaseId) -> Result<Error> {
         Some(EndCause::Drained) => format!(" because {host} was drained"),
         Some(EndCause::TakenOver) => " because its session was taken over".into(),
         Some(EndCause::HostLost) => format!(" because {host} was lost"),
+        Some(EndCause::RolledBack) => " because a roll-back has replaced it".into(),
         Some(EndCause::Deleted) => " and its session is deleted".into(),
         Some(EndCause::Failed) => format!(" because it failed on {host}"),
         None => String::new(),
     };
     let saved = position.map(|it| format!(", and its last saved position is {it}"));
     let message = format!("lease {lease} has ended{why}{}", saved.unwrap_or_default());
-    let error = Error { message, position, cause, ..fenced(lease) };
+    let mut error = Error { message, position, cause, ..fenced(lease) };
+    if matches!(cause, Some(EndCause::Deleted | EndCause::RolledBack)) {
+        error.hint = None;
+    }
     Ok(match endings::was_never_mounted(from, lease).await? {
         true => error.with_code(forklog_core::ErrorCode::NeverMounted),
         false => error,
@@ -147,7 +151,7 @@ pub async fn current(from: &impl Reader, lease: LeaseId) -> Result<(Session, Hol
             Err(error) if error.kind == forklog_core::ErrorKind::NotFound => {
                 Err(never_granted(lease))
             }
-            checked => checked.and(Err(fenced(lease))),
+            checked => checked.and(Err(Error { hint: None, ..fenced(lease) })),
         };
     };
     match session.holder.clone() {
@@ -181,7 +185,7 @@ pub async fn acquire(
 pub async fn end(txn: &mut Txn, session: &mut Session) -> Result<()> {
     if let Some(holder) = session.holder.take() {
         close_upload(txn, session.id, &holder).await?;
-        txn.unset::<Placed>(session.id);
+        places::note_end(txn, session.lease()).await?;
         txn.set(session.lease(), &Lost(session.head));
         txn.set(session.id, session);
     }
@@ -272,7 +276,7 @@ pub async fn release(txn: &mut Txn, lease: LeaseId, now: Timestamp) -> Result<Po
     }
     let (session, holder) = current(txn, lease).await?;
     close_upload(txn, session.id, &holder).await?;
-    txn.unset::<Placed>(session.id);
+    places::note_end(txn, lease).await?;
     txn.set(session.id, &Session { holder: None, touched: now.seconds, ..session });
     txn.set(lease, &Released(session.head));
     Ok(session.head)

@@ -24,6 +24,7 @@ pub mod places;
 pub mod private;
 pub mod quotas;
 pub mod repair;
+pub mod roll_backs;
 pub mod rotation;
 pub mod scan;
 pub mod sessions;

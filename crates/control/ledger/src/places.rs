@@ -1,6 +1,7 @@
 //! An index of the current leases, from which a new leader counts them without hearing their hosts.
 //!
-//! It lacks the leases that an earlier release granted, and those that were silent for long.
+//! It also has the ended leases whose places are kept for a move. It lacks the leases that an earlier
+//! release granted, and those that were silent for long.
 
 use forklog_core::{LeaseId, Result};
 use forklog_log::Txn;
@@ -8,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::families::Trailing;
 use crate::layout::{Key, PLACES};
-use crate::{Reader, Row, Writer};
+use crate::{Reader, Row, Writer, endings};
 
 const ROWS_AT_ONCE: usize = 1024;
 
@@ -31,6 +32,9 @@ pub struct Placed {
     /// The number of the session that the lease's own was forked from.
     #[serde(deserialize_with = "trailing")]
     pub parent: Option<u64>,
+    /// The lease has ended, and its session may still move with its place.
+    #[serde(with = "crate::stored::added")]
+    pub is_kept: bool,
 }
 
 /// Where a lease is that was granted to a waiting call which only some hosts could take.
@@ -52,7 +56,19 @@ pub fn record(txn: &mut Txn, placed: &Placed) {
     txn.set(placed.lease.session, placed);
 }
 
-/// Takes out a lease that has not ended. One that ends takes itself out.
+/// Call it as a lease ends, once its cause is recorded.
+pub(crate) async fn note_end(txn: &mut Txn, lease: LeaseId) -> Result<()> {
+    if endings::keeps_place(txn, lease).await?
+        && let Some(placed) = txn.row::<Placed>(lease.session).await?
+    {
+        record(txn, &Placed { is_kept: true, ..placed });
+    } else {
+        txn.unset::<Placed>(lease.session);
+    }
+    Ok(())
+}
+
+/// Takes out a lease whose place is no longer counted.
 pub async fn forget(txn: &mut Txn, lease: LeaseId) -> Result<()> {
     if txn.row::<Placed>(lease.session).await?.is_some_and(|it| it.lease == lease) {
         txn.unset::<Placed>(lease.session);

@@ -14,6 +14,7 @@ use crate::layout::Key;
 use crate::leases::Holder;
 use crate::mirrors::Mirror;
 use crate::pins::{Pin, Use};
+use crate::places::Placed;
 use crate::private::{self, Event, Private};
 use crate::uploads::{self, Hold};
 use crate::{Reader, Row, Writer};
@@ -207,6 +208,7 @@ pub async fn delete(txn: &mut Txn, session: &Session) -> Result<()> {
     family.sessions_left -= 1;
     txn.set(session.id.family, &family);
     txn.unset::<Session>(session.id);
+    txn.unset::<Placed>(session.id);
     for label in index_labels(&session.labels) {
         txn.unset::<Labelled>((label, session.id));
     }

@@ -26,7 +26,7 @@ pub fn routes(credentials: &Credentials) -> axum::Router {
 fn document() -> Value {
     let mut api = Api::default();
     api.call::<Create>().call::<Resume>().call::<Save>().call::<Pause>().call::<ShowUnsaved>();
-    api.call::<MergeMany>();
+    api.call::<MergeMany>().call::<RollBack>();
     api.call::<Fork>().call::<Spawn>().call::<Merge>().call::<Commit>().call::<Renew>();
     api.call::<RenewMany>().call::<ShowLease>();
     api.call::<Delete>().call::<DeleteBase>().call::<Trim>().call::<Gc>();

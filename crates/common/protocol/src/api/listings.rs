@@ -205,7 +205,7 @@ pub struct RecordInfo {
     pub kind: RecordKind,
     /// Seconds since the Unix epoch.
     pub time: i64,
-    /// A fork's parent or a merge's source.
+    /// A fork's parent, a merge's source, or what a roll-back returned to.
     pub from: Option<Point>,
     /// The epoch of the lease that saved it.
     pub epoch: Option<Epoch>,
@@ -219,6 +219,7 @@ pub enum RecordKind {
     Fork,
     Sync,
     Merge,
+    RollBack,
 }
 
 /// A page of the fork and merge graph of a session's family, in the order of making.

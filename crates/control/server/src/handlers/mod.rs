@@ -40,6 +40,7 @@ pub fn register(routes: &mut Routes) {
     routes.on_any(leases::mounting::grants::receive);
     bases::repairs::register(routes);
     leases::resumes::register(routes);
+    leases::roll_backs::register(routes);
     leases::saves::register(routes);
     sessions::forks::register(routes);
     sessions::labels::register(routes);

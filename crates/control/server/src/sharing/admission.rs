@@ -78,7 +78,9 @@ impl ShardLeader {
             let counted = timeout(COUNT_TIMEOUT, self.holders.places.until_complete()).await;
             counted.map_err(|_| Error::unavailable("the shard has yet to count its leases"))?;
         }
-        let row = self.shard.row::<Session>(call.session).await?;
+        // The place of a roll-back whose new lease was given back is the new session's by now.
+        let moving = call.given_back.filter(|_| call.fork.is_none()).unwrap_or(call.session);
+        let row = self.shard.row::<Session>(moving).await?;
         let hosts = if meets_queue { Some(self.survey(&call).await?) } else { None };
         let ticket = self.ticket_of(&call, row.as_ref(), hosts.as_ref()).await?;
         let mut pass = Pass {

@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use super::policy::{Ages, Bond, BoundStart, BoundStarts, STALLED_AFTER};
 
 /// A caller that has been told of a lost lease moves it well within this.
-pub(super) const KEPT_FOR: Duration = Duration::from_secs(10);
+const KEPT_FOR: Duration = Duration::from_secs(10);
 /// A silent host may come back with its leases. But nobody may ever end them if it does not.
 const SILENCE_MAX: Duration = Duration::from_secs(600);
 /// A transaction that began to end a lease, and has not done so in this time, has probably failed.
@@ -168,7 +168,7 @@ impl Places {
 
     /// The lease is being granted, or the ledger says what it was granted for.
     pub fn grant(&self, placed: Placed, is_moved: bool, began: u64) {
-        let Placed { lease: LeaseId { session, epoch }, role, binding, .. } = placed;
+        let Placed { lease: LeaseId { session, epoch }, role, binding, is_kept, .. } = placed;
         let mut state = self.state.lock();
         let known = state.places.get(&session).copied();
         if known.is_none_or(|place| place.epoch <= epoch) {
@@ -177,7 +177,7 @@ impl Places {
             let is_alone = state.places.range(family_of(session)).all(|(it, _)| *it == session);
             let is_heir = role == Role::Continuation && session.number > 1 && is_alone;
             let role = if is_heir { Role::Start } else { role };
-            let standing = Standing::Running;
+            let standing = if is_kept { Standing::Kept(Instant::now()) } else { Standing::Running };
             state.insert(session, Place { epoch, role, binding, began, is_moved, standing });
         }
     }
@@ -236,6 +236,16 @@ impl Places {
         }
     }
 
+    /// Gives the lease's place, if it still has one, to a new session that is about to be granted a lease.
+    pub fn hand_on(&self, lease: LeaseId, heir: SessionId) {
+        let mut state = self.state.lock();
+        let place = state.places.get(&lease.session).filter(|it| it.epoch == lease.epoch).copied();
+        if let Some(place) = place {
+            state.remove(lease.session);
+            state.insert(heir, Place { epoch: Epoch(0), ..place });
+        }
+    }
+
     /// The session will not come back for a place that was kept for it.
     pub fn give_up(&self, session: SessionId) {
         self.state.lock().free(session);
@@ -273,20 +283,16 @@ impl Places {
         state.deleted.remove(&lease)
     }
 
-    /// Frees the places that have been kept or silent for long enough, and gives their leases if those
-    /// have not ended.
+    /// Frees the places that have been kept or silent for long enough, and gives their leases.
     pub(super) fn expire(&self) -> Vec<LeaseId> {
         let (state, mut forgotten) = (&mut *self.state.lock(), Vec::new());
         for (session, Place { epoch, standing, .. }) in state.places.clone() {
             match standing {
-                Standing::Kept(since) | Standing::Claimed(since) if since.elapsed() > KEPT_FOR => {
-                    state.free(session)
-                }
                 Standing::Silent(since) if since.elapsed() > SILENCE_MAX => {
                     state.remove(session);
                     forgotten.push(LeaseId { session, epoch });
                 }
-                Standing::Lost(since) if since.elapsed() > KEPT_FOR => {
+                Standing::Kept(since) | Standing::Claimed(since) | Standing::Lost(since) if since.elapsed() > KEPT_FOR => {
                     state.free(session);
                     forgotten.push(LeaseId { session, epoch });
                 }

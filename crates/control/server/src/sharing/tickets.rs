@@ -1,6 +1,6 @@
 //! Finds out what a call that wants leases is for, and refuses one that could never have them.
 
-use forklog_core::{Epoch, Error, ErrorCode, Result, SessionId};
+use forklog_core::{Error, ErrorCode, Result, SessionId};
 use forklog_ledger::Reader;
 use forklog_ledger::keys::{Digest, IdempotencyKey};
 use forklog_ledger::places::Role;
@@ -9,7 +9,6 @@ use forklog_protocol::Wire;
 use forklog_protocol::api::{Limits, Wait};
 
 use super::admission::now_ms;
-use super::places::KEPT_FOR;
 use super::policy::{Bond, Purpose, Stage, Ticket, TicketId, kept};
 use super::upkeep::may_move;
 use crate::ShardLeader;
@@ -44,9 +43,9 @@ impl ShardLeader {
         row: Option<&Session>,
         hosts: Option<&Survey>,
     ) -> Result<Ticket> {
-        let (mut purpose, parents_host) = self.purpose_of(call, row).await?;
+        let (purpose, parents_host) = self.purpose_of(call, row).await?;
         let role = match (purpose, hosts) {
-            (Purpose::Move, _) => self.holders.places.role_of(call.session).unwrap_or_default(),
+            (Purpose::Move, _) => row.and_then(|it| self.holders.places.role_of(it.id)).unwrap_or_default(),
             (Purpose::Continue { .. }, _) => Role::Continuation,
             (Purpose::Start { headroom }, Some(it)) if headroom > kept(it.cluster_capacity) => {
                 Role::WideStart
@@ -56,13 +55,6 @@ impl ShardLeader {
         // The caller says since when it has waited, which cannot be before its session was made.
         let created_ms = row.and_then(|it| u64::try_from(it.created).ok()).unwrap_or(0) * 1000;
         let since_ms = call.wait.and_then(|it| it.since_ms).map(|it| it.max(created_ms));
-        if let (Purpose::Start { .. }, None, Some(row), Some(since_ms)) =
-            (purpose, call.fork, row, since_ms)
-            && self.joined_as_move(row, since_ms).await?
-        {
-            // The place that excused it from its team's limit has gone with an earlier leader.
-            purpose = Purpose::Continue { parent: None };
-        }
         let ticket = Ticket {
             id: ticket_id(call.session, call.call_key.key),
             shard: self.shard.id(),
@@ -118,11 +110,6 @@ impl ShardLeader {
         places.keep_longer(session.id);
         Ok(places.role_of(session.id).is_some()
             && (session.holder.is_some() || may_move(self, lease).await?))
-    }
-
-    async fn joined_as_move(&self, session: &Session, since_ms: u64) -> Result<bool> {
-        let is_prompt = since_ms / 1000 <= session.touched.max(0) as u64 + KEPT_FOR.as_secs();
-        Ok(is_prompt && session.epoch > Epoch(0) && may_move(self, session.lease()).await?)
     }
 
     async fn mounted_parent(&self, child: &Session) -> Result<Option<(SessionId, u64)>> {

@@ -45,7 +45,7 @@ async fn count_inherited(leader: &ShardLeader) {
             placed.role = Role::Start;
         }
         places.grant(placed, false, 0);
-        indexed.insert(placed.lease);
+        indexed.extend((!placed.is_kept).then_some(placed.lease));
     }
     let mut others = leader.node.hosts.listed_leases(|it| it == shard);
     others.retain(|lease| !indexed.contains(lease));
@@ -56,7 +56,7 @@ async fn count_inherited(leader: &ShardLeader) {
     })
     .await;
     // Nothing has noted the end of a lease that had no place yet.
-    for placed in read().await {
+    for placed in read().await.into_iter().filter(|it| !it.is_kept) {
         indexed.remove(&placed.lease);
     }
     indexed.into_iter().for_each(|lease| places.note_ending(lease));
@@ -94,8 +94,8 @@ async fn find_lost(leader: &ShardLeader) {
 
 /// Whether a lease has ended in a way that lets its session move.
 pub(super) async fn may_move(leader: &ShardLeader, lease: LeaseId) -> Result<bool> {
-    let (cause, _) = endings::of(&leader.shard, lease).await?;
-    Ok(matches!(cause, Some(EndCause::HostLost | EndCause::Drained))
+    let is_there = leader.shard.row::<Session>(lease.session).await?.is_some();
+    Ok(is_there && endings::keeps_place(&leader.shard, lease).await?
         || leader.holders.places.is_moved(lease.session)
             && endings::was_never_mounted(&leader.shard, lease).await?)
 }

@@ -7,6 +7,7 @@ pub(crate) mod liveness;
 pub(crate) mod mounting;
 pub(crate) mod own_mounts;
 pub(crate) mod resumes;
+pub(crate) mod roll_backs;
 pub(crate) mod saves;
 pub(crate) mod settling;
 pub(crate) mod unrenewed;

@@ -44,7 +44,7 @@ pub fn register(routes: &mut Routes) {
 }
 
 /// The copies of one call differ in their `wait`, so `call_key` must have been made without it.
-async fn unless_refused<T>(
+pub(super) async fn unless_refused<T>(
     leader: &ShardLeader,
     session: SessionId,
     call_key: IdempotencyKey,

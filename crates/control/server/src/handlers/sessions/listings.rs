@@ -190,5 +190,9 @@ fn describe_record(session: &Session, Record { position, cause, time, .. }: Reco
         Cause::Merged { source, policy } => {
             RecordInfo { from: Some(source), policy: Some(*policy), ..plain(RecordKind::Merge) }
         }
+        Cause::RolledBack(position) => {
+            let from = Some(Point { session: session.id, position });
+            RecordInfo { from, ..plain(RecordKind::RollBack) }
+        }
     }
 }

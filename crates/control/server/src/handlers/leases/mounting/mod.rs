@@ -8,6 +8,7 @@ mod assignments;
 mod delivery;
 pub mod grants;
 mod placement;
+mod replacing;
 mod stranded;
 
 use std::sync::Arc;
@@ -35,7 +36,7 @@ use placement::{DisclosedTo, Moving, Place, Placement};
 /// A session that this many hosts have failed to mount probably fails on all of them.
 const TRIES_MAX: u32 = 3;
 
-/// One `resume` or `spawn`.
+/// One `resume`, `spawn` or `roll-back`.
 pub struct Request<'a> {
     pub leader: &'a Arc<ShardLeader>,
     call_key: IdempotencyKey,
@@ -47,6 +48,8 @@ pub struct Request<'a> {
     are_away: bool,
     pass: Pass,
     courier: Courier,
+    /// The lease whose place a roll-back takes, and its host if it was current until now.
+    replaced: Option<(LeaseId, Option<HostRun>)>,
 }
 
 pub struct Plan {
@@ -72,8 +75,8 @@ impl<'a> Request<'a> {
             Some(names) => may_exist(&leader.node, names).await,
             None => false,
         };
-        let (pass, courier) = Default::default();
-        Self { leader, call_key, attempt, wanted, terms, fsync, are_away, pass, courier }
+        let (pass, courier, replaced) = Default::default();
+        Self { leader, call_key, attempt, wanted, terms, fsync, are_away, pass, courier, replaced }
     }
 
     pub fn owner(&self) -> Option<Owner> {
@@ -167,7 +170,8 @@ impl<'a> Request<'a> {
             }
             _ => {
                 let (writer, indexes) = (files.written_on.as_ref(), Vec::from_iter(0..all.len()));
-                self.choose(&demand, &files.base, writer, None, &indexes, &[])?
+                let left = self.replaced.as_ref().and_then(|(_, host)| host.as_ref());
+                self.choose(&demand, &files.base, writer, left, &indexes, &[])?
             }
         };
         // Recorded with the leases, so that answering takes no second commit.
@@ -318,13 +322,14 @@ impl<'a> Request<'a> {
         leases::begin_terms(txn, session.lease(), self.terms, self.leader.node.env.now()).await?;
         let Pass { role, bond, is_move, count, .. } = self.pass;
         let counted = &self.leader.holders.places;
+        self.take_over_place(txn, session.id).await?;
         // A repeat that has no ticket only takes its leases to other hosts.
         let role = counted.role_of(session.id).filter(|_| count == 0).unwrap_or(role);
         let bond = bond.max(counted.bond_of(session.id).filter(|_| count == 0 || is_move));
         let host = host_hash(&holder.host.name);
         let binding = bond.map(|it| Binding { host, is_wide: it.is_wide });
         let parent = session.parent.map(|it| it.session.number);
-        let placed = Placed { lease: session.lease(), role, binding, parent };
+        let placed = Placed { lease: session.lease(), role, binding, parent, is_kept: false };
         places::record(txn, &placed);
         // This notes the end of the earlier lease, which must still have the place then.
         self.leader.holders.granted(session.lease(), self.terms.ttl_ms, &self.courier);

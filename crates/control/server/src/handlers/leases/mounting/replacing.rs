@@ -1,0 +1,42 @@
+//! What a call needs beside a plan, if its lease takes the place of another.
+
+use forklog_core::{LeaseId, Result, SessionId};
+use forklog_ledger::places;
+use forklog_ledger::sessions::Session;
+use forklog_log::Txn;
+use forklog_protocol::node::HostRun;
+
+use super::{Plan, Request};
+
+impl Request<'_> {
+    /// Acquires `session` in the place of `old`, which has ended. `host` is given if this very transaction
+    /// has ended it.
+    pub async fn replace(
+        &mut self,
+        txn: &mut Txn,
+        (old, host): (LeaseId, Option<HostRun>),
+        session: Session,
+    ) -> Result<Plan> {
+        self.replaced = Some((old, host));
+        let plan = self.acquire(txn, session.at_head(), vec![session]).await;
+        let (ended_on, mut plan) = (self.replaced.take().and_then(|(_, host)| host), plan?);
+        plan.revoked.extend(ended_on.map(|host| (host.address, old)));
+        Ok(plan)
+    }
+
+    /// Whether the call waits for hosts of which none takes sessions, so that no free place would help.
+    pub fn awaits_hosts(&self) -> bool {
+        self.pass.awaits_hosts
+    }
+
+    /// Call it once a host has been found, since a refusal must leave the old lease as it was.
+    pub(super) async fn take_over_place(&self, txn: &mut Txn, heir: SessionId) -> Result<()> {
+        let Some((old, _)) = self.replaced.as_ref().filter(|(old, _)| old.session != heir) else {
+            return Ok(());
+        };
+        places::forget(txn, *old).await?;
+        self.leader.holders.forget(*old);
+        self.leader.holders.places.hand_on(*old, heir);
+        Ok(())
+    }
+}
