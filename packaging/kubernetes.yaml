@@ -168,6 +168,8 @@ spec:
             - --config=/etc/forklog/settings/config.toml
             - --name=$(POD)
             - --advertise=https://$(POD).host.forklog.svc:7401
+            # This lets sessions move between turns, and leaves 10 s for saves where a preemption gives 30.
+            - --drain-on-sigterm=20s
           env:
             - name: POD
               valueFrom:

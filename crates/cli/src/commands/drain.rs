@@ -17,14 +17,18 @@ const POLL: Duration = Duration::from_millis(200);
 pub struct DrainArgs {
     /// The host's name
     host: String,
-    /// Return only when its sessions have all been paused by their users
+    /// Pause the sessions that are left after this long, such as 90s. Until then commands run, and their
+    /// replies say `draining`, so that clients can move between turns
+    #[arg(long, value_name = "DURATION", value_parser = forklog_core::parse_duration)]
+    deadline: Option<Duration>,
+    /// Return only when it has no sessions left
     #[arg(long)]
     wait: bool,
     /// Pause its sessions now, and return when it has none
-    #[arg(long, conflicts_with = "wait")]
+    #[arg(long, conflicts_with_all = ["wait", "deadline"])]
     pause: bool,
     /// Let it take new sessions again
-    #[arg(long, conflicts_with_all = ["wait", "pause"])]
+    #[arg(long, conflicts_with_all = ["wait", "pause", "deadline"])]
     undo: bool,
 }
 
@@ -32,7 +36,8 @@ impl DrainArgs {
     pub async fn run(self, cx: &Context) -> Result<Report> {
         let client = cx.client()?;
         let (host, draining) = (self.host, !self.undo);
-        let mut state = client.call(&DrainHost { host: host.clone(), draining }).await?;
+        let deadline_ms = self.deadline.map(|it| it.as_millis().try_into().unwrap_or(u64::MAX));
+        let mut state = client.call(&DrainHost { host: host.clone(), draining, deadline_ms }).await?;
         if !(self.wait || self.pause) {
             return Ok(Report::lines(&state, &state.leases));
         }
@@ -55,7 +60,10 @@ impl DrainArgs {
                     note_losses(&listed, client.pause_together(&listed).await, &mut lost)?;
                     listed.clear();
                 }
-                waiting_since.get_or_insert_with(Instant::now);
+                // The timeout is for what follows a deadline.
+                if state.deadline_ms.is_none_or(|left| left == 0) {
+                    waiting_since.get_or_insert_with(Instant::now);
+                }
                 tokio::time::sleep(POLL).await;
                 let now = client.call(&ShowDraining { host: host.clone() }).await;
                 // A lease leaves the list however it ends, and the refusal of a sync says how.

@@ -159,6 +159,7 @@ fn show_session(info: &SessionInfo) -> Report {
 fn show_lease(info: &LeaseInfo) -> Report {
     let state = match (&info.ended, info.live) {
         (Some(_), _) => "ended",
+        (None, true) if info.draining => "live, on a host that is draining",
         (None, true) => "live",
         (None, false) => "lapsed",
     };

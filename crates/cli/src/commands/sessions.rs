@@ -219,7 +219,7 @@ impl MountArg {
         }
         // As with `fsync`, the wait lasts until the writes are saved or the lease ends.
         let position = forklog_exec::save(lease, &root)?;
-        let saved = Saved { session: lease.session, position };
+        let saved = Saved { session: lease.session, position, draining: false };
         Ok(Report::new(&saved, format!("{}@{}", saved.session, saved.position)))
     }
 

@@ -4,6 +4,8 @@ use std::fs::File;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use forklog_cache::{CacheArgs, HostCache};
@@ -23,6 +25,7 @@ use forklog_protocol::{Router, Servers};
 use forklog_store::StoreArgs;
 use forklog_tree::Chunks;
 use futures::FutureExt;
+use rustix::process::Signal;
 
 use super::buckets::address_of;
 use super::live_upgrade::LiveUpgrade;
@@ -41,6 +44,8 @@ use crate::signals::{Signals, is_signalled};
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 /// Where a host that has no --cache-dir keeps the disks of layers.
 const DEFAULT_DISK_DIR: &str = "/var/tmp";
+
+static IS_PAST_NOTICE: AtomicBool = AtomicBool::new(false);
 
 #[derive(clap::Args)]
 #[command(
@@ -79,6 +84,10 @@ pub struct HostArgs {
     /// user, or with no loop devices. Programs must then save with `fsync`
     #[arg(long)]
     allow_unheard_syncfs: bool,
+    /// At SIGTERM, first give this much notice, such as 20s, as `cluster drain --deadline` does. It stops
+    /// sooner once it is empty, or at SIGINT
+    #[arg(long, value_name = "DURATION", value_parser = forklog_core::parse_duration)]
+    drain_on_sigterm: Option<Duration>,
     #[command(flatten)]
     mounts: MountArgs,
     #[command(flatten)]
@@ -288,9 +297,13 @@ impl HostArgs {
         host.register(&mut router);
         let stalls = StallWatch::start(host.clone(), &mount_dir)
             .map_err(|cause| Error::unavailable(format!("cannot count stalls: {cause}")))?;
-        let containers =
-            Relay::new(host.clone(), mount_dir, runtime, chunks, lowers, overlays, is_signalled)
-                .register(&mut router)?;
+        // Commands may finish during the notice. A container's init tells if it has been signalled too.
+        let is_stopping = match self.drain_on_sigterm {
+            Some(_) => || IS_PAST_NOTICE.load(SeqCst),
+            None => is_signalled as fn() -> bool,
+        };
+        let containers = Relay::new(host.clone(), mount_dir, runtime, chunks, lowers, overlays, is_stopping)
+            .register(&mut router)?;
         cache.serve(&mut router);
         same_store.register(&mut router);
         let routes = forklog_net::routes(router.into(), &credentials, &throttle);
@@ -301,6 +314,16 @@ impl HostArgs {
         signals
             .unless_stopped(upgrade.serve(&host, &stalls, &servers, socket.as_fd(), patience))
             .await;
+        if let Some(notice) = self.drain_on_sigterm.filter(|_| signals.caught() == Some(Signal::TERM)) {
+            tracing::info!(?notice, "draining");
+            // Some supervisors send each signal twice.
+            let interrupted = async { while signals.next().await == Signal::TERM {} };
+            tokio::select! {
+                () = host.give_notice(notice) => {}
+                () = interrupted => {}
+            }
+        }
+        IS_PAST_NOTICE.store(true, SeqCst);
         tracing::info!("saving and releasing every mount");
         let told_again = async {
             tokio::time::sleep(patience).await;

@@ -2,6 +2,7 @@
 
 use forklog_core::{EndCause, LeaseId, Result};
 use forklog_log::Txn;
+use forklog_protocol::api::LeftBehind;
 use serde::{Deserialize, Serialize};
 
 use crate::sessions::Session;
@@ -24,13 +25,39 @@ pub enum Cause {
 pub(crate) struct Ending {
     cause: Cause,
     host: String,
+    #[serde(with = "crate::stored::added")]
+    left_behind: Option<StoredLeftBehind>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct StoredLeftBehind {
+    processes: Vec<String>,
+    services: Vec<String>,
+    files: Vec<String>,
+    interrupted: Option<String>,
+    commands: u64,
 }
 
 /// Call it before the lease ends. It does nothing if nobody holds the session.
 pub fn record(txn: &mut Txn, session: &Session, cause: Cause) {
+    record_with(txn, session, cause, None);
+}
+
+/// As [`record`], with what the host found as it paused the lease.
+pub fn record_with(txn: &mut Txn, session: &Session, cause: Cause, found: Option<LeftBehind>) {
+    let left_behind = found.map(|LeftBehind { processes, services, files, interrupted, commands }| {
+        StoredLeftBehind { processes, services, files, interrupted, commands }
+    });
     if let Some(holder) = &session.holder {
-        txn.set(session.lease(), &Ending { cause, host: holder.host.name.clone() });
+        txn.set(session.lease(), &Ending { cause, host: holder.host.name.clone(), left_behind });
     }
+}
+
+pub async fn left_behind(from: &impl Reader, lease: LeaseId) -> Result<Option<LeftBehind>> {
+    let stored = from.row::<Ending>(lease).await?.and_then(|it| it.left_behind);
+    Ok(stored.map(|StoredLeftBehind { processes, services, files, interrupted, commands }| {
+        LeftBehind { processes, services, files, interrupted, commands }
+    }))
 }
 
 pub async fn was_never_mounted(from: &impl Reader, lease: LeaseId) -> Result<bool> {
@@ -45,8 +72,8 @@ pub async fn keeps_place(from: &impl Reader, lease: LeaseId) -> Result<bool> {
 
 /// Keeps the key of a lease that has ended from acquiring another, before it is answered `Fenced`.
 pub async fn make_final(txn: &mut Txn, lease: LeaseId) -> Result<()> {
-    if let Some(Ending { cause: Cause::NeverMounted, host }) = txn.row(lease).await? {
-        txn.set(lease, &Ending { cause: Cause::Failed, host });
+    if let Some(ending @ Ending { cause: Cause::NeverMounted, .. }) = txn.row(lease).await? {
+        txn.set(lease, &Ending { cause: Cause::Failed, ..ending });
     }
     Ok(())
 }
@@ -57,7 +84,7 @@ pub async fn of(from: &impl Reader, lease: LeaseId) -> Result<(Option<EndCause>,
     if from.row::<Session>(lease.session).await?.is_none() {
         return Ok((Some(EndCause::Deleted), None));
     }
-    let Some(Ending { cause, host }) = from.row(lease).await? else {
+    let Some(Ending { cause, host, .. }) = from.row(lease).await? else {
         return Ok((leases::released(from, lease).await?.map(|_| EndCause::Paused), None));
     };
     Ok((Some(cause.into()), Some(host)))
@@ -67,7 +94,7 @@ pub async fn of(from: &impl Reader, lease: LeaseId) -> Result<(Option<EndCause>,
 /// long as the rows last. The host of a paused lease has an empty name.
 pub async fn as_recorded(from: &impl Reader, lease: LeaseId) -> Result<Option<(EndCause, String)>> {
     Ok(match from.row(lease).await? {
-        Some(Ending { cause, host }) => Some((cause.into(), host)),
+        Some(Ending { cause, host, .. }) => Some((cause.into(), host)),
         None => leases::released(from, lease).await?.map(|_| (EndCause::Paused, String::new())),
     })
 }

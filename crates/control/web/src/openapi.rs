@@ -28,7 +28,7 @@ fn document() -> Value {
     api.call::<Create>().call::<Resume>().call::<Save>().call::<Pause>().call::<ShowUnsaved>();
     api.call::<MergeMany>().call::<RollBack>();
     api.call::<Fork>().call::<Spawn>().call::<Merge>().call::<Commit>().call::<Renew>();
-    api.call::<RenewMany>().call::<ShowLease>();
+    api.call::<RenewMany>().call::<ShowLease>().call::<ShowNotices>();
     api.call::<Delete>().call::<DeleteBase>().call::<Trim>().call::<Gc>();
     api.call::<ListSessions>().call::<Show>().call::<Log>().call::<Graph>();
     api.call::<Pull>().call::<ListBases>().call::<ShowBase>().call::<DiskUsage>();

@@ -28,7 +28,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use forklog_core::{Error, LeaseId, Result};
 use forklog_disk::remove_tree;
-use forklog_protocol::api::Limits;
+use forklog_protocol::api::{LeftBehind, Limits};
 use futures::future::join_all;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::io::Interest;
@@ -191,6 +191,11 @@ impl forklog_host::Sandboxes for Registry {
 
     fn mark_ending(&self, lease: LeaseId) {
         mark_ending(&self.dir, lease);
+    }
+
+    async fn survey(&self, lease: LeaseId) -> Option<LeftBehind> {
+        let mount_dir = self.dir.parent()?.to_owned();
+        crate::shim::last_survey::ask(&crate::LeaseMount { lease, mount_dir }).await
     }
 
     async fn kill(&self, lease: LeaseId) {

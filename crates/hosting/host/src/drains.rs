@@ -1,12 +1,21 @@
-//! Keeps a late copy of a request to drain, or to stop draining, from undoing a later request.
+//! Draining: the order of the requests to start and to stop it, and the pauses at its deadline.
+//!
+//! Until the deadline a draining host only gives notice, and runs commands as ever. A client knows
+//! when its session is between two turns, and the host does not, so it is the client that moves it.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use forklog_protocol::node::DrainOrder;
+use forklog_protocol::node::{AfterFlush, DrainOrder};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep_until;
+
+use crate::host::Shared;
 
 const REMEMBERED_MAX: usize = 1024;
 
+/// Keeps a late copy of a request to drain, or to stop draining, from undoing a later request.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Drains {
     /// The series of the requests that have been carried out, oldest first, for callers that quote no
@@ -43,6 +52,32 @@ impl Drains {
     }
 }
 
+/// Pauses whatever the host still has whenever a deadline passes.
+pub async fn keep_deadlines(host: Arc<Shared>) {
+    let mut deadlines = host.drain_deadline.subscribe();
+    let keep = async {
+        loop {
+            let deadline = *deadlines.borrow_and_update();
+            if let Some(deadline) = deadline {
+                tokio::select! {
+                    biased;
+                    _ = deadlines.changed() => continue,
+                    () = sleep_until(deadline) => _ = tokio::spawn(pause_all(host.clone())),
+                }
+            }
+            let _ = deadlines.changed().await;
+        }
+    };
+    host.stopped.run_until_cancelled(keep).await;
+}
+
+async fn pause_all(host: Arc<Shared>) {
+    // A hand-over that is under way passes the deadline on, and its successor pauses them.
+    let (_call, leases) = (host.calls.read().await, host.table.leases());
+    // A lease that cannot be paused has been lost, and its own task reports that.
+    join_all(leases.iter().map(|lease| lease.flush(AfterFlush::Pause, None))).await;
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -51,7 +86,7 @@ mod tests {
     fn a_drain_that_was_overtaken_changes_nothing() {
         let mut drains = Drains::default();
         let mut send = |draining: bool, turn| {
-            drains.admit(DrainOrder { draining, series: draining.into(), turn: Some(turn) }, 7)
+            drains.admit(DrainOrder { draining, deadline_ms: None, series: draining.into(), turn: Some(turn) }, 7)
         };
         let [drain, undo] = [true, false].map(|it| send(it, 0).unwrap_err());
         assert_eq!([send(false, undo), send(true, drain)], [Ok(true), Ok(false)]);
@@ -59,7 +94,7 @@ mod tests {
 
     #[test]
     fn a_turn_from_before_a_restart_earns_no_new_one() {
-        let order = |turn| DrainOrder { draining: true, series: 1, turn: Some(turn) };
+        let order = |turn| DrainOrder { draining: true, deadline_ms: None, series: 1, turn: Some(turn) };
         let turn = Drains::default().admit(order(0), 7).unwrap_err();
         assert_eq!(Drains::default().admit(order(turn), 99), Ok(false));
     }

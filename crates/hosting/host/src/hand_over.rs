@@ -58,6 +58,8 @@ pub struct HostState {
     /// What [`Mounter::freeze_shared`] returned.
     pub shared_mounts: Bytes,
     pub(crate) uploads: Uploads,
+    /// The time that was left until a drain's deadline.
+    pub(crate) notice: Option<Duration>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -196,6 +198,7 @@ pub async fn prepare(host: &Shared, patience: Duration) -> Result<(HostState, St
             drains: host.drains.lock().clone(),
             shared_mounts,
             uploads: host.table.uploads(),
+            notice: host.notice(),
         };
         Ok((host_state, standstill))
     };

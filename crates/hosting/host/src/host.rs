@@ -18,11 +18,11 @@ use futures::FutureExt;
 use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, RwLockReadGuard, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::drains::Drains;
+use crate::drains::{self, Drains};
 use crate::hand_over::{self, HandOvers, HostState, Standstill};
 use crate::hints::{Hints, Peers};
 use crate::lease::{Lease, answer_after};
@@ -79,6 +79,8 @@ pub(crate) struct Shared {
     pub hints: Hints,
     pub table: Table,
     pub draining: watch::Sender<bool>,
+    /// When a drain pauses the leases that are left.
+    pub drain_deadline: watch::Sender<Option<Instant>>,
     pub drains: Mutex<Drains>,
     pub power: Mutex<Option<Power>>,
     pub memory: Mutex<Option<HostMemory>>,
@@ -103,7 +105,7 @@ impl Host {
             Default::default();
         let run = parts.env.random();
         let host_state =
-            HostState { run, hand_overs, draining, held, ended, drains, shared_mounts, uploads };
+            HostState { run, hand_overs, draining, held, ended, drains, shared_mounts, uploads, notice: None };
         Self::with(config, parts, host_state)
     }
 
@@ -115,7 +117,7 @@ impl Host {
     }
 
     fn with(config: Config, parts: Parts, host_state: HostState) -> Self {
-        let HostState { run, hand_overs, draining, held, ended, drains, uploads, .. } = host_state;
+        let HostState { run, hand_overs, draining, held, ended, drains, uploads, notice, .. } = host_state;
         let Parts { env, servers, chunks, store, mounter, sandboxes, peers } = parts;
         let (name, address) = (config.name.clone(), config.address.clone());
         let shared = Arc::new(Shared {
@@ -130,6 +132,7 @@ impl Host {
             hints: Hints::new(peers),
             table: Table::new(uploads),
             draining: watch::Sender::new(draining),
+            drain_deadline: watch::Sender::new(notice.map(|left| Instant::now() + left)),
             drains: Mutex::new(drains),
             calls: Arc::default(),
             is_sealed: Arc::default(),
@@ -150,6 +153,7 @@ impl Host {
         }
         tokio::spawn(heartbeat::run(shared.clone()));
         tokio::spawn(signs_of_life::run(shared.clone()));
+        tokio::spawn(drains::keep_deadlines(shared.clone()));
         tokio::spawn(endings::run(shared.clone()));
         Self(shared)
     }
@@ -240,6 +244,25 @@ impl Host {
     /// A draining host is given no new sessions, and keeps those that it has.
     pub fn set_draining(&self, draining: bool) {
         self.0.draining.send_replace(draining);
+        if !draining {
+            self.0.drain_deadline.send_replace(None);
+        }
+    }
+
+    pub fn is_draining(&self) -> bool {
+        *self.0.draining.borrow()
+    }
+
+    /// Starts draining, and returns once every lease has left or `notice` is over.
+    pub async fn give_notice(&self, notice: Duration) {
+        const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+        self.set_draining(true);
+        let emptied = async {
+            while !self.0.table.ids().is_empty() {
+                sleep(LOOK_INTERVAL).await;
+            }
+        };
+        let _ = timeout(notice, emptied).await;
     }
 
     /// Servers hear of it with the next heartbeat.
@@ -321,13 +344,20 @@ impl Host {
         // A successor would not hear of a change that is made during the hand-over.
         let _call = self.0.admit()?;
         let mut drains = self.0.drains.lock();
-        match order.map(|order| (drains.admit(order, self.0.run.run), order.draining)) {
-            Some((Ok(true), draining)) => self.set_draining(draining),
+        match order.map(|order| (drains.admit(order, self.0.run.run), order)) {
+            Some((Ok(true), order)) => {
+                self.set_draining(order.draining);
+                if let Some(notice) = order.deadline_ms.map(Duration::from_millis) {
+                    self.0.drain_deadline.send_replace(Some(Instant::now() + notice));
+                }
+            }
             Some((Err(turn), _)) => return Ok(Err(turn)),
             _ => {}
         }
         // The table also has the leases that are still being mounted.
-        Ok(Ok(Draining { host, draining: *self.0.draining.borrow(), leases: self.0.table.ids() }))
+        let (draining, leases) = (self.is_draining(), self.0.table.ids());
+        let deadline_ms = self.0.notice().map(|left| left.as_millis() as u64);
+        Ok(Ok(Draining { host, draining, deadline_ms, leases }))
     }
 
     async fn prepare(self, Prepare { files, mounts }: Prepare) -> Result<()> {
@@ -387,14 +417,20 @@ impl Shared {
             return Err(being_upgraded());
         }
         let lost = || {
+            // Only a server knows whether the session is still there to be resumed.
             Error::fenced(format!("lease {id} was lost"))
-                .with_hint(format!("resume {} again for its last saved state", id.session))
+                .with_hint(format!("`forklog show {id}` says why"))
         };
         if let Ok(lease) = self.table.get_or_end(id, Told::Yes, lost) {
             lease.note_committed_end();
             lease.revoke(lost());
         }
         Ok(())
+    }
+
+    /// The time that is left until a drain's deadline.
+    pub fn notice(&self) -> Option<Duration> {
+        self.drain_deadline.borrow().map(|it| it.saturating_duration_since(Instant::now()))
     }
 
     fn admit(&self) -> Result<RwLockReadGuard<'_, ()>> {

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use forklog_core::retry::{FOREVER, retry_while};
 use forklog_core::{Error, ErrorKind, LeaseId, Outages, Position, Result, Service};
+use forklog_protocol::api::LeftBehind;
 use forklog_protocol::node::{
     AfterFlush, CallBack, ConfirmLease, Grant, MountReport, Release, Ticket,
 };
@@ -29,6 +30,8 @@ use crate::table::{Ending, Told};
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(5);
 /// A killed process can wait in the kernel for any length of time, and the save must not.
 const KILL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The machine may be about to go, so the last save waits no longer than this for a survey.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Lease {
     pub id: LeaseId,
@@ -325,8 +328,9 @@ impl Lease {
             }
             () = self.until(|life| matches!(life, Life::Pausing(_)).then_some(())) => {}
         }
+        let left_behind = self.survey_if_drained(&host).await;
         self.stop_commands(&host).await;
-        let ending = self.save_and_release(&host, &open.workspace).await;
+        let ending = self.save_and_release(&host, &open.workspace, left_behind).await;
         if let Err(cause) = &ending {
             tracing::warn!(lease = %self.id, %cause, "ended with its last writes unsaved");
         }
@@ -376,6 +380,15 @@ impl Lease {
         Ok(Open { workspace, mount })
     }
 
+    /// A client goes on elsewhere by itself only if it is told that the pause has ended nothing.
+    async fn survey_if_drained(&self, host: &Shared) -> Option<LeftBehind> {
+        if !*host.draining.borrow() || self.life.borrow().loss().is_some() {
+            return None;
+        }
+        let surveys = join_all(host.sandboxes.iter().map(|sandboxes| sandboxes.survey(self.id)));
+        timeout(SURVEY_TIMEOUT, surveys).await.ok()?.into_iter().flatten().next()
+    }
+
     async fn stop_commands(&self, host: &Shared) {
         for sandboxes in &host.sandboxes {
             sandboxes.mark_ending(self.id);
@@ -386,7 +399,7 @@ impl Lease {
         }
     }
 
-    async fn save_and_release(&self, host: &Shared, workspace: &Workspace) -> Ending {
+    async fn save_and_release(&self, host: &Shared, workspace: &Workspace, left_behind: Option<LeftBehind>) -> Ending {
         if let Some(cause) = self.life.borrow().loss() {
             return Err(cause);
         }
@@ -395,15 +408,15 @@ impl Lease {
         // Every write is saved, so the pause has succeeded however the lease now ends.
         tokio::select! {
             biased;
-            () = self.release(host) => {}
+            () = self.release(host, left_behind) => {}
             _ = self.until(Life::loss) => {}
         }
         Ok(position)
     }
 
     /// This says that every write is saved, so only a lease whose last save has succeeded sends it.
-    async fn release(&self, host: &Shared) {
-        let call = Release { lease: self.id, is_draining: *host.draining.borrow() };
+    async fn release(&self, host: &Shared, left_behind: Option<LeftBehind>) {
+        let call = Release { lease: self.id, is_draining: *host.draining.borrow(), left_behind };
         let servers = host.resources.servers();
         // An expired token passes, and without a release the session would count as having lost writes.
         let is_denied = |error: &Error| error.kind == ErrorKind::Denied;

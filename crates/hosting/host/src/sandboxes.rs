@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use forklog_core::{LeaseId, Result};
-use forklog_protocol::api::Limits;
+use forklog_protocol::api::{LeftBehind, Limits};
 
 #[async_trait]
 pub trait Sandboxes: Send + Sync + 'static {
@@ -12,6 +12,12 @@ pub trait Sandboxes: Send + Sync + 'static {
 
     /// From now on no command starts, and none that returns reports an exit code of its own.
     fn mark_ending(&self, lease: LeaseId);
+
+    /// What a lease that is about to be marked has which no save keeps, if that can be told. No remote
+    /// command starts afterwards.
+    async fn survey(&self, _lease: LeaseId) -> Option<LeftBehind> {
+        None
+    }
 
     /// Kills the processes of a lease that is marked, and waits for them. It may be dropped.
     async fn kill(&self, lease: LeaseId);

@@ -218,7 +218,7 @@ impl FakeSession {
         if self.log.lock().check(lease).is_ok() {
             self.abandoned.lock().push((lease, was_mounted));
         }
-        self.release(Release { lease, is_draining: false }).map(drop)
+        self.release(Release { lease, is_draining: false, left_behind: None }).map(drop)
     }
 
     async fn check_stored(&self, state: &Snapshot) -> Result<()> {

@@ -9,12 +9,16 @@ use utoipa::ToSchema;
 use crate::{Address, call};
 
 /// Starts or stops draining a host, until it restarts. A draining host is given no new sessions,
-/// and keeps those that it has.
+/// and keeps those that it has until its deadline, if it has one.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DrainHost {
     pub host: String,
     pub draining: bool,
+    /// After this long the host pauses every lease that it still has. It takes the place of an earlier
+    /// deadline, which otherwise stands until the draining ends.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deadline_ms: Option<u64>,
 }
 call!(DrainHost => Draining, "cluster/drain", Json, Admin);
 
@@ -29,6 +33,9 @@ call!(ShowDraining => Draining, "cluster/draining", Binary, Admin);
 pub struct Draining {
     pub host: String,
     pub draining: bool,
+    /// The time that is left until its deadline, if it has one.
+    #[serde(default)]
+    pub deadline_ms: Option<u64>,
     /// The mounts that it still has.
     pub leases: Vec<LeaseId>,
 }

@@ -85,6 +85,12 @@ pub struct LeaseInfo {
     pub position: Option<Position>,
     /// False once it has ended, and while it has lapsed and no call has ended it yet.
     pub live: bool,
+    /// It would have lapsed by now if it had the default host timeout.
+    #[serde(default)]
+    pub silent: bool,
+    /// The lease's host is draining, so move the session before the drain's deadline.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub draining: bool,
     pub ended: Option<LeaseEnd>,
     /// Those that are running and the last 32 that have ended, oldest first. It is null if the lease
     /// has ended, or its host does not answer at once.
@@ -95,6 +101,9 @@ pub struct LeaseInfo {
 pub struct LeaseEnd {
     /// It is absent for a lease that was lost under a release before 0.6.
     pub cause: Option<EndCause>,
+    /// What a draining host found as it paused the lease, once no more commands could start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left_behind: Option<super::LeftBehind>,
 }
 
 /// A page of the bases.

@@ -10,7 +10,7 @@ use forklog_core::{LeaseId, Position, SessionId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::Base64;
+use super::{Base64, LeftBehind};
 use crate::call;
 
 /// The most bytes that one call carries of a stream or a file. In base64 they fit a JSON request.
@@ -102,6 +102,12 @@ pub struct ExecProgress {
     /// It comes with the outcome: the seconds from the command's start until that was ready.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ran_seconds: Option<f64>,
+    /// It comes with an outcome that has a `position`, unless the container could not be surveyed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left_behind: Option<LeftBehind>,
+    /// The lease's host is draining, so move the session before the drain's deadline.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub draining: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -173,6 +179,9 @@ pub struct ExecOutcome {
     /// It is absent if they could not be counted.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub processes: Option<u32>,
+    /// The lease's host is draining, so move the session before the drain's deadline.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub draining: bool,
 }
 
 impl ExecOutcome {

@@ -142,6 +142,9 @@ call!(Renew => Renewed, "renew", Json, Write, |c| [c.lease.session.family]);
 pub struct Renewed {
     pub lease: LeaseId,
     pub ttl_ms: Option<u64>,
+    /// The lease's host is draining, so move the session before the drain's deadline.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub draining: bool,
 }
 
 /// Saves every finished write of a mount.
@@ -164,6 +167,9 @@ call!(Pause => Saved, "pause", Json, Write, |c| [c.lease.session.family]);
 pub struct Saved {
     pub session: SessionId,
     pub position: Position,
+    /// The lease's host is draining, so move the session before the drain's deadline.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub draining: bool,
 }
 
 /// Makes children that nobody holds.

@@ -56,6 +56,24 @@ impl Service {
             ..Self::default()
         }
     }
+
+    /// Whether it does nothing but keep a container up, so that nobody could tell if it started again.
+    pub fn is_idle(&self) -> bool {
+        let is_shell = |it: &str| matches!(it.rsplit('/').next(), Some("sh" | "bash"));
+        let words = match &self.command[..] {
+            [shell, flag, script] if is_shell(shell) && flag == "-c" => {
+                Vec::from_iter(script.trim().trim_start_matches("exec ").split(' '))
+            }
+            words => words.iter().map(String::as_str).collect(),
+        };
+        let is_number = |it: &str| it.chars().all(|it| it.is_ascii_alphanumeric() || it == '.');
+        let in_bin = |it: &'_ str| it.trim_start_matches("/usr").trim_start_matches("/bin/").to_owned();
+        match (words.first().map(|it| in_bin(it)).as_deref(), words.get(1..).unwrap_or_default()) {
+            (Some("sleep"), [time]) => is_number(time),
+            (Some("tail"), ["-f" | "-F", "/dev/null"]) => true,
+            _ => false,
+        }
+    }
 }
 
 impl Startup {
@@ -199,6 +217,8 @@ pub struct ProcessList {
     /// The host cannot say yet, and the list means nothing: ask again.
     pub pending: bool,
     pub processes: Vec<ProcessInfo>,
+    #[serde(default)]
+    pub left_behind: super::LeftBehind,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -207,4 +227,23 @@ pub struct ProcessInfo {
     pub name: String,
     /// The service that started it, directly or not. Any other is a command's.
     pub service: Option<String>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_service_that_can_do_nothing_is_idle() {
+        let of_words = |it: &str| Service {
+            command: it.split(' ').map(Into::into).collect(),
+            ..Service::default()
+        };
+        for idle in ["sleep infinity", "/usr/bin/sleep 1d", "tail -f /dev/null"] {
+            assert!(of_words(idle).is_idle() && Service::of_script(idle).is_idle(), "{idle}");
+        }
+        for busy in ["sleep 1;seed", "sleep $(seed)", "sleep 1\nseed", "./sleep 1", "tail -f log"] {
+            assert!(!Service::of_script(busy).is_idle(), "{busy}");
+        }
+    }
 }

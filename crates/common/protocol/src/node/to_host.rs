@@ -142,6 +142,7 @@ call!(SetDraining => Result<Draining, u32>, "mount/set-draining", Binary, Host);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct DrainOrder {
     pub draining: bool,
+    pub deadline_ms: Option<u64>,
     /// Shared by the copies of one request, of which only the first changes anything.
     pub series: u64,
     /// It is `None` for a caller that cannot quote one.

@@ -206,5 +206,7 @@ pub struct Release {
     pub lease: LeaseId,
     /// It is only recorded, as the cause of the lease's end.
     pub is_draining: bool,
+    /// It is recorded with that cause. A host that is not draining makes no survey.
+    pub left_behind: Option<crate::api::LeftBehind>,
 }
 call!(Release => Position, "host/release", Binary, Host, |c| [c.lease.session.family]);

@@ -165,7 +165,7 @@ async fn a_missing_host_is_named_and_changes_nothing() {
     assert_eq!(rig.refused(on_machine).await, Unavailable);
     assert_eq!(rig.refused(rig.resume(session, Some("a"))).await, Unavailable);
     assert_eq!(rig.refused(rig.resume(session, Some("c"))).await, NotFound);
-    let drain = |host: &str| DrainHost { host: host.into(), draining: false };
+    let drain = |host: &str| DrainHost { host: host.into(), draining: false, deadline_ms: None };
     assert_eq!(rig.refused(drain("a")).await, Unavailable);
     assert_eq!(rig.refused(drain("c")).await, NotFound);
 }

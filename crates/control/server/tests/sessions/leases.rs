@@ -42,7 +42,7 @@ async fn a_zombie_is_fenced_for_good_but_its_repeat_gets_the_first_answer() {
     assert_eq!(rig.refused(lost).await, Fenced);
     assert_eq!(rig.refused(Save { lease }).await, Fenced);
     assert_eq!(rig.refused(Pause { lease }).await, Fenced);
-    assert_eq!(rig.refused(Release { lease, is_draining: false }).await, Fenced);
+    assert_eq!(rig.refused(Release { lease, is_draining: false, left_behind: None }).await, Fenced);
     assert_eq!(rig.refused(zombie.folded().await).await, Fenced);
     assert_eq!(rig.ok(saved).await.position, Position(1));
     assert!(rig.host("a", |host| host.grants.is_empty()), "a heartbeat tells it");
@@ -179,7 +179,7 @@ async fn a_lease_that_its_host_has_lost_is_ended_by_a_sync() {
     let lease = rig.mount(session).await.lease;
     rig.host("a", |host| host.grants.clear());
     assert_eq!(rig.refused(Save { lease }).await, Fenced);
-    assert_eq!(rig.refused(Release { lease, is_draining: false }).await, Fenced);
+    assert_eq!(rig.refused(Release { lease, is_draining: false, left_behind: None }).await, Fenced);
     assert_eq!(rig.refused(Pause { lease }).await, Fenced);
 }
 

@@ -378,7 +378,7 @@ impl Wires {
             None => Err(Error::fenced("no such mount")),
             // A real host has saved everything by now, and says so whatever becomes of the release.
             Some(position) if then == AfterFlush::Pause => {
-                match self.ask(&Release { lease, is_draining: false }).await {
+                match self.ask(&Release { lease, is_draining: false, left_behind: None }).await {
                     Err(error) if error.kind == ErrorKind::Fenced => Ok(position),
                     released => released,
                 }

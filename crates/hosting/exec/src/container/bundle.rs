@@ -37,7 +37,7 @@ pub const WORKSPACE: &str = "/tmp/workspace";
 pub const INIT_FILE: &str = "/tmp/init";
 const NETWORK: &str = "/tmp/network";
 const EMPTY_FILE: &str = "/tmp/empty";
-const NAME_SERVICE: &str = "/tmp/etc";
+pub const NAME_SERVICE: &str = "/tmp/etc";
 /// It is in the container's own `/dev`, so it leaves no mount point in the workspace.
 const INIT: &str = "/dev/init";
 /// A container on an overlay finds the files of git's hook here.

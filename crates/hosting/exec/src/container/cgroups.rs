@@ -15,7 +15,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use forklog_core::{LeaseId, Result};
 use forklog_host::Sandboxes;
-use forklog_protocol::api::Limits;
+use forklog_protocol::api::{LeftBehind, Limits};
 use rustix::process::Pid;
 
 use super::command_cgroups::remove_with_cells;
@@ -117,6 +117,10 @@ impl<S: Sandboxes> Sandboxes for CgroupSweeper<S> {
 
     fn mark_ending(&self, lease: LeaseId) {
         self.sandboxes.mark_ending(lease);
+    }
+
+    async fn survey(&self, lease: LeaseId) -> Option<LeftBehind> {
+        self.sandboxes.survey(lease).await
     }
 
     async fn kill(&self, lease: LeaseId) {

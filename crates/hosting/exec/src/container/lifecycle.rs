@@ -10,7 +10,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
@@ -33,6 +33,7 @@ use super::children::{self, Children, Exits};
 use super::images;
 use super::losses::{Loss, Losses, Subject};
 use super::mount_points::MountPoints;
+use super::outer_files::OuterFiles;
 use super::rooted::Root;
 use super::runtime::{Runtime, no_runtime};
 use super::spec;
@@ -96,6 +97,11 @@ type Image = (Arc<ImageConfig>, Arc<BTreeSet<String>>);
 pub struct Containers {
     pub record: Arc<Record>,
     pub losses: Losses,
+    pub outer_files: OuterFiles,
+    /// How many commands it has been asked to prepare.
+    pub commands: AtomicU64,
+    /// Once it is set, a command that `commands` does not yet count will never start.
+    pub is_closed: AtomicBool,
     /// Whether the service that was to be process 1 has ended. Each container has a share in it.
     pub first_ended: Arc<AtomicBool>,
     settings: Settings,
@@ -131,6 +137,9 @@ impl Containers {
             current,
             told_damage: Arc::default(),
             losses: Losses::default(),
+            outer_files: OuterFiles::default(),
+            commands: AtomicU64::new(0),
+            is_closed: AtomicBool::new(false),
             first_ended: Arc::default(),
             has_workdir: Mutex::default(),
             has_volumes: Mutex::default(),
@@ -196,6 +205,7 @@ impl Containers {
     pub async fn drop_image(&self) -> Result<()> {
         self.record.note(&Fact::ImageDropped)?;
         self.image_names.lock().clear();
+        self.outer_files.forget_layer();
         *self.image.lock() = None;
         *self.has_volumes.lock().await = false;
         *self.has_workdir.lock().await = false;
@@ -290,6 +300,7 @@ impl Containers {
         match self.create(&id).await {
             Ok(container) => {
                 self.report(&Event::ContainerStarted(began.elapsed()));
+                self.outer_files.note_start(&Path::new(LAYER).join("upper"));
                 Ok(current.insert(container).clone())
             }
             Err(error) => {
@@ -315,6 +326,10 @@ impl Containers {
         // The server then looks the name up, and sends the call again with its base.
         if call.image.as_ref().is_some_and(|it| !self.image_names.lock().contains(it)) {
             return Err(unknown_image());
+        }
+        self.commands.fetch_add(1, SeqCst);
+        if self.is_closed.load(SeqCst) {
+            return Err(Error::lease_ended(self.settings.lease));
         }
         let (words, cwd, user) = (&call.command, call.cwd.as_ref(), call.user.as_ref());
         let rank = if call.kills_daemons { Rank::FirstOfItsOwn } else { Rank::Ordinary };

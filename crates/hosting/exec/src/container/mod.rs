@@ -14,6 +14,7 @@ pub(crate) mod limits;
 pub mod losses;
 mod mount_points;
 pub(crate) mod overlay;
+mod outer_files;
 pub(crate) mod processes;
 pub(crate) mod rooted;
 pub(crate) mod runtime;

@@ -239,18 +239,30 @@ impl Container {
             let all = spawn_blocking(processes::all).await??;
             return Ok(all.into_iter().map(|it| it.stat).collect());
         }
-        let (listing, inits_end) = io::pipe()?;
-        greeting::send(&self.channel.0, &"List", &[inits_end.as_fd()])?;
-        drop(inits_end);
-        // A command can open the init's end through `/proc`, so this bounds both the bytes and the wait.
-        let mut listing = pipe::Receiver::from_owned_fd(listing.into())?.take(LISTING_BYTES_MAX);
-        let mut text = Vec::new();
-        timeout(DEATH_TIMEOUT, listing.read_to_end(&mut text)).await??;
+        let text = self.ask_init("List").await?;
         Ok(text
             .split(|byte| *byte == 0)
             .filter_map(Stat::parse)
             .filter(|it| !it.is_zombie)
             .collect())
+    }
+
+    /// The places in its memory, such as `/dev/shm`, whose names have changed since it started.
+    pub async fn changes_in_memory(&self) -> io::Result<Vec<String>> {
+        let text = String::from_utf8_lossy(&self.ask_init("Survey").await?).into_owned();
+        let list = text.strip_suffix('\0').ok_or(io::ErrorKind::UnexpectedEof)?;
+        Ok(list.split_terminator('\0').map(Into::into).collect())
+    }
+
+    async fn ask_init(&self, question: &str) -> io::Result<Vec<u8>> {
+        let (listing, inits_end) = io::pipe()?;
+        greeting::send(&self.channel.0, &question, &[inits_end.as_fd()])?;
+        drop(inits_end);
+        // A command can open the init's end through `/proc`, so this bounds both the bytes and the wait.
+        let mut listing = pipe::Receiver::from_owned_fd(listing.into())?.take(LISTING_BYTES_MAX);
+        let mut text = Vec::new();
+        timeout(DEATH_TIMEOUT, listing.read_to_end(&mut text)).await??;
+        Ok(text)
     }
 
     pub fn kill(&self) {

@@ -12,6 +12,7 @@ pub(crate) mod commands;
 pub(crate) mod files;
 mod history;
 mod long_saves;
+pub(crate) mod last_survey;
 pub(crate) mod metrics;
 pub(crate) mod output_gate;
 mod pipes;

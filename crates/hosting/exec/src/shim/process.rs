@@ -168,6 +168,11 @@ impl Shim {
         let ports = Arc::new(Ports { containers: containers.clone(), services: services.clone() });
         let lister = services.clone();
         router.on(move |_: ListProcesses| lister.clone().list_processes());
+        let (surveyor, closed) = (services.clone(), containers.clone());
+        router.on(move |super::last_survey::LastSurvey {}| {
+            closed.is_closed.store(true, std::sync::atomic::Ordering::SeqCst);
+            surveyor.clone().list_processes()
+        });
         router.on(move |call| services.clone().answer(call));
         let checker = ports.clone();
         router.on(move |call| checker.clone().confirm(call));

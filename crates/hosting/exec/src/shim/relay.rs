@@ -159,7 +159,13 @@ impl Relay {
                 answer => call.reply(answer?),
             }
         });
-        let reply = reply.await?;
+        let mut reply = reply.await?;
+        if let ShimReply::Progress(progress) = &mut reply {
+            progress.draining = self.host.is_draining();
+            if let Some(outcome) = &mut progress.outcome {
+                outcome.draining = progress.draining;
+            }
+        }
         match reply.progress().and_then(|it| it.outcome.as_ref()) {
             Some(outcome) if self.may_be_of_a_stop(outcome).await => {
                 Err(Error::unavailable("the lease's host is stopping"))

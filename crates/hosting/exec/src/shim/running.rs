@@ -16,7 +16,7 @@ use forklog_core::{Error, ErrorKind, Result};
 use forklog_init::{Ids, Order, Request, Size};
 use forklog_protocol::Attempt;
 use forklog_protocol::api::{
-    ControlCommand, ExecOutcome, ExecProgress, PIECE_BYTES_MAX, TerminalSize,
+    ControlCommand, ExecOutcome, ExecProgress, LeftBehind, PIECE_BYTES_MAX, TerminalSize,
 };
 use parking_lot::Mutex;
 use rustix::process::{Gid, Uid};
@@ -75,6 +75,8 @@ pub struct State {
     ran: Option<Duration>,
     /// Whether it has ended, and only its save is left.
     is_saving: bool,
+    /// What its save has not kept.
+    left_behind: Option<Box<LeftBehind>>,
 }
 
 impl State {
@@ -200,12 +202,13 @@ impl Command {
         // One answer then brings the last output and the position, and an outage runs the caller's
         // timeout down as it does for `sync`.
         self.until(|state| !state.is_saving || state.outcome.is_some()).await;
-        let State { outputs: [stdout, stderr], outcome, ran, .. } = &*self.state.borrow();
+        let State { outputs: [stdout, stderr], outcome, ran, left_behind, .. } = &*self.state.borrow();
         let outcome = outcome.clone().transpose()?;
         let (stdout, stderr) = (stdout.piece_from(from[0]), stderr.piece_from(from[1]));
         let started = self.entered.initialized() || outcome.is_some();
         let ran_seconds = ran.map(seconds);
-        Ok(ExecProgress { started, stdout, stderr, outcome, ran_seconds, ..Default::default() })
+        let left_behind = left_behind.as_deref().cloned();
+        Ok(ExecProgress { started, stdout, stderr, outcome, ran_seconds, left_behind, ..Default::default() })
     }
 
     /// Moves its input to its pipe. What is left at the command's end is dropped, though a background
@@ -326,6 +329,9 @@ impl Command {
                 throttled_seconds: Some(seconds(throttled)),
                 ..it
             });
+            if let Some(Ok(saved)) = &mut checkpoint {
+                state.left_behind = saved.left_behind.take().map(Box::new);
+            }
             let outcome = match checkpoint {
                 Some(saved) => outcome.and_then(|it| Ok(saved?.stamp(it))),
                 None => outcome,

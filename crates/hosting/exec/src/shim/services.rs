@@ -4,16 +4,16 @@
 //! its own end consumes no evidence: if the machine has failed it, the next command is told. Each end is
 //! recorded with whose doing it was, and every caller of `services` gets that record.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use forklog_core::{Error, Result};
 use forklog_init::{Rank, Request};
 use forklog_protocol::api::{
-    EXEC_TIMEOUT, ExecOutcome, ProcessInfo, ProcessList, ServiceInfo, ServiceList, StartServices,
+    EXEC_TIMEOUT, ExecOutcome, LeftBehind, ProcessInfo, ProcessList, ServiceInfo, ServiceList, StartServices,
     Startup, TerminalSize,
 };
 use futures::future::maybe_done;
@@ -77,6 +77,7 @@ struct States {
 struct State {
     output: Vec<u8>,
     is_first: bool,
+    is_idle: bool,
     processes: Option<Remains>,
     outcome: Option<ExecOutcome>,
     /// The failure of the machine's that the lease had met when the service ended.
@@ -223,21 +224,48 @@ impl Services {
         // Each listing takes a thread and reads all of `/proc`, so a storm of them must take turns.
         static TURN: Mutex<()> = Mutex::const_new(());
         let _turn = TURN.lock().await;
+        let mut left_behind = self.left_behind().await;
         let Some(container) = self.containers.last().await.filter(|it| it.is_alive()) else {
-            return Ok(ProcessList::default());
+            return Ok(ProcessList { left_behind, ..ProcessList::default() });
         };
         let failed = |cause| Error::unavailable(format!("cannot list the processes: {cause}"));
         // The owners are known only of processes that live both before and after they are looked up.
         let mut listed = container.processes().await.map_err(failed)?;
         let owners = self.owners(&container).map_err(failed)?;
         let again = container.processes().await.map_err(failed)?;
+        let is_new = |it: &&Stat| !listed.iter().any(|earlier| earlier.id == it.id);
+        let has_newcomers =
+            again.iter().filter(is_new).any(|it| !owners.iter().any(|(_, has)| has(it)));
         let again = HashSet::<i32>::from_iter(again.iter().map(|it| it.id));
         listed.retain(|it| again.contains(&it.id));
         let describe = |process: Stat| {
             let owner = owners.iter().find(|(_, has)| has(&process));
             ProcessInfo { service: owner.map(|(name, _)| name.clone()), name: process.name }
         };
-        Ok(ProcessList { pending: false, processes: listed.into_iter().map(describe).collect() })
+        let processes = Vec::from_iter(listed.into_iter().map(describe));
+        let of_commands = processes.iter().filter(|it| it.service.is_none());
+        let mut names = BTreeSet::from_iter(of_commands.map(|it| it.name.clone()));
+        // A process that keeps starting its own successor is never in both listings.
+        names.extend((names.is_empty() && has_newcomers).then(|| "(starting)".into()));
+        left_behind.processes = names.into_iter().take(LeftBehind::NAMES_MAX).collect();
+        // These come after the processes, so that none can write between the two looks and then exit.
+        left_behind.files = container.changes_in_memory().await.map_err(failed)?;
+        left_behind.files.extend(self.containers.outer_files.changes());
+        Ok(ProcessList { pending: false, processes, left_behind })
+    }
+
+    /// The part of a survey that needs no running container.
+    async fn left_behind(&self) -> LeftBehind {
+        let interrupted = self.containers.interruption().await.map(|it| it.message);
+        let states = self.states.borrow();
+        let busy = states.by_name.iter().filter(|(_, it)| !it.is_idle || it.outcome.is_some());
+        LeftBehind {
+            processes: Vec::new(),
+            services: busy.map(|(name, _)| name.clone()).collect(),
+            files: self.containers.outer_files.changes(),
+            interrupted,
+            commands: self.containers.commands.load(SeqCst),
+        }
     }
 
     /// Each service's name, with a test of whether a process is one of its own.
@@ -286,7 +314,7 @@ impl Services {
             containers.record.note(&Fact::ServicesStarted)?;
         }
         for (name, (container, request), service) in planned {
-            self.update(name, |state| state.is_first = is_first(name));
+            self.update(name, |it| (it.is_first, it.is_idle) = (is_first(name), service.is_idle()));
             let keeps_input = service.stdin_open || service.tty;
             let running = request.and_then(|request| {
                 Running::start(&container, request, keeps_input, is_first(name))

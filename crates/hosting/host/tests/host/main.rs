@@ -246,7 +246,7 @@ impl Rig {
     }
 
     async fn drain(&self, draining: bool, series: u64) -> Result<Draining> {
-        let order = Some(DrainOrder { draining, series, turn: None });
+        let order = Some(DrainOrder { draining, deadline_ms: None, series, turn: None });
         Ok(self.call(SetDraining { host: "host-0".into(), order }).await?.unwrap())
     }
 }

@@ -16,6 +16,7 @@ use core::sync::atomic::Ordering::SeqCst;
 use super::first_process::mount_proc;
 use super::process_tree::{Found, Killer, each_process, forget_proc, keep_proc};
 use super::supervisor::{Attachment, Will, obey, run_directly, stop_tracing, supervise};
+use super::survey::Fingerprints;
 use super::sys::{self, Change, Child, ChildSignals, Fd, Pages, Pid, Polled, Result};
 use super::terminal::{QUIET_MS, Relay, Terminal};
 use super::wire::{FIRST_HAS_ENDED, Report, Step, VERSION};
@@ -83,6 +84,7 @@ struct Init {
     /// It is never read, since the shim needs the signal to stay pending.
     sigterm: Fd,
     is_sigterm_reported: bool,
+    at_start: Fingerprints,
 }
 
 /// Returns when the shim closes the channel. Until then it has the directory `kept_open` open,
@@ -117,6 +119,7 @@ pub fn serve(kept_open: Option<&CStr>) -> Result {
         signals: ChildSignals::new()?,
         sigterm: sys::watch_signals(sys::signal_bit(sys::SIGTERM))?,
         is_sigterm_reported: false,
+        at_start: Fingerprints::take(),
     };
     sys::send(CHANNEL, &VERSION.to_ne_bytes());
     while init.turn()? {}
@@ -176,6 +179,10 @@ impl Init {
                 }
                 Ok((len, [output, ..])) if text[..len] == *b"\"List\"" => {
                     self.list_processes(output);
+                    sys::close(output);
+                }
+                Ok((len, [output, ..])) if text[..len] == *b"\"Survey\"" => {
+                    self.at_start.report_changes(output);
                     sys::close(output);
                 }
                 Ok((len, [caller, input, output, errors, cell, ..])) => {

@@ -13,6 +13,7 @@ pub mod process_tree;
 pub mod sandbox;
 mod standby;
 mod supervisor;
+mod survey;
 pub mod sys;
 mod terminal;
 pub mod wire;

@@ -7,7 +7,7 @@ use forklog_core::limits::HEARTBEAT_INTERVAL;
 use forklog_core::{Error, Result};
 use forklog_ledger::hosts::{Heard, Name};
 use forklog_ledger::{Reader, Writer};
-use forklog_protocol::api::{BASES_SHARD, HostList, ListHosts};
+use forklog_protocol::api::{BASES_SHARD, HostList, ListHosts, Notices, ShowNotices};
 use forklog_protocol::node::{BaseHint, Heartbeat, HeartbeatReply, ServerList};
 use forklog_protocol::{call, namespace};
 use serde::{Deserialize, Serialize};
@@ -29,7 +29,14 @@ call!(WasHeard => bool, "server/was-heard", Binary, Admin);
 pub fn register(routes: &mut Routes) {
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), was_heard);
     routes.on_any(heartbeat).on_any(gossip::receive).on_any(revocations::receive);
-    routes.on_any(gossip::receive_for_another).on_any(list_hosts);
+    routes.on_any(gossip::receive_for_another).on_any(list_hosts).on_any(show_notices);
+}
+
+async fn show_notices(node: Arc<Node>, ShowNotices { hosts }: ShowNotices) -> Result<Notices> {
+    if hosts.len() > ShowNotices::HOSTS_MAX {
+        return Err(Error::invalid(format!("name at most {} hosts", ShowNotices::HOSTS_MAX)));
+    }
+    Ok(node.hosts.notices(hosts))
 }
 
 async fn list_hosts(node: Arc<Node>, ListHosts {}: ListHosts) -> Result<HostList> {

@@ -12,6 +12,8 @@ use forklog_protocol::{Address, Attempted};
 use super::heartbeats::may_exist;
 use crate::{Node, Routes, ShardLeader};
 
+const DEADLINE_MS_MAX: u64 = 7 * 24 * 3600 * 1000;
+
 pub fn register(routes: &mut Routes) {
     routes.on_any(drain).on_any(show_draining).on_leader(show_unsaved);
 }
@@ -27,10 +29,13 @@ async fn address_of(node: &Node, host: &str) -> Result<Address> {
 }
 
 async fn drain(node: Arc<Node>, request: Attempted<DrainHost>) -> Result<Draining> {
-    let Attempted { call: DrainHost { host, draining }, attempt } = request;
+    let Attempted { call: DrainHost { host, draining, deadline_ms }, attempt } = request;
+    if deadline_ms.is_some_and(|it| !draining || it > DEADLINE_MS_MAX) {
+        return Err(Error::invalid("a deadline goes with the start of a drain, and is a week at most"));
+    }
     let series = attempt.map_or_else(|| node.env.random(), |attempt| attempt.series);
     let turn = attempt.and_then(|attempt| attempt.last_refusal);
-    ask_host(&node, host, Some(DrainOrder { draining, series, turn })).await
+    ask_host(&node, host, Some(DrainOrder { draining, deadline_ms, series, turn })).await
 }
 
 async fn show_draining(node: Arc<Node>, ShowDraining { host }: ShowDraining) -> Result<Draining> {

@@ -71,7 +71,7 @@ async fn confirm_lease(
 
 async fn release(
     leader: Arc<ShardLeader>,
-    Release { lease, is_draining }: Release,
+    Release { lease, is_draining, left_behind }: Release,
 ) -> Result<Position> {
     let mut txn = leader.begin_on(lease.session).await?;
     if let Some(session) = txn.row::<Session>(lease.session).await?.filter(|it| it.lease() == lease)
@@ -79,7 +79,7 @@ async fn release(
         if leases::terms(&txn, lease.session).await?.ttl_ms == EXPIRED {
             endings::record(&mut txn, &session, Cause::Expired);
         } else if is_draining {
-            endings::record(&mut txn, &session, Cause::Drained);
+            endings::record_with(&mut txn, &session, Cause::Drained, left_behind);
         }
     }
     let outcome = leases::release(&mut txn, lease, leader.node.env.now()).await;

@@ -154,15 +154,18 @@ async fn read_terms(
     lease: LeaseId,
     is_in_time: bool,
 ) -> Result<Option<Renewed>> {
-    if let Err(error) = leases::current(view, lease).await {
-        let is_over = error.kind == ErrorKind::Fenced;
-        return Err(if is_over { leases::fenced_at(view, lease).await? } else { error });
-    }
+    let draining = match leases::current(view, lease).await {
+        Ok((_, holder)) => leader.node.hosts.is_draining(&holder.host),
+        Err(error) if error.kind == ErrorKind::Fenced => {
+            return Err(leases::fenced_at(view, lease).await?);
+        }
+        Err(error) => return Err(error),
+    };
     let ttl_ms = leases::terms(view, lease.session).await?.ttl_ms;
     unrenewed::unmark(view, lease).await?;
     // This leader may have first heard of the lease meanwhile, and have found the mark.
     let is_in_time = is_in_time && leader.holders.restart_ttl(lease);
-    Ok((is_in_time && ttl_ms != EXPIRED).then_some(Renewed { lease, ttl_ms }))
+    Ok((is_in_time && ttl_ms != EXPIRED).then_some(Renewed { lease, ttl_ms, draining }))
 }
 
 /// A pause waits for as long as its host cannot save, so each host has turns of its own.

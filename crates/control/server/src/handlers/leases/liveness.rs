@@ -49,6 +49,16 @@ impl ShardLeader {
             return false;
         }
         let Ok(host_timeout) = self.host_timeout(lease).await else { return false };
+        self.would_have_lapsed(lease, host, host_timeout).await
+    }
+
+    /// Whether the lease would have lapsed with the shortest timeout. A caller that can move without
+    /// loss need not wait for its own.
+    pub(crate) async fn is_silent(&self, lease: LeaseId, host: &HostRun) -> bool {
+        self.would_have_lapsed(lease, host, HOST_TIMEOUT_MIN).await
+    }
+
+    async fn would_have_lapsed(&self, lease: LeaseId, host: &HostRun, host_timeout: Duration) -> bool {
         let (mut calls, mut running) = (FuturesUnordered::new(), BTreeSet::new());
         let (mut made, mut repeated) = (BTreeSet::new(), BTreeSet::new());
         loop {

@@ -20,7 +20,7 @@ pub(crate) async fn flush(
     lease: LeaseId,
     then: AfterFlush,
 ) -> Result<Saved> {
-    let saved = |position| Saved { session: lease.session, position };
+    let saved = |position| Saved { session: lease.session, position, draining: false };
     let mut had_lapsed = false;
     match leases::current(&leader.shard, lease).await {
         Ok(_) if leader.holders.is_mounting(lease) => {
@@ -39,7 +39,9 @@ pub(crate) async fn flush(
                 && (then != AfterFlush::Pause
                     || leases::released(&leader.shard, lease).await?.is_some())
             {
-                return Ok(saved(position));
+                let draining =
+                    then != AfterFlush::Pause && leader.node.hosts.is_draining(&holder.host);
+                return Ok(Saved { draining, ..saved(position) });
             }
         }
         Err(error) if error.kind == ErrorKind::Fenced => {}

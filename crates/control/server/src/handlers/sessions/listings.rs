@@ -89,20 +89,24 @@ async fn show(leader: Arc<ShardLeader>, call: Show) -> Result<SessionInfo> {
 async fn show_lease(leader: Arc<ShardLeader>, ShowLease { lease }: ShowLease) -> Result<LeaseInfo> {
     let view = leader.shard.view();
     let read = async {
-        let (mut commands, mut live) = (None, false);
+        let (mut commands, mut live, mut silent, mut draining) = (None, false, false, false);
         let (host, position, ended) = match leases::current(&view, lease).await {
             Ok((session, holder)) => {
                 commands = commands_of(&leader.node, lease, &holder.host.address).await;
                 live = leader.shows_live(&session).await?;
+                silent = leader.is_silent(lease, &holder.host).await;
+                draining = leader.node.hosts.is_draining(&holder.host);
                 (Some(holder.host.name), Some(session.head), None)
             }
             Err(error) if error.kind == ErrorKind::Fenced => {
                 let (cause, host) = endings::of(&view, lease).await?;
-                (host, leases::last_saved(&view, lease).await?, Some(LeaseEnd { cause }))
+                let end = LeaseEnd { cause, left_behind: endings::left_behind(&view, lease).await? };
+                (host, leases::last_saved(&view, lease).await?, Some(end))
             }
             Err(error) => return Err(error),
         };
-        Ok(LeaseInfo { lease, session: lease.session, host, position, live, ended, commands })
+        let session = lease.session;
+        Ok(LeaseInfo { lease, session, host, position, live, silent, draining, ended, commands })
     };
     leader.confirmed(read.await).await
 }

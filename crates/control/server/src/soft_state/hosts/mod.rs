@@ -22,7 +22,7 @@ use cells::Cell;
 use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
 use forklog_core::{Error, Result};
 use forklog_protocol::Address;
-use forklog_protocol::api::{HostInfo, Limits};
+use forklog_protocol::api::{HostInfo, Limits, Notices};
 use forklog_protocol::node::{BaseHint, Heartbeat, HostRun};
 pub use offers::Demand;
 use parking_lot::Mutex;
@@ -154,6 +154,22 @@ impl Hosts {
 
     pub fn has_other_run(&self, host: &HostRun) -> bool {
         self.state.lock().by_name.get(host.name.as_str()).is_some_and(|it| it.beat.host != *host)
+    }
+
+    pub fn is_draining(&self, host: &HostRun) -> bool {
+        self.state.lock().by_name.get(host.name.as_str()).is_some_and(|it| it.beat.draining)
+    }
+
+    pub fn notices(&self, names: Vec<String>) -> Notices {
+        let (state, mut notices) = (self.state.lock(), Notices::default());
+        for name in names {
+            match state.by_name.get(name.as_str()).filter(|it| it.is_live()) {
+                Some(host) if host.beat.draining => notices.draining.push(name),
+                None if state.has_heard_all() => notices.unheard.push(name),
+                _ => {}
+            }
+        }
+        notices
     }
 
     pub fn has_heard_all(&self) -> bool {

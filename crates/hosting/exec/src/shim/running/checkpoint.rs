@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use forklog_core::{Error, LeaseId, Position, Result, SessionId};
-use forklog_protocol::api::ExecOutcome;
+use forklog_protocol::api::{ExecOutcome, LeftBehind};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -24,6 +24,7 @@ pub struct Checkpoint {
     session: SessionId,
     position: Position,
     processes: Option<u32>,
+    pub left_behind: Option<LeftBehind>,
 }
 
 impl Checkpointer {
@@ -31,16 +32,18 @@ impl Checkpointer {
     pub async fn save(self) -> Result<Checkpoint> {
         let Self { lease, services } = self;
         let listed = timeout(WAIT_MAX, services.list_processes()).await;
-        let processes = listed.ok().and_then(Result::ok).map(|it| it.processes.len() as u32);
+        let listed = listed.ok().and_then(Result::ok);
+        let (processes, left_behind) =
+            listed.map(|it| (it.processes.len() as u32, it.left_behind)).unzip();
         let saved = spawn_blocking(move || save(lease, WORKSPACE.as_ref())).await;
         let position = saved.map_err(|panic| Error::internal(panic.to_string()))??;
-        Ok(Checkpoint { session: lease.session, position, processes })
+        Ok(Checkpoint { session: lease.session, position, processes, left_behind })
     }
 }
 
 impl Checkpoint {
     pub fn stamp(self, outcome: ExecOutcome) -> ExecOutcome {
-        let Self { session, position, processes } = self;
+        let Self { session, position, processes, .. } = self;
         ExecOutcome { session: Some(session), position: Some(position), processes, ..outcome }
     }
 }
