@@ -119,7 +119,7 @@ def test_a_repeated_roll_back_leaves_a_host_that_has_died(scene: Scene) -> None:
 
     def lose_the_answer(request: Request) -> Reply:
         reply = request.forward()
-        return Reply(504) if request.path in ("/v1/resume", "/v1/spawn") else reply
+        return Reply(504) if request.path in ("/v1/roll-back", "/v1/spawn") else reply
 
     with forklog.Client(balancer.url, token=cluster.admin_token, timeout=8) as client:
 

@@ -153,7 +153,7 @@ def test_a_repeated_roll_back_leaves_nothing_mounted(
 
     def lose_the_answer(request: Request) -> Reply:
         reply = request.forward()
-        if request.path in ("/v1/resume", "/v1/spawn") and reply.status == 200:
+        if request.path in ("/v1/roll-back", "/v1/spawn") and reply.status == 200:
             reply.status, reply.body = 502, b""
             lost.append(request.path)
         return reply

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use forklog_core::{Error, Result, SessionId};
-use forklog_protocol::api::{LeaveQueue, Resume, Resumed, RollBack, RolledBack, Spawn, Spawned, Wait};
+use forklog_protocol::api::{
+    LeaveQueue, Resume, Resumed, RollBack, RolledBack, Spawn, Spawned, Wait,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::Client;

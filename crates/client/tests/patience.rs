@@ -26,7 +26,11 @@ impl Transport for Holder {
         match name {
             Save::NAME => {
                 sleep_until(self.began + self.saves_after).await;
-                Ok(Save::WIRE.encode(&Saved { session: self.lease.session, position: Position(1), draining: false }))
+                Ok(Save::WIRE.encode(&Saved {
+                    session: self.lease.session,
+                    position: Position(1),
+                    draining: false,
+                }))
             }
             ShowUnsaved::NAME => Ok(ShowUnsaved::WIRE.encode(&Unsaved {
                 bytes: if seconds < 5 { 20 * MB } else { 100 * MB },

@@ -180,7 +180,9 @@ class AsyncProcess:
         while self._outcome is None:
             await self.read()
         if self._outcome.get("killed") and not self._has_killed:
-            raise Interrupted("the command was killed by a caller")
+            killed = Interrupted("the command was killed by a caller")
+            killed.code = "killed"
+            raise killed
         was_held_up = self._was_output_held_up or self._silences > self._harmless_silences
         # The host stops the clock only for as much of an outage as it sees itself.
         if was_held_up and self._outcome.get("timed_out"):
@@ -266,6 +268,8 @@ class AsyncProcess:
             output.add(data)
             parts.append(gap(dropped) + data)
         self._outcome = outcome = progress["outcome"]
+        if outcome:
+            outcome["left_behind"] = progress.get("left_behind")
         if outcome and (lost := self._settle_delays(progress.get("ran_seconds", 0))):
             outcome["outage_seconds"] = max(outcome.get("outage_seconds", 0), round(lost, 3))
         return Printed(*parts)

@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 
 from ._config import StrPath
 from .errors import Invalid, TimedOut, Usage, from_json
-from .models import Point
+from .models import LeftBehind, Point
 
 OUTPUT_BYTES_MAX = 16 << 20
 U = TypeVar("U", bound=Usage)
@@ -105,4 +105,7 @@ def _measured(ending: U, outcome: Mapping[str, Any]) -> U:
     if "position" in outcome:
         ending.checkpoint = Point(session=outcome["session"], position=outcome["position"])
     ending.processes = outcome.get("processes")
+    if left_behind := outcome.get("left_behind"):
+        ending.left_behind = LeftBehind(**left_behind)
+    ending.draining = outcome.get("draining", False)
     return ending

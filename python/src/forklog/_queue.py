@@ -21,8 +21,6 @@ LEAVE_TIMEOUT = 2.0
 
 # A call that is shielded from cancellation leaves the queue once this event is set.
 GIVEN_UP = ContextVar[asyncio.Event | None]("GIVEN_UP", default=None)
-# It is awaited each time that a call is told to wait for its turn.
-ON_QUEUED = ContextVar[Callable[[], Awaitable[None]] | None]("ON_QUEUED", default=None)
 
 _log = logging.getLogger("forklog")
 
@@ -83,8 +81,6 @@ async def in_turn(
             is_shown = True
         left = float("inf") if wait.timeout is None else wait.timeout - waited
         try:
-            if (on_queued := ON_QUEUED.get()) is not None:
-                await on_queued()
             if left <= 0:
                 raise answer
             await pause(min(queued["retry_ms"] / 1000, left))

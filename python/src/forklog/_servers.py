@@ -52,6 +52,7 @@ IDLE_MAX = 60.0
 # The calls that a server may refuse now and allow later.
 NUMBERED = {"create", "resume", "spawn", "fork", "merge", "commit", "trim", "delete", "delete-base"}
 NUMBERED |= {"merge-many", "exec", "put", "pull", "cluster/drain", "label", "set-quota"}
+NUMBERED |= {"roll-back"}
 # A key that was refused takes only a try that quotes the refusal, which no late copy can. The
 # second try does, and more are needed only beside other callers with the key.
 QUOTES_MAX = 4

@@ -15,6 +15,7 @@ from ._exec import AsyncProcess, Printed
 from ._ports import AsyncForward
 from .client import AsyncClient
 from .errors import ForklogError, Invalid
+from .models import Move, Resumed
 from .workspace import AsyncWorkspace, AsyncWorkspaces, Mount
 
 A = TypeVar("A")
@@ -162,9 +163,16 @@ class Forward(_Facade[AsyncForward]):
 class Workspace(Mount, _Facade[AsyncWorkspace]):
     """A mounted session, which pauses when its `with` block ends."""
 
-    def __init__(self, inner: AsyncWorkspace, maker: _Facade[Any]) -> None:
-        Mount.__init__(self, inner.resumed)
-        _Facade.__init__(self, inner, maker)
+    @property
+    def resumed(self) -> Resumed:
+        return self._inner.resumed
+
+    @property
+    def moves(self) -> list[Move]:
+        return self._inner.moves
+
+    def _pin(self, reason: str) -> None:
+        self._inner._pin(reason)
 
     run = _blocking(AsyncWorkspace.run)
     exec = _blocking(AsyncWorkspace.exec)

@@ -3,7 +3,7 @@
 import asyncio
 import base64
 import contextlib
-import copy
+import dataclasses
 import io
 import json
 import os
@@ -17,16 +17,17 @@ from typing import IO, Any, Literal, Self, TypedDict, Unpack
 
 from . import _archives, _builds, _exec, _files, _logins, _ports, models
 from ._config import StrPath, as_list, check_keywords, find_endpoint, key_or_fresh
-from ._files import Owner, owner_field, path_fields
+from ._files import Owner, path_fields
+from ._notices import Notices
 from ._output import CompletedCommand
 from ._progress import Progress
 from ._queue import Wait, in_turn
 from ._renewals import Renewals
-from ._servers import Servers, new_series
+from ._servers import Series, Servers, new_series
 from ._startup import StartupOptions, start_services, startup_field
 from .errors import ForklogError, Held, Invalid, Unavailable
 from .models import Point
-from .workspace import AsyncWorkspace, AsyncWorkspaces, Fsync
+from .workspace import AsyncWorkspace, AsyncWorkspaces, Fsync, Terms
 
 At = str | Point
 """`S`, `S@saved`, `S@POSITION` or a `Point`. Where files are only read, also a base.
@@ -89,7 +90,7 @@ class AsyncClient:
         self._call = self._servers.call
         self._renewals = Renewals(self._servers)
         self._workspaces = weakref.WeakValueDictionary[str, AsyncWorkspace]()
-        self._background_pauses = dict[str, asyncio.Task[None]]()
+        self._notices = Notices(self._servers)
 
     async def close(self) -> None:
         """Closes the connections. Workspaces stay mounted, until their `ttl` if they have one."""
@@ -271,6 +272,7 @@ class AsyncClient:
         fsync: Fsync = "wait",
         ttl: float | None = None,
         host_timeout: float | None = None,
+        carry_on: bool = False,
         key: str | None = None,
     ) -> AsyncWorkspace:
         """Takes the lease and mounts on `host`, which may be `"any"`, or else on this machine.
@@ -286,13 +288,18 @@ class AsyncClient:
 
         The lease lapses once its host has been silent for `host_timeout` seconds: from 8, which is
         the default, to 3,600.
+
+        A workspace that runs commands with `exec` moves between them by itself, if its host is
+        drained or lost and no command could tell. With `carry_on` it saves after each, and also
+        moves if a command was cut short, which then runs again, or if its services must restart.
         """
+        terms = Terms(owner, fsync, ttl, host_timeout, carry_on)
         body = {
             "session": session,
             "host": host,
             "machine": None if host else socket.gethostname(),
             "takeover": takeover,
-            **_mounting(owner, fsync, ttl, host_timeout),
+            **terms.fields(),
             "key": key_or_fresh(key),
         }
         deadline = time.monotonic() + self._servers.timeout
@@ -301,7 +308,7 @@ class AsyncClient:
                 reply = await in_turn(
                     self._servers, lambda it: self._call("resume", it), body, session, wait
                 )
-                return self._workspace(reply, owner, fsync, ttl, host_timeout)
+                return self._workspace(reply, terms, is_new=key is None)
             except Held:
                 if not wait or time.monotonic() >= deadline:
                     raise
@@ -313,6 +320,10 @@ class AsyncClient:
 
     async def pause(self, lease: str) -> Point:
         """Saves, releases the lease and unmounts. Safe to repeat."""
+        self._pin(lease)
+        return await self._pause(lease)
+
+    async def _pause(self, lease: str) -> Point:
         try:
             return Point(**await self._call_saving("pause", {"lease": lease}, _session_of(lease)))
         finally:
@@ -327,12 +338,14 @@ class AsyncClient:
         self, lease: str, *words: StrPath, **options: Unpack[_exec.ExecOptions]
     ) -> CompletedCommand:
         """As `AsyncWorkspace.exec`, for a caller that has only the lease's id."""
+        self._pin(lease)
         return await _exec.execute(self._servers, lease, words, options)
 
     async def start(
         self, lease: str, *words: StrPath, **options: Unpack[_exec.StartOptions]
     ) -> _exec.AsyncProcess:
         """As `AsyncWorkspace.start`, for a caller that has only the lease's id."""
+        self._pin(lease)
         return await _exec.start(self._servers, lease, words, options)
 
     async def services(
@@ -344,22 +357,19 @@ class AsyncClient:
         **changes: Unpack[StartupOptions],
     ) -> models.ServiceList:
         """As `AsyncWorkspace.services`."""
-        found = await start_services(self._servers, lease, after, changes, defer=defer)
-        if startup_field(changes) and (workspace := self._workspaces.get(lease)):
-            workspace._service_changes = copy.deepcopy(changes)
-        return found
+        if (workspace := self._workspaces.get(lease)) and workspace.lease == lease:
+            return await workspace.services(after=after, defer=defer, **changes)
+        return await start_services(self._servers, lease, after, changes, defer=defer)
 
     async def processes(self, lease: str) -> list[models.ProcessInfo]:
         """As `AsyncWorkspace.processes`."""
-        while True:
-            found = models.ProcessList(**await self._call("processes", {"lease": lease}))
-            if not found.pending:
-                return found.processes
+        return (await self._list_processes(lease)).processes
 
     async def forward(
         self, lease: str, port: int, *, listen: tuple[str, int] = ("127.0.0.1", 0)
     ) -> _ports.AsyncForward:
         """As `AsyncWorkspace.forward`."""
+        self._pin(lease, "a port is forwarded to it")
         return await _ports.forward(self._servers, lease, port, listen)
 
     async def write_file(
@@ -373,6 +383,7 @@ class AsyncClient:
         key: str | None = None,
     ) -> None:
         """As `AsyncWorkspace.write_file`."""
+        self._pin(lease)
         file = io.BytesIO(data.encode() if isinstance(data, str) else data)
         await _files.put(self._servers, lease, _files.entries_of_file(file, path, mode), owner, key)
 
@@ -386,6 +397,7 @@ class AsyncClient:
         key: str | None = None,
     ) -> None:
         """As `AsyncWorkspace.put`."""
+        self._pin(lease)
         await _files.put_tree(self._servers, lease, source, path, owner, key)
 
     async def read_file(self, lease: str, path: StrPath, *, limit: int | None = None) -> bytes:
@@ -430,22 +442,22 @@ class AsyncClient:
         fsync: Fsync = "wait",
         ttl: float | None = None,
         host_timeout: float | None = None,
+        carry_on: bool = False,
         labels: Labels | None = None,
         key: str | None = None,
         **options: Unpack[SessionOptions],
     ) -> AsyncWorkspaces:
         """Forks and mounts in one call: on `hosts` in turn, or else where the cluster chooses."""
-        body = {**_forking(at, count, labels, key), **_mounting(owner, fsync, ttl, host_timeout)}
+        terms = Terms(owner, fsync, ttl, host_timeout, carry_on)
+        body = {**_forking(at, count, labels, key), **terms.fields()}
         body |= {"hosts": as_list(hosts), **_recording(options)}
         session = _session_in(at)
         reply = await in_turn(
             self._servers, lambda it: self._call_saving("spawn", it, at), body, session, wait
         )
         if given := reply.get("owner"):
-            owner = (given["uid"], given["gid"])
-        children = [
-            self._workspace(child, owner, fsync, ttl, host_timeout) for child in reply["children"]
-        ]
+            terms = dataclasses.replace(terms, owner=(given["uid"], given["gid"]))
+        children = [self._workspace(it, terms, is_new=key is None) for it in reply["children"]]
         parent = Point(session=reply["parent"], position=reply["position"])
         return AsyncWorkspaces(self, parent, children, labels, options, wait)
 
@@ -494,14 +506,7 @@ class AsyncClient:
 
     async def delete(self, session: str, *, force: bool = False) -> None:
         """Deletes a session that nobody holds, or ends its lease by `force`. Its forks live on."""
-        if not force:
-            await self._finish_pause(session)
         await self._call("delete", {"session": session} | ({"force": True} if force else {}))
-
-    async def _finish_pause(self, session: str) -> None:
-        """A `roll_back` of this client's may still be pausing it."""
-        if pausing := self._background_pauses.get(session):
-            await asyncio.wait([pausing])
 
     async def delete_labelled(self, labels: Labels, *, force: bool = False) -> list[str]:
         """Deletes every session that has all of `labels`, and returns their ids.
@@ -524,12 +529,8 @@ class AsyncClient:
     async def _delete_until_none(self, labels: Labels, force: bool, deleted: list[str]) -> None:
         # Forks inherit labels, so more may have been made meanwhile.
         while True:
-            pausing = set() if force else set(self._background_pauses)
             if not (found := [info async for info in self.sessions(labels)]):
                 return
-            if pausing := pausing.intersection(info.session for info in found):
-                await asyncio.gather(*map(self._finish_pause, pausing))
-                continue
             for info in found:
                 if info.holder and info.holder.live and not force:
                     message = f"session {info.session} is mounted on {info.holder.host}"
@@ -710,27 +711,43 @@ class AsyncClient:
     async def hosts(self) -> list[models.HostInfo]:
         return [models.HostInfo(**host) for host in (await self._call("hosts", {}))["hosts"]]
 
-    async def drain(self, host: str, *, draining: bool = True) -> models.Draining:
-        """Gives a host no new sessions. It needs an admin token."""
-        body = {"host": host, "draining": draining}
+    async def drain(
+        self, host: str, *, draining: bool = True, deadline: float | None = None
+    ) -> models.Draining:
+        """Gives a host no new sessions, and gives its leases notice. It needs an admin token.
+
+        The host pauses those that are left after `deadline` seconds.
+        """
+        body: dict[str, Any] = {"host": host, "draining": draining}
+        body |= {} if deadline is None else {"deadline_ms": round(deadline * 1000)}
         return models.Draining(**await self._call("cluster/drain", body))
 
     async def add_shards(self, total: int) -> models.ClusterState:
         """Raises the number of shards. It needs an admin token."""
         return models.ClusterState(**await self._call("cluster/add-shards", {"total": total}))
 
-    def _workspace(
-        self,
-        reply: Any,
-        owner: Owner | None,
-        fsync: Fsync,
-        ttl: float | None,
-        host_timeout: float | None,
-    ) -> AsyncWorkspace:
-        workspace = AsyncWorkspace(self, models.Resumed(**reply), owner, fsync, ttl, host_timeout)
-        if ttl is not None:
-            self._renewals.start(workspace.lease, ttl)
+    def _workspace(self, reply: Any, terms: Terms, *, is_new: bool) -> AsyncWorkspace:
+        """The caller's own key may have given the lease before, so that is not `is_new`."""
+        resumed = models.Resumed(**reply)
+        workspace = AsyncWorkspace(self, resumed, **dataclasses.asdict(terms), is_new=is_new)
+        if terms.ttl is not None:
+            self._renewals.start(workspace.lease, terms.ttl)
         return workspace
+
+    def _pin(self, lease: str, reason: str = "its lease is used by its id") -> None:
+        """A workspace cannot move by itself once a call has gone past it."""
+        if workspace := self._workspaces.get(lease):
+            workspace._pin(reason)
+
+    async def _survey(self, lease: str) -> models.LeftBehind:
+        return (await self._list_processes(lease)).left_behind
+
+    async def _list_processes(self, lease: str) -> models.ProcessList:
+        while (
+            found := models.ProcessList(**await self._call("processes", {"lease": lease}))
+        ).pending:
+            pass
+        return found
 
     @contextlib.asynccontextmanager
     async def _exported(
@@ -794,10 +811,15 @@ class AsyncClient:
         return await self._servers.persist_open_ended(attempt, key=key)
 
     async def _call_saving(
-        self, name: str, body: dict[str, Any], *saved: At | None, into: str | None = None
+        self,
+        name: str,
+        body: dict[str, Any],
+        *saved: At | None,
+        into: str | None = None,
+        series: Series | None = None,
     ) -> Any:
         """Goes on past the timeout for as long as a holder of `saved`, or a merge, advances."""
-        series, progress = new_series(), Progress(self, self._servers.timeout)
+        series, progress = series or new_series(), Progress(self, self._servers.timeout)
         sessions = {_session_in(at) for at in saved if at is not None}
         tasks = [asyncio.create_task(progress.watch_save(it)) for it in sessions]
         if into is not None:
@@ -861,14 +883,6 @@ def _limiting(limits: LimitOptions) -> dict[str, Any]:
         given["network"] = network if isinstance(network, str) else ",".join(network) or "none"
     # An older server refuses the field, even if it is empty.
     return {"limits": given} if given else {}
-
-
-def _mounting(
-    owner: Owner | None, fsync: Fsync, ttl: float | None, host_timeout: float | None
-) -> dict[str, Any]:
-    times = {"ttl_ms": ttl, "host_timeout_ms": host_timeout}
-    given = {name: round(seconds * 1000) for name, seconds in times.items() if seconds is not None}
-    return {"owner": owner_field(owner), "fsync": fsync, **given}
 
 
 def _merge_policy(

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, ClassVar
 
 if TYPE_CHECKING:
-    from .models import Point
+    from .models import LeftBehind, Point
 
 
 class ForklogError(Exception):
@@ -120,6 +120,10 @@ class Usage:
     """With `sync=True`, a saved point that has all its writes."""
     processes: int | None = None
     """With `sync=True`, how many processes were still running. No checkpoint has them."""
+    left_behind: "LeftBehind | None" = None
+    """With `sync=True`, all that the lease has and the checkpoint lacks."""
+    draining: bool = False
+    """Whether its host has given notice of a drain."""
     memory_kills: int = 0
     """How many processes of its lease were killed for memory while it ran, its own included."""
     first_ended: bool = False

@@ -52,6 +52,43 @@ class Resumed(Model):
     ended: bool = False
 
 
+class RolledBack(Resumed):
+    parent: Point | None
+    """What its session was forked from."""
+
+
+class LeftBehind(Model):
+    """What a lease has that no save keeps, and that its session would lack on another host."""
+
+    processes: list[str] = []
+    """The names of the live processes that commands have started."""
+    services: list[str] = []
+    """The services that have been started, apart from those that only idle."""
+    files: list[str] = []
+    """The places outside the workspace that have been written to."""
+    interrupted: str | None = None
+    """A failure that its processes have met, of which a new lease would not tell."""
+    commands: int = 0
+    """How many commands the lease has been given."""
+
+
+class Move(Model):
+    """A workspace has gone on by itself under a new lease."""
+
+    cause: str
+    """`"drained"`, `"host_lost"`, or with `carry_on` also `"interrupted"` or `"failed"`."""
+    from_host: str
+    to_host: str
+    lease: str
+    """The new one."""
+    checkpoint: Point
+    """What the new lease has mounted."""
+    repeated_commands: int
+    """How many commands were cut short, and ran again."""
+    restarted_services: list[str]
+    seconds: float
+
+
 class Unsaved(Model):
     bytes: int
     uploaded_bytes: int
@@ -172,6 +209,7 @@ class ProcessInfo(Model):
 class ProcessList(Model):
     pending: bool
     processes: list[ProcessInfo]
+    left_behind: LeftBehind = LeftBehind()
 
 
 class SessionInfo(Model):
@@ -194,6 +232,8 @@ class SessionInfo(Model):
 
 class LeaseEnd(Model):
     cause: str | None
+    left_behind: LeftBehind | None = None
+    """What a draining host found as it paused the lease."""
 
 
 class ExecOutcome(Model):
@@ -254,6 +294,9 @@ class LeaseInfo(Model):
     host: str | None
     position: int | None
     live: bool
+    silent: bool = False
+    """Whether it would have lapsed by now if it had the default host timeout."""
+    draining: bool = False
     ended: LeaseEnd | None
     commands: list[CommandInfo] | None = None
     """`None` if the lease has ended, or its host does not answer at once."""
@@ -497,4 +540,6 @@ class Overview(Model):
 class Draining(Model):
     host: str
     draining: bool
+    deadline_ms: int | None = None
+    """The time that is left until it pauses its leases."""
     leases: list[str]

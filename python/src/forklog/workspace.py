@@ -4,30 +4,50 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import functools
+import copy
+import dataclasses
+import io
 import os
 import shutil
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TYPE_CHECKING, Literal, Self, TypedDict, Unpack
+from typing import TYPE_CHECKING, Any, Literal, Self, TypedDict, Unpack
 
-from . import _commands
+from . import _commands, _exec, _files
 from ._config import StrPath, as_list, check_keywords, key_or_fresh, secret_paths
 from ._exec import AsyncProcess, ExecOptions, StartOptions
-from ._files import Owner
+from ._files import Owner, owner_field
+from ._moves import Kind, Mover
 from ._output import OUTPUT_BYTES_MAX, CompletedCommand
 from ._ports import AsyncForward
-from ._queue import GIVEN_UP, ON_QUEUED, Wait
-from ._replays import Replays
-from ._startup import StartupOptions
-from .errors import Fenced, ForklogError, Invalid, NotFound, Unavailable
-from .models import Point, ProcessInfo, Resumed, ServiceList
+from ._queue import GIVEN_UP, Wait, in_turn
+from ._servers import Series, new_series
+from ._startup import StartupOptions, start_services, startup_field
+from .errors import ForklogError, Invalid, NotFound, Trimmed, Unavailable
+from .models import Move, Point, ProcessInfo, Resumed, RolledBack, ServiceList
 
 if TYPE_CHECKING:
     from .client import AsyncClient, SessionOptions
 
 Fsync = Literal["wait", "background"]
+# A roll-back gives up once this many of its new leases have been lost before it heard of them.
+LOST_MOUNTS_MAX = 3
+
+
+@dataclasses.dataclass(frozen=True)
+class Terms:
+    """What a lease was asked for, and so what any that takes its place is."""
+
+    owner: Owner | None = None
+    fsync: Fsync = "wait"
+    ttl: float | None = None
+    host_timeout: float | None = None
+    carry_on: bool = False
+
+    def fields(self) -> dict[str, Any]:
+        times = {"ttl_ms": self.ttl, "host_timeout_ms": self.host_timeout}
+        given = {name: round(it * 1000) for name, it in times.items() if it is not None}
+        return {"owner": owner_field(self.owner), "fsync": self.fsync, **given}
 
 
 class EnterOptions(TypedDict, total=False):
@@ -64,29 +84,56 @@ def _flags(options: EnterOptions) -> list[str]:
 
 
 class Mount:
-    """One lease on a session. It never comes to stand for another."""
+    """A mounted session. Its `lease` and `host` change only if it moves by itself."""
 
-    def __init__(self, resumed: Resumed) -> None:
-        self.session = resumed.session
-        self.host = resumed.host
-        self._path = resumed.path
-        self.sealed = resumed.path is None
-        """Whether only its container can reach its files."""
-        self.lease = resumed.lease
-        self.epoch = resumed.epoch
-        self.position = resumed.position
+    @property
+    def resumed(self) -> Resumed:
+        raise NotImplementedError
+
+    def _pin(self, reason: str) -> None:
+        raise NotImplementedError
+
+    @property
+    def session(self) -> str:
+        return self.resumed.session
+
+    @property
+    def host(self) -> str:
+        return self.resumed.host
+
+    @property
+    def lease(self) -> str:
+        return self.resumed.lease
+
+    @property
+    def epoch(self) -> int:
+        return self.resumed.epoch
+
+    @property
+    def position(self) -> int:
         """The position at which it was mounted."""
-        self.ended = resumed.ended
+        return self.resumed.position
+
+    @property
+    def sealed(self) -> bool:
+        """Whether only its container can reach its files."""
+        return self.resumed.path is None
+
+    @property
+    def ended(self) -> bool:
         """Whether the lease had ended before a repeated `spawn` gave this. It then has no mount."""
+        return self.resumed.ended
 
     @property
     def path(self) -> Path:
         """On `host`, which may be another machine. A link under it can lead anywhere there, so
-        use `write_file` and `read_file` for a workspace that an agent has touched."""
-        if self._path is None:
+        use `write_file` and `read_file` for a workspace that an agent has touched. A workspace
+        whose path has been taken never moves by itself."""
+        if (path := self.resumed.path) is None:
             hint = "use `exec`, or fork it with `sealed=False`"
             raise Invalid("the session is sealed, so only its container can reach its files", hint)
-        return Path(self._path)
+        self._pin("its path is in use")
+        return Path(path)
 
     def command(self, *words: StrPath, **options: Unpack[EnterOptions]) -> list[str]:
         """The arguments for `subprocess` that run `words` in this lease's sandbox.
@@ -105,7 +152,7 @@ class Mount:
         return [program, "enter", str(self.path), *_flags(options)]
 
     def __repr__(self) -> str:
-        place = "sealed" if self.sealed else f"at {self._path}"
+        place = "sealed" if self.sealed else f"at {self.resumed.path}"
         return f"<workspace {self.session} on {self.host} {place}>"
 
 
@@ -146,17 +193,30 @@ class AsyncWorkspace(Mount, _Pausing):
         fsync: Fsync,
         ttl: float | None = None,
         host_timeout: float | None = None,
+        *,
+        carry_on: bool = False,
+        is_new: bool = False,
     ) -> None:
-        super().__init__(resumed)
-        self.resumed = resumed
-        self.owner = owner
-        self.fsync = fsync
-        self.ttl = ttl
-        self.host_timeout = host_timeout
-        self._client = client
+        self._client, self._resumed = client, resumed
+        self.owner, self.fsync, self.ttl, self.host_timeout = owner, fsync, ttl, host_timeout
+        self._terms = Terms(owner, fsync, ttl, host_timeout, carry_on)
         # Nothing records these, so a mount that takes this one's place has to be given them again.
         self._service_changes = StartupOptions()
+        self._image: str | None = None
+        self._mover = Mover(self, carry_on=carry_on, is_new=is_new)
         client._workspaces[self.lease] = self
+
+    @property
+    def resumed(self) -> Resumed:
+        return self._resumed
+
+    @property
+    def moves(self) -> list[Move]:
+        """Each time that it has gone on under a new lease by itself, oldest first."""
+        return list(self._mover.moves)
+
+    def _pin(self, reason: str) -> None:
+        self._mover.pin(reason)
 
     async def run(
         self,
@@ -194,11 +254,31 @@ class AsyncWorkspace(Mount, _Pausing):
         After `Unavailable` the command may be running. The same call with `key=error.key` carries
         on with it, and never starts it again. `ExecOptions` has the arguments.
         """
-        return await self._client.exec(self.lease, *words, **options)
+        self._mover.activate()
+        if self._terms.carry_on:
+            options["sync"] = True
+
+        async def send(lease: str) -> CompletedCommand:
+            given = options | {"image": options.get("image") or self._image}
+            done = await _exec.execute(self._client._servers, lease, words, given)
+            # The first command fixes the image for a lease, and a new lease has had none.
+            self._image = given["image"]
+            return done
+
+        return await self._mover.call(Kind.COMMAND, send, key=options.get("key"))
 
     async def start(self, *words: StrPath, **options: Unpack[StartOptions]) -> AsyncProcess:
         """As `exec`, but returns a handle at once, for input and output as they come."""
-        return await self._client.start(self.lease, *words, **options)
+
+        async def send(lease: str) -> AsyncProcess:
+            given = options | {"image": options.get("image") or self._image}
+            process = await _exec.start(self._client._servers, lease, words, given)
+            self._image = given["image"]
+            return process
+
+        process = await self._mover.call(Kind.COMMAND, send, key=options.get("key"))
+        self._mover.handles.append(process)
+        return process
 
     async def services(
         self, *, after: int | None = None, defer: bool = False, **changes: Unpack[StartupOptions]
@@ -206,15 +286,25 @@ class AsyncWorkspace(Mount, _Pausing):
         """Starts the session's services, unless a command has, and says how they are doing.
 
         Nothing records the `changes`, so they may have secrets. They hold only for this lease's
-        services, and for those of a `roll_back` or a `take_over` of it. With `defer` it starts
-        nothing, and keeps them for the command that does. Given an answer's `revision` as `after`,
-        it waits up to 10 s for news.
+        services, and for those of a move, a `roll_back` or a `take_over` of it. With `defer` it
+        starts nothing, and keeps them for the command that does. Given an answer's `revision` as
+        `after`, it waits up to 10 s for news.
         """
-        return await self._client.services(self.lease, after=after, defer=defer, **changes)
+
+        async def send(lease: str) -> ServiceList:
+            found = await start_services(self._client._servers, lease, after, changes, defer=defer)
+            if startup_field(changes):
+                self._service_changes = copy.deepcopy(changes)
+            return found
+
+        # A wait for news would keep the workspace from ever being between two turns.
+        if after is not None and self._mover.knows_of_services():
+            return await send(self.lease)
+        return await self._mover.call(Kind.READ if defer else Kind.COMMAND, send)
 
     async def processes(self) -> list[ProcessInfo]:
         """What is running in this lease's container, apart from forklog's own processes."""
-        return await self._client.processes(self.lease)
+        return await self._mover.call(Kind.READ, self._client.processes)
 
     async def forward(
         self, port: int, *, listen: tuple[str, int] = ("127.0.0.1", 0)
@@ -237,39 +327,87 @@ class AsyncWorkspace(Mount, _Pausing):
         replaced, as by `tar`. A replaced file gives the `mode` and `owner` that are left out,
         and what is new belongs by default to the owner of the root.
         """
-        await self._client.write_file(self.lease, path, data, mode=mode, owner=owner, key=key)
+        content = data.encode() if isinstance(data, str) else data
+
+        async def send(lease: str) -> None:
+            entries = _files.entries_of_file(io.BytesIO(content), path, mode)
+            await _files.put(self._client._servers, lease, entries, owner, key)
+
+        await self._mover.call(Kind.PUT, send)
 
     async def put(
         self, source: StrPath, path: StrPath, *, owner: Owner | None = None, key: str | None = None
     ) -> None:
         """As `write_file`, for a file or a directory of this machine, with its modes and links."""
-        await self._client.put(self.lease, source, path, owner=owner, key=key)
+        servers = self._client._servers
+        await self._mover.call(
+            Kind.PUT, lambda lease: _files.put_tree(servers, lease, source, path, owner, key)
+        )
 
     async def read_file(self, path: StrPath, *, limit: int | None = None) -> bytes:
         """One version of a regular file, unless it has over `limit` bytes, 256 MiB by default."""
-        return await self._client.read_file(self.lease, path, limit=limit)
+        return await self._mover.call(
+            Kind.READ, lambda it: self._client.read_file(it, path, limit=limit)
+        )
 
     async def get(self, path: StrPath, destination: StrPath, *, limit: int | None = None) -> None:
         """As `read_file`, into a file of this machine. The default `limit` is 4 GiB."""
-        await self._client.get(self.lease, path, destination, limit=limit)
+        await self._mover.call(
+            Kind.READ, lambda it: self._client.get(it, path, destination, limit=limit)
+        )
 
     async def sync(self) -> Point:
         """Saves every finished write. Raises `Fenced` if the lease was lost."""
-        return await self._client.sync(self.lease)
+        return await self._mover.call(Kind.READ, self._client.sync)
 
     async def pause(self) -> Point:
         """Saves, releases the lease and unmounts. Safe to repeat."""
-        return await self._client.pause(self.lease)
+        return await self._mover.pause(self._client._pause)
+
+    async def _move(self, to: Point | str, wait: Wait) -> None:
+        """Goes on under a new lease of the same session."""
+        client, old = self._client, self.lease
+        mount = await _RollBack(self, to, None, same_session=True).carry_out(wait)
+        client._renewals.stop(old)
+        self._resumed = mount
+        client._workspaces[mount.lease] = self
+        if self.ttl is not None:
+            client._renewals.start(mount.lease, self.ttl)
+
+    async def _give_service_changes(self) -> None:
+        if self._service_changes:
+            await self.services(defer=True, **self._service_changes)
 
 
-@dataclass
 class _RollBack:
-    """What a `roll_back` has settled so far, so that a repeat finds its session and its mount."""
+    """One `roll-back`. After `Unavailable`, carrying it out again sends the same request."""
 
-    labels: Mapping[str, str] | None
-    key: str = field(default_factory=lambda: key_or_fresh(None))
-    session: str | None = None
-    lost_mounts: int = 0
+    def __init__(
+        self, old: AsyncWorkspace, to: Point | str, host: str | None, *, same_session: bool = False
+    ) -> None:
+        self._client, self._session = old._client, old.session
+        self._body = {"lease": old.lease, "to": str(to), "host": host, **old._terms.fields()}
+        self._body |= {"same_session": same_session, "key": key_or_fresh(None)}
+        # With one series, a repeat may take the new lease from a host that has died meanwhile.
+        self._series: Series = new_series()
+        self.to = to
+
+    async def carry_out(self, wait: Wait) -> RolledBack:
+        client = self._client
+
+        async def ask(body: dict[str, Any]) -> Any:
+            saved = None if isinstance(self.to, Point) else self.to
+            return await client._call_saving("roll-back", body, saved, series=self._series)
+
+        for _ in range(LOST_MOUNTS_MAX):
+            reply = await in_turn(client._servers, ask, self._body, self._session, wait)
+            if not (mount := RolledBack(**reply)).ended:
+                return mount
+            self._session, self._series = mount.session, new_series()
+            start = Point(session=mount.session, position=mount.position)
+            self._body |= {"lease": mount.lease, "to": str(start), "same_session": True}
+            self._body["key"] = key_or_fresh(None)
+        raise Unavailable("each new mount was lost too", "make the same call again")
 
 
 class AsyncWorkspaces(_Pausing):
@@ -287,13 +425,14 @@ class AsyncWorkspaces(_Pausing):
         self.parent = parent
         self._client = client
         self._children = children
-        sessions = (it.session for it in children)
-        self._replays = Replays(client, parent, sessions, labels or {}, limits or {})
+        self._labels, self._options = dict(labels or {}), copy.deepcopy(limits or {})
+        # The points that have the same files share one list, so a checkpoint outlives its session.
+        self._copies: dict[Point, list[Point]] = {}
+        for child in children:
+            self._note_copy(parent, Point(session=child.session, position=parent.position))
         if not isinstance(wait, Wait):
             wait = Wait(timeout=None if wait else client._servers.timeout)
         self._wait = Wait(timeout=wait.timeout, for_running_trial=True)
-        # The children that were replaced, and whose leases may still be held.
-        self._abandoned: set[AsyncWorkspace] = set()
         self._unfinished: dict[tuple[str, Point, str | None], _RollBack] = {}
         self._under_way: set[asyncio.Event] = set()
         self._has_left = asyncio.Event()
@@ -313,111 +452,100 @@ class AsyncWorkspaces(_Pausing):
         """Replaces a preempted child with a new session at `checkpoint`, as its `sync` returned it.
 
         The new session has the child's labels and starts where it did, so its `diff` has the
-        earlier steps too. The child's old session is paused, and left for the caller to delete.
-        After `Unavailable`, make the same call again.
+        earlier steps too. The child's old lease ends, and its session is left for the caller to
+        delete. After `Unavailable`, make the same call again.
         """
         async with self._replacing():
             lost = self._children[index]
+            await lost._mover.stop()
             request = (lost.lease, checkpoint, host)
-            if (attempt := self._unfinished.get(request)) is None:
-                labels = await self._replays.labels_for(lost.session, checkpoint)
-                attempt = self._unfinished.setdefault(request, _RollBack(labels))
             try:
-                fork = await self._carry_on(attempt, lost, checkpoint, host)
+                mount = await self._roll_back_to_any_copy(lost, request)
+            except (NotFound, Trimmed):
+                if await self._exists(lost.session):
+                    raise
+                mount = await self._roll_back_without(lost, request)
+            self._note_copy(checkpoint, Point(session=mount.session, position=mount.position))
+            if start := mount.parent:
+                self._note_copy(start, Point(session=mount.session, position=start.position))
+            self._client._renewals.stop(lost.lease)
+            fork = self._client._workspace(mount.model_dump(), lost._terms, is_new=True)
+            await self._install(index, fork)
+        return fork
+
+    async def _roll_back_to_any_copy(
+        self, lost: AsyncWorkspace, request: tuple[str, Point, str | None]
+    ) -> RolledBack:
+        """The checkpoint's own session may have been deleted or trimmed since it was copied."""
+        _, checkpoint, host = request
+        copies = sorted(self._copies.get(checkpoint, ()), key=lambda it: it.session != lost.session)
+        calls = [self._unfinished[request]] if request in self._unfinished else []
+        calls += (_RollBack(lost, it, host) for it in dict.fromkeys([checkpoint, *copies]))
+        refusals = []
+        for call in calls:
+            self._unfinished[request] = call
+            try:
+                mount = await call.carry_out(self._wait)
             except ForklogError as failure:
-                if not isinstance(failure, Unavailable):
-                    await self._discard(request)
-                raise
-            self._unfinished.pop(request, None)
-            self._replays.note_copy(checkpoint, Point(session=fork.session, position=fork.position))
-            self._children[index] = fork
-        return fork
+                # A call that is still queued has made nothing.
+                if not isinstance(failure, Unavailable) or failure._queued is not None:
+                    del self._unfinished[request]
+                if not isinstance(failure, NotFound | Trimmed):
+                    raise
+                refusals.append(failure)
+            else:
+                del self._unfinished[request]
+                return mount
+        raise refusals[0]
 
-    async def _carry_on(
-        self, attempt: _RollBack, lost: AsyncWorkspace, checkpoint: Point, host: str | None
-    ) -> AsyncWorkspace:
-        if attempt.session is None:
-            making = self._replays.make(lost.session, checkpoint, attempt.labels, attempt.key)
-            attempt.session = await making
-        elif (holder := (await self._client.show(attempt.session)).holder) and not holder.live:
-            # The old key would wait for that host for ever.
-            attempt.lost_mounts += 1
-        abandon = functools.cache(lambda: self._abandon(lost))
+    async def _roll_back_without(
+        self, lost: AsyncWorkspace, request: tuple[str, Point, str | None]
+    ) -> RolledBack:
+        """The lost session has been deleted, so a new child of the same start stands in for it."""
+        client, refusals = self._client, []
+        for start in self._copies.get(self.parent, [self.parent]):
+            try:
+                forks = await client.spawn(
+                    start, 1, wait=self._wait, labels=self._labels, **self._options
+                )
+            except (NotFound, Trimmed) as refusal:
+                refusals.append(refusal)
+                continue
+            forks[0]._terms = lost._terms
+            self._note_copy(start, Point(session=forks[0].session, position=start.position))
+            try:
+                return await self._roll_back_to_any_copy(forks[0], (forks[0].lease, *request[1:]))
+            finally:
+                with contextlib.suppress(ForklogError):
+                    await client.delete(forks[0].session, force=True)
+        raise refusals[0]
 
-        async def make_room() -> None:
-            """Its place may be the only one for this call, or for one that this waits for."""
-            if not abandon.cache_info().currsize and await self._takes_sessions(host):
-                abandon()
+    async def _exists(self, session: str) -> bool:
+        with contextlib.suppress(NotFound):
+            return bool(await self._client.show(session))
+        return False
 
-        outer = ON_QUEUED.set(make_room)
-        try:
-            key = f"{attempt.key}/resume/{attempt.lost_mounts}"
-            fork = await self._mount(attempt.session, lost, host or "any", key=key)
-        except Fenced as cause:
-            attempt.lost_mounts += 1
-            message = f"the new mount was lost too: {cause.message}"
-            raise Unavailable(message, "make the same call again") from cause
-        finally:
-            ON_QUEUED.reset(outer)
-        abandon()
-        return fork
+    def _note_copy(self, original: Point, duplicate: Point) -> None:
+        if duplicate not in self._copies:
+            self._copies[duplicate] = self._copies.setdefault(original, [original])
+            self._copies[duplicate].append(duplicate)
 
-    async def _takes_sessions(self, host: str | None) -> bool:
-        """A call for a host that is draining or dead is queued too, and no free place helps it."""
-        if host not in (None, "any"):
-            with contextlib.suppress(ForklogError):
-                hosts = await self._client.hosts()
-                return any(it.name == host and it.live and not it.draining for it in hosts)
-        return True
+    async def _install(self, index: int, new: AsyncWorkspace) -> None:
+        old, self._children[index] = self._children[index], new
+        new._service_changes = old._service_changes
+        await new._give_service_changes()
 
-    def _abandon(self, lost: AsyncWorkspace) -> None:
-        """To wait for the pause would be to wait for a host that may be frozen."""
-        client = self._client
-        if lost.session not in client._background_pauses:
-            client._renewals.stop(lost.lease)
-            self._abandoned.add(lost)
-            pausing = asyncio.create_task(self._release(lost))
-            client._background_pauses[lost.session] = pausing
-            pausing.add_done_callback(lambda _: client._background_pauses.pop(lost.session))
-            client._servers.cancel_at_close(pausing)
-
-    async def _mount(
-        self,
-        session: str,
-        like: AsyncWorkspace,
-        host: str | None,
-        *,
-        key: str | None = None,
-        takeover: bool = False,
-    ) -> AsyncWorkspace:
-        mounted = await self._client.resume(
-            session,
-            host=host,
-            takeover=takeover,
-            wait=self._wait,
-            owner=like.owner,
-            fsync=like.fsync,
-            ttl=like.ttl,
-            host_timeout=like.host_timeout,
-            key=key,
+    async def _take_over(self, lost: AsyncWorkspace, host: str | None) -> AsyncWorkspace:
+        terms = dataclasses.asdict(lost._terms)
+        return await self._client.resume(
+            lost.session, host=host, takeover=True, wait=self._wait, **terms
         )
-        if like._service_changes:
-            await mounted.services(defer=True, **like._service_changes)
-        return mounted
 
-    async def _release(self, lost: AsyncWorkspace) -> None:
-        """Nothing depends on what it saves. If this fails, `pause` tries again."""
-        with contextlib.suppress(ForklogError):
-            with contextlib.suppress(Fenced, NotFound):
-                await lost.pause()
-            self._abandoned.discard(lost)
-
-    async def _discard(self, request: tuple[str, Point, str | None]) -> None:
+    async def _discard(self, call: _RollBack) -> None:
         """No caller has been given the session of a `roll_back` that did not finish."""
-        attempt = self._unfinished.pop(request, None)
-        if attempt is not None and attempt.session is not None:
-            with contextlib.suppress(ForklogError):
-                await self._client.delete(attempt.session, force=True)
+        with contextlib.suppress(ForklogError):
+            mount = await call.carry_out(Wait(timeout=0, for_running_trial=True))
+            await self._client.delete(mount.session, force=True)
 
     @contextlib.asynccontextmanager
     async def _replacing(self) -> AsyncIterator[None]:
@@ -449,19 +577,20 @@ class AsyncWorkspaces(_Pausing):
         """
         async with self._replacing():
             lost = self._children[index]
+            await lost._mover.stop()
             try:
-                moved = await self._mount(lost.session, lost, host, takeover=True)
+                moved = await self._take_over(lost, host)
             except NotFound:
                 if host is not None:
                     raise
-                moved = await self._mount(lost.session, lost, "any", takeover=True)
-            self._children[index] = moved
+                moved = await self._take_over(lost, "any")
+            await self._install(index, moved)
         return moved
 
     async def pause(self) -> list[Point]:
         """Pauses every child that it can, and only then raises the first failure."""
         pauses = [asyncio.ensure_future(child.pause()) for child in self._children]
-        await asyncio.gather(*pauses, *map(self._release, self._abandoned), return_exceptions=True)
+        await asyncio.gather(*pauses, return_exceptions=True)
         return [pause.result() for pause in pauses]
 
     async def _leave(self) -> None:
@@ -470,4 +599,4 @@ class AsyncWorkspaces(_Pausing):
         try:
             await self.pause()
         finally:
-            await asyncio.gather(*map(self._discard, self._unfinished))
+            await asyncio.gather(*map(self._discard, self._unfinished.values()))

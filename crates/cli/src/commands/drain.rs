@@ -37,7 +37,8 @@ impl DrainArgs {
         let client = cx.client()?;
         let (host, draining) = (self.host, !self.undo);
         let deadline_ms = self.deadline.map(|it| it.as_millis().try_into().unwrap_or(u64::MAX));
-        let mut state = client.call(&DrainHost { host: host.clone(), draining, deadline_ms }).await?;
+        let mut state =
+            client.call(&DrainHost { host: host.clone(), draining, deadline_ms }).await?;
         if !(self.wait || self.pause) {
             return Ok(Report::lines(&state, &state.leases));
         }

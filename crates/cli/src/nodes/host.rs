@@ -314,7 +314,9 @@ impl HostArgs {
         signals
             .unless_stopped(upgrade.serve(&host, &stalls, &servers, socket.as_fd(), patience))
             .await;
-        if let Some(notice) = self.drain_on_sigterm.filter(|_| signals.caught() == Some(Signal::TERM)) {
+        if let Some(notice) =
+            self.drain_on_sigterm.filter(|_| signals.caught() == Some(Signal::TERM))
+        {
             tracing::info!(?notice, "draining");
             // Some supervisors send each signal twice.
             let interrupted = async { while signals.next().await == Signal::TERM {} };

@@ -45,9 +45,10 @@ pub fn record(txn: &mut Txn, session: &Session, cause: Cause) {
 
 /// As [`record`], with what the host found as it paused the lease.
 pub fn record_with(txn: &mut Txn, session: &Session, cause: Cause, found: Option<LeftBehind>) {
-    let left_behind = found.map(|LeftBehind { processes, services, files, interrupted, commands }| {
-        StoredLeftBehind { processes, services, files, interrupted, commands }
-    });
+    let left_behind =
+        found.map(|LeftBehind { processes, services, files, interrupted, commands }| {
+            StoredLeftBehind { processes, services, files, interrupted, commands }
+        });
     if let Some(holder) = &session.holder {
         txn.set(session.lease(), &Ending { cause, host: holder.host.name.clone(), left_behind });
     }

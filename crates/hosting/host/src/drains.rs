@@ -62,7 +62,7 @@ pub async fn keep_deadlines(host: Arc<Shared>) {
                 tokio::select! {
                     biased;
                     _ = deadlines.changed() => continue,
-                    () = sleep_until(deadline) => _ = tokio::spawn(pause_all(host.clone())),
+                    () = sleep_until(deadline) => drop(tokio::spawn(pause_all(host.clone()))),
                 }
             }
             let _ = deadlines.changed().await;
@@ -86,7 +86,15 @@ mod tests {
     fn a_drain_that_was_overtaken_changes_nothing() {
         let mut drains = Drains::default();
         let mut send = |draining: bool, turn| {
-            drains.admit(DrainOrder { draining, deadline_ms: None, series: draining.into(), turn: Some(turn) }, 7)
+            drains.admit(
+                DrainOrder {
+                    draining,
+                    deadline_ms: None,
+                    series: draining.into(),
+                    turn: Some(turn),
+                },
+                7,
+            )
         };
         let [drain, undo] = [true, false].map(|it| send(it, 0).unwrap_err());
         assert_eq!([send(false, undo), send(true, drain)], [Ok(true), Ok(false)]);
@@ -94,7 +102,8 @@ mod tests {
 
     #[test]
     fn a_turn_from_before_a_restart_earns_no_new_one() {
-        let order = |turn| DrainOrder { draining: true, deadline_ms: None, series: 1, turn: Some(turn) };
+        let order =
+            |turn| DrainOrder { draining: true, deadline_ms: None, series: 1, turn: Some(turn) };
         let turn = Drains::default().admit(order(0), 7).unwrap_err();
         assert_eq!(Drains::default().admit(order(turn), 99), Ok(false));
     }

@@ -104,8 +104,17 @@ impl Host {
         let (hand_overs, draining, held, ended, drains, shared_mounts, uploads) =
             Default::default();
         let run = parts.env.random();
-        let host_state =
-            HostState { run, hand_overs, draining, held, ended, drains, shared_mounts, uploads, notice: None };
+        let host_state = HostState {
+            run,
+            hand_overs,
+            draining,
+            held,
+            ended,
+            drains,
+            shared_mounts,
+            uploads,
+            notice: None,
+        };
         Self::with(config, parts, host_state)
     }
 
@@ -117,7 +126,8 @@ impl Host {
     }
 
     fn with(config: Config, parts: Parts, host_state: HostState) -> Self {
-        let HostState { run, hand_overs, draining, held, ended, drains, uploads, notice, .. } = host_state;
+        let HostState { run, hand_overs, draining, held, ended, drains, uploads, notice, .. } =
+            host_state;
         let Parts { env, servers, chunks, store, mounter, sandboxes, peers } = parts;
         let (name, address) = (config.name.clone(), config.address.clone());
         let shared = Arc::new(Shared {

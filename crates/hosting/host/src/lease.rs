@@ -399,7 +399,12 @@ impl Lease {
         }
     }
 
-    async fn save_and_release(&self, host: &Shared, workspace: &Workspace, left_behind: Option<LeftBehind>) -> Ending {
+    async fn save_and_release(
+        &self,
+        host: &Shared,
+        workspace: &Workspace,
+        left_behind: Option<LeftBehind>,
+    ) -> Ending {
         if let Some(cause) = self.life.borrow().loss() {
             return Err(cause);
         }

@@ -67,7 +67,8 @@ impl Service {
             words => words.iter().map(String::as_str).collect(),
         };
         let is_number = |it: &str| it.chars().all(|it| it.is_ascii_alphanumeric() || it == '.');
-        let in_bin = |it: &'_ str| it.trim_start_matches("/usr").trim_start_matches("/bin/").to_owned();
+        let in_bin =
+            |it: &'_ str| it.trim_start_matches("/usr").trim_start_matches("/bin/").to_owned();
         match (words.first().map(|it| in_bin(it)).as_deref(), words.get(1..).unwrap_or_default()) {
             (Some("sleep"), [time]) => is_number(time),
             (Some("tail"), ["-f" | "-F", "/dev/null"]) => true,

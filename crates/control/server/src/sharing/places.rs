@@ -292,7 +292,9 @@ impl Places {
                     state.remove(session);
                     forgotten.push(LeaseId { session, epoch });
                 }
-                Standing::Kept(since) | Standing::Claimed(since) | Standing::Lost(since) if since.elapsed() > KEPT_FOR => {
+                Standing::Kept(since) | Standing::Claimed(since) | Standing::Lost(since)
+                    if since.elapsed() > KEPT_FOR =>
+                {
                     state.free(session);
                     forgotten.push(LeaseId { session, epoch });
                 }

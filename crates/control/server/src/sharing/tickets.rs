@@ -45,7 +45,9 @@ impl ShardLeader {
     ) -> Result<Ticket> {
         let (purpose, parents_host) = self.purpose_of(call, row).await?;
         let role = match (purpose, hosts) {
-            (Purpose::Move, _) => row.and_then(|it| self.holders.places.role_of(it.id)).unwrap_or_default(),
+            (Purpose::Move, _) => {
+                row.and_then(|it| self.holders.places.role_of(it.id)).unwrap_or_default()
+            }
             (Purpose::Continue { .. }, _) => Role::Continuation,
             (Purpose::Start { headroom }, Some(it)) if headroom > kept(it.cluster_capacity) => {
                 Role::WideStart

@@ -22,8 +22,14 @@ pub struct OuterFiles {
 #[derive(PartialEq)]
 enum Look {
     /// A temporary file that is gone again has moved its times, so those are left out.
-    Directory { rights: [u32; 3], entries: usize },
-    Other { inode: u64, changed: (i64, i64) },
+    Directory {
+        rights: [u32; 3],
+        entries: usize,
+    },
+    Other {
+        inode: u64,
+        changed: (i64, i64),
+    },
 }
 
 impl OuterFiles {

@@ -16,7 +16,9 @@ call!(LastSurvey => ProcessList, "last-survey", Json, Admin);
 
 pub async fn ask(mount: &LeaseMount) -> Option<LeftBehind> {
     match ask_running_shim(mount, LastSurvey::NAME, b"{}").await {
-        Ok(reply) => LastSurvey::WIRE.decode::<ProcessList>(&reply.ok()?).ok().map(|it| it.left_behind),
+        Ok(reply) => {
+            LastSurvey::WIRE.decode::<ProcessList>(&reply.ok()?).ok().map(|it| it.left_behind)
+        }
         // A lease that has never had a shim has run nothing in a container.
         Err(cause) => (cause.kind() == NotFound).then(LeftBehind::default),
     }

@@ -202,13 +202,22 @@ impl Command {
         // One answer then brings the last output and the position, and an outage runs the caller's
         // timeout down as it does for `sync`.
         self.until(|state| !state.is_saving || state.outcome.is_some()).await;
-        let State { outputs: [stdout, stderr], outcome, ran, left_behind, .. } = &*self.state.borrow();
+        let State { outputs: [stdout, stderr], outcome, ran, left_behind, .. } =
+            &*self.state.borrow();
         let outcome = outcome.clone().transpose()?;
         let (stdout, stderr) = (stdout.piece_from(from[0]), stderr.piece_from(from[1]));
         let started = self.entered.initialized() || outcome.is_some();
         let ran_seconds = ran.map(seconds);
         let left_behind = left_behind.as_deref().cloned();
-        Ok(ExecProgress { started, stdout, stderr, outcome, ran_seconds, left_behind, ..Default::default() })
+        Ok(ExecProgress {
+            started,
+            stdout,
+            stderr,
+            outcome,
+            ran_seconds,
+            left_behind,
+            ..Default::default()
+        })
     }
 
     /// Moves its input to its pipe. What is left at the command's end is dropped, though a background

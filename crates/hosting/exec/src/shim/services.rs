@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 use forklog_core::{Error, Result};
 use forklog_init::{Rank, Request};
 use forklog_protocol::api::{
-    EXEC_TIMEOUT, ExecOutcome, LeftBehind, ProcessInfo, ProcessList, ServiceInfo, ServiceList, StartServices,
-    Startup, TerminalSize,
+    EXEC_TIMEOUT, ExecOutcome, LeftBehind, ProcessInfo, ProcessList, ServiceInfo, ServiceList,
+    StartServices, Startup, TerminalSize,
 };
 use futures::future::maybe_done;
 use tokio::sync::{Mutex, oneshot, watch};

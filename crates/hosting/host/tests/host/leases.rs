@@ -219,7 +219,12 @@ async fn a_late_undo_ends_no_later_drain_even_after_an_upgrade() {
     let old = Rig::start().await;
     let undo = |turn| SetDraining {
         host: "host-0".into(),
-        order: Some(DrainOrder { draining: false, deadline_ms: None, series: 6000, turn: Some(turn) }),
+        order: Some(DrainOrder {
+            draining: false,
+            deadline_ms: None,
+            series: 6000,
+            turn: Some(turn),
+        }),
     };
     let stale = old.call(undo(0)).await.unwrap().unwrap_err();
     assert!(!old.drain(false, 0).await.unwrap().draining);

@@ -265,7 +265,8 @@ impl Stage<'_> {
         };
         let spawned = families.iter().zip(&parents).map(async |(family, parent)| {
             let mounts = self.trainer.spawn(parent.session, family.children.len()).await?;
-            let checkpoint = Saved { session: parent.session, position: mounts[0].position, draining: false };
+            let checkpoint =
+                Saved { session: parent.session, position: mounts[0].position, draining: false };
             let took = clock.elapsed();
             let children = mounts.into_iter().zip(&family.children);
             let children =

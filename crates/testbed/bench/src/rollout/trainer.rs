@@ -68,7 +68,8 @@ impl<'a> Trainer<'a> {
         when_ready: impl AsyncFn(&Resumed) -> Result<()>,
     ) -> Result<Finished> {
         let mut played = Played { host: self.crew.index_of(&mount.host)?, ..Played::default() };
-        let mut checkpoints = vec![Saved { session: mount.session, position: mount.position, draining: false }];
+        let mut checkpoints =
+            vec![Saved { session: mount.session, position: mount.position, draining: false }];
         while let Some(&step) = episode.steps.get(played.outputs.len()) {
             sleep(episode.pauses[played.outputs.len()]).await;
             match self.take_step(&mount, step, &mut played, clock).await {

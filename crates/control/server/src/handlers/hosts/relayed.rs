@@ -31,7 +31,9 @@ async fn address_of(node: &Node, host: &str) -> Result<Address> {
 async fn drain(node: Arc<Node>, request: Attempted<DrainHost>) -> Result<Draining> {
     let Attempted { call: DrainHost { host, draining, deadline_ms }, attempt } = request;
     if deadline_ms.is_some_and(|it| !draining || it > DEADLINE_MS_MAX) {
-        return Err(Error::invalid("a deadline goes with the start of a drain, and is a week at most"));
+        return Err(Error::invalid(
+            "a deadline goes with the start of a drain, and is a week at most",
+        ));
     }
     let series = attempt.map_or_else(|| node.env.random(), |attempt| attempt.series);
     let turn = attempt.and_then(|attempt| attempt.last_refusal);

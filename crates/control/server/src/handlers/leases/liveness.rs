@@ -58,7 +58,12 @@ impl ShardLeader {
         self.would_have_lapsed(lease, host, HOST_TIMEOUT_MIN).await
     }
 
-    async fn would_have_lapsed(&self, lease: LeaseId, host: &HostRun, host_timeout: Duration) -> bool {
+    async fn would_have_lapsed(
+        &self,
+        lease: LeaseId,
+        host: &HostRun,
+        host_timeout: Duration,
+    ) -> bool {
         let (mut calls, mut running) = (FuturesUnordered::new(), BTreeSet::new());
         let (mut made, mut repeated) = (BTreeSet::new(), BTreeSet::new());
         loop {

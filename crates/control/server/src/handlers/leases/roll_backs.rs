@@ -164,7 +164,8 @@ impl Origin {
             next = from.row(parent.session).await?;
         }
         if origin.start.is_none() {
-            let message = format!("the start of {} is gone, so its diff would lack steps", to.session);
+            let message =
+                format!("the start of {} is gone, so its diff would lack steps", to.session);
             return Err(Error::trimmed(message).with_hint(format!("fork {to} instead")));
         }
         Ok(origin)

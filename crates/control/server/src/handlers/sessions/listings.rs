@@ -100,7 +100,8 @@ async fn show_lease(leader: Arc<ShardLeader>, ShowLease { lease }: ShowLease) ->
             }
             Err(error) if error.kind == ErrorKind::Fenced => {
                 let (cause, host) = endings::of(&view, lease).await?;
-                let end = LeaseEnd { cause, left_behind: endings::left_behind(&view, lease).await? };
+                let end =
+                    LeaseEnd { cause, left_behind: endings::left_behind(&view, lease).await? };
                 (host, leases::last_saved(&view, lease).await?, Some(end))
             }
             Err(error) => return Err(error),

@@ -1,0 +1,499 @@
+"""Moves a workspace to a new lease between its turns, for the client and for every adapter.
+
+Each call of a workspace passes through `Mover.call`, which notes what the call has made known, and
+holds it back while a move is under way. `_move_rule` decides. A move is one `roll-back` that keeps
+the session, so its id, its checkpoints and its `diff` stay good.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import contextvars
+import dataclasses
+import enum
+import logging
+import math
+import time
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from typing import TYPE_CHECKING, Any, TypeVar
+
+from . import _move_rule
+from ._move_rule import Known, Plan, Refusal
+from ._notices import Notice
+from ._queue import GIVEN_UP, Wait
+from ._stalls import ON_DELAY, Delay, Stalls
+from .errors import Fenced, ForklogError, Interrupted, Invalid, TimedOut, Unavailable, Usage
+from .models import LeftBehind, Move, Point
+
+if TYPE_CHECKING:
+    from ._exec import AsyncProcess
+    from .workspace import AsyncWorkspace
+
+T = TypeVar("T")
+
+# A command that has been cut short three times may be what kills its hosts.
+REPEATS_MAX = 2
+# It bounds the tries of a call that had not begun, or that changes nothing.
+TRIES_MAX = 8
+# A move that finds no room is tried again after ever longer pauses, in which turns go ahead.
+RETRY_FIRST, RETRY_MAX = 0.5, 8.0
+# How soon an idle workspace that could not move is looked at again. Its processes may have ended.
+LOOK_AGAIN_AFTER = 2.0
+
+# Set while a move readies its new lease, whose calls must not wait for that same move.
+_SETTLING = contextvars.ContextVar("_SETTLING", default=False)
+_log = logging.getLogger("forklog")
+
+
+class Kind(enum.Enum):
+    READ = "it changes nothing"
+    PUT = "it changes only files, and does the same again if it is repeated"
+    COMMAND = "it may do anything"
+    PAUSE = "it ends the lease, and with it every other call"
+
+
+@dataclasses.dataclass(eq=False)
+class _Call:
+    kind: Kind
+    repeats: int = 0
+    is_alone: bool = True
+    """Whether no other change has overlapped it."""
+    is_abandoned: bool = False
+    """A move is replacing its lease, so whatever it now returns is void."""
+    scope: asyncio.Timeout | None = None
+
+
+class Mover:
+    def __init__(self, workspace: AsyncWorkspace, *, carry_on: bool, is_new: bool) -> None:
+        """A lease that is not `is_new` may have been used already, by an earlier copy of its
+        call."""
+        self.carry_on = carry_on
+        self.moves: list[Move] = []
+        self.on_move: Callable[[Move], Awaitable[None]] | None = None
+        """Readies a new lease, before any waiting call goes on."""
+        self.handles: list[AsyncProcess] = []
+        self._workspace = workspace
+        self._known = self._at_mount() if is_new else Known()
+        self._calls: set[_Call] = set()
+        self._calls_begun = 0
+        # The commands whose callers may come back for their outcomes, and the leases of those that
+        # ended.
+        self._open_keys, self._used_keys = set[str](), dict[str, str]()
+        self._pinned: str | None = None
+        self._notice: Notice | None = None
+        self._looking: asyncio.Task[None] | None = None
+        self._moving: asyncio.Task[None] | None = None
+        self._failure: Exception | None = None
+        self._is_active = self._has_warned = self._is_pausing = self._is_stopped = False
+        self._next_look = self._next_try = 0.0
+        self._backoff = RETRY_FIRST
+        self._given_up = asyncio.Event()
+        if carry_on:
+            self.activate()
+
+    @property
+    def host(self) -> str:
+        return self._workspace.host
+
+    def activate(self) -> None:
+        """Until a workspace has run a command, its lease may be meant for another process."""
+        if not self._is_active and not self._is_stopped:
+            self._is_active = True
+            self._workspace._client._notices.add(self)
+
+    def pin(self, reason: str) -> None:
+        """The lease is used in a way that this cannot see, so it never moves."""
+        self._pinned = self._pinned or reason
+
+    def knows_of_services(self) -> bool:
+        """Whether starting the lease's services would tell it nothing new."""
+        left = self._known.left_behind
+        return left is None or bool(left.services)
+
+    async def stop(self) -> None:
+        """Returns once the workspace has the last lease that it will ever have."""
+        self._is_stopped = True
+        self._workspace._client._notices.discard(self)
+        if self._looking is not None:
+            self._looking.cancel()
+        await self._leave_queue()
+
+    async def pause(self, send: Callable[[str], Awaitable[T]]) -> T:
+        """A lease that turns out to be lost is replaced first, so that its session ends up
+        saved."""
+        self._is_pausing = True
+        try:
+            await self._leave_queue()
+            if self._failure is not None:
+                return await send(self._workspace.lease)
+            return await self.call(Kind.PAUSE, send)
+        finally:
+            await self.stop()
+
+    async def _leave_queue(self) -> None:
+        if self._moving is not None:
+            self._given_up.set()
+            await asyncio.wait([self._moving])
+
+    def hear(self, notice: Notice | None) -> None:
+        self._notice = notice
+        is_free = not self._moving and (self._looking is None or self._looking.done())
+        is_due = time.monotonic() >= max(self._next_look, self._next_try)
+        if notice is not None and is_free and is_due and self._is_active and not self._is_stopped:
+            self._looking = self._in_background(self._look())
+
+    async def call(
+        self, kind: Kind, send: Callable[[str], Awaitable[T]], *, key: str | None = None
+    ) -> T:
+        """Gives `send` the lease to use, and again if a move has voided its first try."""
+        if _SETTLING.get():
+            return await send(self._workspace.lease)
+        if key is not None and (lease := self._used_keys.get(key)) not in (
+            None,
+            self._workspace.lease,
+        ):
+            raise Fenced(f"the key {key!r} was used under {lease}, and the session has moved since")
+        try:
+            result = await self._send_until_it_counts(_Call(kind), send, key)
+        except (Invalid, TimedOut):
+            await self._finish_turn(kind)
+            raise
+        await self._finish_turn(kind)
+        return result
+
+    async def outlasts(self, lease: str, failure: ForklogError) -> bool:
+        """For a caller that has used `lease` by itself: whether the workspace goes on under
+        another."""
+        with contextlib.suppress(ForklogError):
+            if self._workspace.lease == lease and isinstance(failure, Fenced):
+                await self._replace_lost(lease)
+            await self._await_move()
+        if self._workspace.lease == lease:
+            self._explain(failure)
+        return self._workspace.lease != lease
+
+    # The life of one call.
+
+    async def _send_until_it_counts(
+        self, call: _Call, send: Callable[[str], Awaitable[T]], key: str | None
+    ) -> T:
+        tries = 0
+        while True:
+            await self._await_turn(call.kind)
+            tries += 1
+            with self._entering(call, key), self._excusing_delays(call):
+                try:
+                    result = await self._try(call, send)
+                except _Abandoned:
+                    await self._await_move()
+                except (Fenced, Interrupted, Unavailable) as failure:
+                    if not await self._recover(call, failure, may_retry=tries < TRIES_MAX):
+                        raise
+                else:
+                    self._note_return(call, key, result)
+                    return result
+
+    async def _finish_turn(self, kind: Kind) -> None:
+        if kind in (Kind.COMMAND, Kind.PUT):
+            await self._keep_checkpoint()
+            if not self._has_obstacle():
+                self._next_look = 0.0
+                self.hear(self._notice)
+
+    async def _await_turn(self, kind: Kind) -> None:
+        """A command that starts on a draining host may be cut short, so the move comes first."""
+        await self._await_move()
+        if kind is not Kind.COMMAND or self._calls:
+            return
+        if self._notice and not self._has_obstacle() and time.monotonic() >= self._next_try:
+            await self._look(trusts_known=True)
+        await self._keep_checkpoint()
+        await self._await_move()
+
+    async def _await_move(self) -> None:
+        while (moving := self._moving) is not None:
+            began = time.monotonic()
+            try:
+                await asyncio.shield(moving)
+            finally:
+                _note_delay(time.monotonic() - began, Delay.QUEUED)
+        if self._failure is not None:
+            raise self._failure
+
+    @contextlib.contextmanager
+    def _entering(self, call: _Call, key: str | None) -> Iterator[None]:
+        call.is_abandoned = False
+        call.is_alone = all(it.kind is Kind.READ for it in self._calls)
+        if call.kind is not Kind.READ:
+            for other in self._calls:
+                other.is_alone = False
+        self._calls.add(call)
+        self._calls_begun += call.kind is not Kind.READ
+        try:
+            yield
+        except BaseException as failure:
+            # A move that has voided the call also undoes whatever it did.
+            if not call.is_abandoned:
+                self._note_return(call, key, failure)
+            raise
+        finally:
+            self._calls.discard(call)
+
+    @contextlib.contextmanager
+    def _excusing_delays(self, call: _Call) -> Iterator[None]:
+        """No process of the task has felt the failures of a try that a move then voids."""
+        outer, held, is_over = ON_DELAY.get(), Stalls(), False
+        may_move = call.kind is not Kind.COMMAND or self.carry_on
+        if outer is None or not may_move or not self._is_active:
+            yield
+            return
+
+        def note(seconds: float, delay: Delay) -> None:
+            if delay is Delay.QUEUED or (is_over and not call.is_abandoned):
+                outer(seconds, delay)
+            elif not is_over:
+                held.add(seconds)
+
+        token = ON_DELAY.set(note)
+        try:
+            yield
+        finally:
+            ON_DELAY.reset(token)
+            is_over = True
+            if held.seconds:
+                outer(held.seconds, Delay.QUEUED if call.is_abandoned else Delay.FAILING)
+
+    async def _try(self, call: _Call, send: Callable[[str], Awaitable[T]]) -> T:
+        try:
+            async with asyncio.timeout(None) as call.scope:
+                result = await send(self._workspace.lease)
+        except Exception:
+            if not call.is_abandoned:
+                raise
+        else:
+            if not call.is_abandoned:
+                return result
+        finally:
+            call.scope = None
+        raise _Abandoned
+
+    def _note_return(self, call: _Call, key: str | None, result: object) -> None:
+        known = self._known
+        if call.kind in (Kind.READ, Kind.PAUSE):
+            if isinstance(result, Point) and call.is_alone:
+                self._known = dataclasses.replace(known, checkpoint=result)
+        elif call.kind is Kind.PUT:
+            self._known = Known(None, known.left_behind if call.is_alone else None)
+        elif isinstance(result, Usage) and call.is_alone:
+            self._known = Known(result.checkpoint, result.left_behind)
+        else:
+            self._known = Known()
+        if isinstance(result, Usage) and result.draining:
+            self._notice = Notice.DRAINING
+        if call.kind is Kind.COMMAND and isinstance(result, Unavailable) and result.key:
+            self._open_keys.add(result.key)
+        elif key is not None and isinstance(result, Usage):
+            self._open_keys.discard(key)
+            self._used_keys[key] = self._workspace.lease
+
+    async def _keep_checkpoint(self) -> None:
+        """With `carry_on`, makes one after a change that has left none. The next call meets any
+        failure."""
+        workspace, known, begun = self._workspace, self._known, self._calls_begun
+        is_whole = known.checkpoint is not None and known.left_behind is not None
+        is_busy = self._moving or self._has(Kind.COMMAND) or self._has(Kind.PUT)
+        if is_whole or is_busy or not self.carry_on or self._why_pinned():
+            return
+        with contextlib.suppress(ForklogError):
+            left = known.left_behind or await workspace._client._survey(workspace.lease)
+            checkpoint = await workspace._client.sync(workspace.lease)
+            if self._calls_begun == begun and self._known is known:
+                self._known = Known(checkpoint, left)
+
+    # Deciding to move.
+
+    async def _look(self, *, trusts_known: bool = False) -> None:
+        """Acts on a notice. Calls go ahead meanwhile, unless it decides to move."""
+        workspace, begun = self._workspace, self._calls_begun
+        lease, left = workspace.lease, self._known.left_behind if trusts_known else None
+        with contextlib.suppress(ForklogError):
+            if self._notice is Notice.UNHEARD:
+                is_awaited = trusts_known or bool(self._calls)
+                if await self._replace_lost(lease, only_if_silent=not is_awaited) is not None:
+                    self._next_look = time.monotonic() + LOOK_AGAIN_AFTER
+            elif not self._calls and not self._is_pausing:
+                try:
+                    left = left or await workspace._client._survey(lease)
+                except Fenced:
+                    # Whoever has paused it may have meant to, so only a new turn brings it back.
+                    if trusts_known:
+                        await self._replace_lost(lease)
+                    self._next_look = math.inf
+                    return
+                if self._calls_begun == begun and workspace.lease == lease and not self._calls:
+                    self._leave(left)
+
+    def _leave(self, left: LeftBehind) -> None:
+        self._known = dataclasses.replace(self._known, left_behind=left)
+        if reason := self._why_pinned() or _move_rule.obstacle(left, carry_on=self.carry_on):
+            if not self._has_warned:
+                _log.warning(
+                    "%s is draining, and %s cannot move: %s", self.host, self._name, reason
+                )
+            self._has_warned, self._next_look = True, time.monotonic() + LOOK_AGAIN_AFTER
+        else:
+            self._begin(Plan("drained", left), is_needed=False)
+
+    async def _recover(self, call: _Call, failure: ForklogError, *, may_retry: bool) -> bool:
+        """Says whether to send the call again. If not, `failure` has been told why."""
+        lease, reason = self._workspace.lease, None
+        if not self._is_active or (self._is_pausing and call.kind is not Kind.PAUSE):
+            return False
+        if not may_retry:
+            pass
+        elif isinstance(failure, Fenced):
+            with contextlib.suppress(ForklogError):
+                reason = await self._replace_lost(lease)
+        elif isinstance(failure, Interrupted) and self.carry_on and failure.code != "killed":
+            has_commands = self._has(Kind.COMMAND)
+            plan = _move_rule.from_checkpoint(
+                self._known, "interrupted", carry_on=True, has_commands=has_commands
+            )
+            reason = self._begin(plan) if call.kind is Kind.COMMAND else None
+        if call.is_abandoned:
+            await self._await_move()
+            return True
+        self._explain(failure, reason)
+        return False
+
+    async def _replace_lost(self, lease: str, *, only_if_silent: bool = False) -> str | None:
+        """Begins a move if the lease is lost and the rule allows that. It returns any reason not
+        to."""
+        found = await self._workspace._client.show_lease(lease)
+        if self._workspace.lease != lease or not (
+            found.silent or (found.ended and not only_if_silent)
+        ):
+            return None
+        has_commands, has_puts = self._has(Kind.COMMAND), self._has(Kind.PUT)
+        return self._begin(
+            _move_rule.after_loss(
+                self._known,
+                found,
+                carry_on=self.carry_on,
+                has_commands=has_commands,
+                has_puts=has_puts,
+            )
+        )
+
+    def _begin(self, plan: Plan | Refusal, *, is_needed: bool = True) -> str | None:
+        """From here until the move has ended, no call starts and none returns."""
+        if isinstance(plan, Refusal):
+            return plan.reason and (self._why_pinned() or plan.reason)
+        if self._moving or self._failure or self._is_stopped or not self._is_active:
+            return None
+        cut = [it for it in self._calls if it.kind is Kind.COMMAND and plan.repeats]
+        if any(it.repeats >= REPEATS_MAX for it in cut):
+            return f"a command has been cut short {REPEATS_MAX + 1} times"
+        if reason := self._why_pinned():
+            return reason
+        for call in self._calls:
+            call.is_abandoned, call.repeats = True, call.repeats + (call in cut)
+        self._moving = self._in_background(self._move(plan, len(cut), is_needed=is_needed))
+        return None
+
+    async def _move(self, plan: Plan, repeated: int, *, is_needed: bool) -> None:
+        workspace, began = self._workspace, time.monotonic()
+        old, host = workspace.lease, workspace.host
+        # A session that has nowhere to go is better off where it is.
+        patience = workspace._client._servers.timeout if self._is_pausing else None
+        wait = Wait(timeout=patience if is_needed else 0, for_running_trial=True)
+        self._given_up = asyncio.Event()
+        GIVEN_UP.set(self._given_up)
+        try:
+            await workspace._move(plan.checkpoint or old, wait)
+            self._known, self._notice, self._has_warned = self._at_mount(), None, False
+            self._next_look, self._backoff = 0.0, RETRY_FIRST
+            move = Move(
+                cause=plan.cause,
+                from_host=host,
+                to_host=workspace.host,
+                lease=workspace.lease,
+                checkpoint=Point(session=workspace.session, position=workspace.position),
+                repeated_commands=repeated,
+                restarted_services=plan.left_behind.services,
+                seconds=round(time.monotonic() - began, 3),
+            )
+            self.moves.append(move)
+            _log.log(logging.WARNING if repeated else logging.INFO, "%s has moved: %s", old, move)
+            _SETTLING.set(True)
+            await workspace._give_service_changes()
+            if self.on_move is not None:
+                await self.on_move(move)
+        except (Exception, asyncio.CancelledError) as failure:
+            if not isinstance(failure, Exception):
+                self._failure = Fenced(f"lease {old} was lost, and its move was given up")
+            elif is_needed or workspace.lease != old:
+                self._failure = failure
+            else:
+                # If the old lease has ended meanwhile, its next call finds that out.
+                self._next_try = time.monotonic() + self._backoff
+                self._backoff = min(2 * self._backoff, RETRY_MAX)
+        finally:
+            self._moving = None
+            # A frozen host would keep these waiting for ever.
+            for call in self._calls:
+                if call.is_abandoned and call.scope is not None and not call.scope.expired():
+                    call.scope.reschedule(0)
+
+    # Small parts.
+
+    def _at_mount(self) -> Known:
+        workspace = self._workspace
+        return Known(Point(session=workspace.session, position=workspace.position), LeftBehind())
+
+    @property
+    def _name(self) -> str:
+        return self._workspace.session
+
+    def _has(self, kind: Kind) -> bool:
+        return any(it.kind is kind for it in self._calls)
+
+    def _has_obstacle(self) -> bool:
+        """What is not known is none, since a survey can tell."""
+        left = self._known.left_behind
+        return left is not None and _move_rule.obstacle(left, carry_on=self.carry_on) is not None
+
+    def _why_pinned(self) -> str | None:
+        self.handles = [it for it in self.handles if not it.ended]
+        if self.handles or self._open_keys:
+            return self._pinned or "a command's outcome has yet to be read"
+        return self._pinned
+
+    def _explain(self, failure: ForklogError, reason: str | None = None) -> None:
+        is_gone = isinstance(failure, Unavailable) and self._notice is Notice.UNHEARD
+        is_lost = isinstance(failure, Fenced) and failure.cause in ("drained", "host_lost")
+        if reason is None and (is_gone or is_lost):
+            plan = _move_rule.from_checkpoint(
+                self._known, "", carry_on=self.carry_on, has_commands=self._has(Kind.COMMAND)
+            )
+            reason = self._why_pinned() or (plan.reason if isinstance(plan, Refusal) else None)
+        if reason is not None:
+            failure.message += f"; {self._name} cannot move: {reason}"
+            failure.args = (failure.message, failure.hint)
+
+    def _in_background(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """Its calls are charged to no caller, and its failure may never be taken."""
+        task = asyncio.create_task(work, context=contextvars.Context())
+        task.add_done_callback(lambda it: it.cancelled() or it.exception())
+        self._workspace._client._servers.cancel_at_close(task)
+        return task
+
+
+class _Abandoned(Exception):
+    """A move has voided this try of a call."""
+
+
+def _note_delay(seconds: float, delay: Delay) -> None:
+    if (on_delay := ON_DELAY.get()) is not None:
+        on_delay(seconds, delay)
