@@ -10,19 +10,12 @@ from pathlib import Path
 import forklog
 
 
-async def attempt(forks: forklog.AsyncWorkspaces, n: int) -> int:
-    while True:
-        try:
-            try:
-                await forks[n].exec("try-fix", str(n), time_limit=600)
-                failures = (await forks[n].exec("/tests/run", time_limit=600)).returncode
-            except forklog.TimedOut:
-                failures = 255
-            await forks[n].pause()
-            return failures
-        except (forklog.Fenced, forklog.Interrupted):  # That was forklog's doing, so start again.
-            print("lost", forks[n].host)
-            await forks.roll_back(n, forks.parent)
+async def attempt(fork: forklog.AsyncWorkspace, n: int) -> int:
+    try:
+        await fork.exec("try-fix", str(n), time_limit=600)
+        return (await fork.exec("/tests/run", time_limit=600)).returncode
+    except forklog.TimedOut:
+        return 255
 
 
 async def step() -> bytes:
@@ -32,8 +25,11 @@ async def step() -> bytes:
             await task.put("agent.deb", "/tmp/agent.deb")
             (await task.exec("dpkg", "-i", "/tmp/agent.deb", user="root")).check_returncode()
             await task.put("tests", "/tests")  # They belong to root.
-        async with await client.spawn(parent, 16, ttl=60) as forks:
-            failures = await asyncio.gather(*(attempt(forks, n) for n in range(16)))
+        # If a host is lost, its forks move, and a command that was cut short runs again.
+        async with await client.spawn(parent, 16, ttl=60, carry_on=True) as forks:
+            failures = await asyncio.gather(*(attempt(fork, n) for n, fork in enumerate(forks)))
+        for move in (move for fork in forks for move in fork.moves):
+            print("lost", move.from_host)
         winner = forks[failures.index(min(failures))].session
         print(failures, parent, (await client.merge(winner, into=parent)).applied)
         changes = client.diff(winner, paths=["repo"], patch=True)
