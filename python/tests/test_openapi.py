@@ -63,6 +63,9 @@ def test_every_call_answers_as_described(pulling, tree):
     base = imported["base"]
     parent = call("create", {"base": base, "labels": {"a": "b"}, "key": "c"})["session"]
     mounts = call("spawn", {"from": parent, "count": 1, "key": "s"})["children"]
+    back = {"lease": mounts[0]["lease"], "to": mounts[0]["session"], "key": "back"}
+    mounts[0] = call("roll-back", back)
+    call("notices", {"hosts": ["host-0"]})
     mounts.append(call("resume", {"session": parent, "key": "r"}))
     login = dict(zip(("username", "password"), LOGIN, strict=True))
     image = call("pull", {"reference": reference, "login": login})["base"]
@@ -152,7 +155,11 @@ def fields_of(schema):
 
 def test_the_sdk_knows_every_field_kind_and_call():
     for name, model in inspect.getmembers(models, inspect.isclass):
-        if issubclass(model, models.Model) and model not in (models.Model, models.Family):
+        if issubclass(model, models.Model) and model not in (
+            models.Model,
+            models.Family,
+            models.Move,
+        ):
             ours = {field.alias for field in model.model_fields.values()}
             assert ours == fields_of(SCHEMAS[name]) - {"path_base64"}, name
     assert set(errors.BY_KIND) == set(SCHEMAS["ErrorKind"]["enum"])

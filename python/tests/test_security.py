@@ -15,11 +15,11 @@ import forklog
 READS = """quota cluster/overview top
     list show log graph list-bases show-base ls cat diff check export hosts unsaved
     cluster/status files/open files/chunks pack/read du get walk check/progress show-lease
-    build-cache cluster/strangers is-own-mount"""
+    build-cache cluster/strangers is-own-mount notices"""
 WRITES = """label leave-queue create resume sync pause fork spawn merge delete delete-base trim gc
     import import/begin import/write import/touch import/finish import/finish-local import/files
     merge-many import/share import/index pull commit renew renew-many
-    build build/plan
+    build build/plan roll-back
     exec exec/read exec/write exec/control exec/kill services processes forward put"""
 BETWEEN_NODES = ("server/", "host/", "mount/", "cache/")
 
@@ -105,6 +105,8 @@ def calls_on(session, lease, base):
         **{name: {} for name in ["list", "list-bases", "hosts", "gc", "cluster/status"]},
         "create": {"base": base, "key": "k"},
         "resume": {"session": session, "takeover": True, "key": "k"},
+        "roll-back": {"lease": lease, "to": session, "key": "back"},
+        "notices": {"hosts": ["host-0"]},
         "merge-many": {"from": [session], "into": session, "key": "k"},
         "merge": {"from": session, "into": session, "key": "k"},
         "diff": {"to": session},

@@ -2,6 +2,7 @@
 
 import os
 import signal
+from pathlib import Path
 
 from harness import Cluster, Result, Scene, eventually, promise
 
@@ -51,7 +52,7 @@ def test_sigterm_gives_notice_and_the_host_stops_once_it_is_empty(scene: Scene) 
     cluster.exec(mount, "touch go").ok()
     promise((done := Result.of(running)).code == 0 and done.out == "done\n", done)
     cluster.call("pause", mount.lease)
-    eventually(lambda: not cluster.nodes()["host-0"]["running"])
+    eventually(lambda: not Path(f"/proc/{host}/fd/0").exists())
 
 
 def test_sigterms_notice_ends_with_a_save(scene: Scene) -> None:

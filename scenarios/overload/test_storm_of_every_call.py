@@ -37,6 +37,7 @@ def largest_calls(cluster: Cluster, registry: PacedRegistry) -> dict[str, dict |
     cluster.call("sync", mount.lease)
     Path("layer").write_bytes(archive := tar_of({"data": os.urandom(256 << 10)}))
     piece = base64.b64encode(bytes(PIECE_BYTES)).decode()
+    replaced = cluster.resume()
     lease, key = {"lease": mount.lease}, "k" * 1000
     command = {"lease": container.lease, "key": key}
     script = f"head -c {PIECE_BYTES} /dev/zero | tee /dev/stderr; cat > /dev/null"
@@ -50,6 +51,7 @@ def largest_calls(cluster: Cluster, registry: PacedRegistry) -> dict[str, dict |
         "show-base": {"base": base},
         "show-lease": lease,
         "hosts": {},
+        "notices": {"hosts": [f"{n:064}" for n in range(10_000)]},
         "unsaved": {"session": child},
         "ls": {"at": base, "path": "many", "limit": 1000},
         "cat": {"at": base, "path": "large"},
@@ -85,6 +87,7 @@ def largest_calls(cluster: Cluster, registry: PacedRegistry) -> dict[str, dict |
         # One machine cannot mount as many as a call may ask for.
         "spawn": {"from": session, "count": 20, "labels": labels, "key": f"s{key}"},
         "resume": {"session": cluster.create(), "host": "host-0", "key": key},
+        "roll-back": {"lease": replaced.lease, "to": f"{replaced.session}@0", "key": f"r{key}"},
         "pause": {"lease": ending.lease},
         "trim": {"session": ending.session, "before": 0},
         "delete": {"session": spare},

@@ -256,6 +256,8 @@ class ExecOutcome(Model):
     session: str | None = None
     position: int | None = None
     processes: int | None = None
+    sync_seconds: float | None = None
+    draining: bool = False
 
 
 class CommandInfo(Model):

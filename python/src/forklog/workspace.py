@@ -23,7 +23,7 @@ from ._ports import AsyncForward
 from ._queue import GIVEN_UP, Wait, in_turn
 from ._servers import Series, new_series
 from ._startup import StartupOptions, start_services, startup_field
-from .errors import ForklogError, Invalid, NotFound, Trimmed, Unavailable
+from .errors import Fenced, ForklogError, Invalid, NotFound, Trimmed, Unavailable
 from .models import Move, Point, ProcessInfo, Resumed, RolledBack, ServiceList
 
 if TYPE_CHECKING:
@@ -458,6 +458,8 @@ class AsyncWorkspaces(_Pausing):
         async with self._replacing():
             lost = self._children[index]
             await lost._mover.stop()
+            if _family_of(checkpoint.session) != _family_of(lost.session):
+                return await self._install(index, await self._fork_stranger(lost, checkpoint, host))
             request = (lost.lease, checkpoint, host)
             try:
                 mount = await self._roll_back_to_any_copy(lost, request)
@@ -470,8 +472,22 @@ class AsyncWorkspaces(_Pausing):
                 self._note_copy(start, Point(session=mount.session, position=start.position))
             self._client._renewals.stop(lost.lease)
             fork = self._client._workspace(mount.model_dump(), lost._terms, is_new=True)
-            await self._install(index, fork)
-        return fork
+            return await self._install(index, fork)
+
+    async def _fork_stranger(
+        self, lost: AsyncWorkspace, checkpoint: Point, host: str | None
+    ) -> AsyncWorkspace:
+        """No one commit spans two families, so this is an ordinary fork with the child's labels."""
+        client, labels = self._client, self._labels
+        with contextlib.suppress(NotFound):
+            labels = (await client.show(lost.session)).labels
+        (session,) = (await client.fork(checkpoint, labels=labels, **self._options)).children
+        inherited = (await client.show(session)).labels.keys() - labels.keys()
+        await client.label(session, dict.fromkeys(inherited))
+        with contextlib.suppress(Fenced):
+            await lost.pause()
+        terms = dataclasses.asdict(lost._terms)
+        return await client.resume(session, host=host or "any", wait=self._wait, **terms)
 
     async def _roll_back_to_any_copy(
         self, lost: AsyncWorkspace, request: tuple[str, Point, str | None]
@@ -530,10 +546,11 @@ class AsyncWorkspaces(_Pausing):
             self._copies[duplicate] = self._copies.setdefault(original, [original])
             self._copies[duplicate].append(duplicate)
 
-    async def _install(self, index: int, new: AsyncWorkspace) -> None:
+    async def _install(self, index: int, new: AsyncWorkspace) -> AsyncWorkspace:
         old, self._children[index] = self._children[index], new
         new._service_changes = old._service_changes
         await new._give_service_changes()
+        return new
 
     async def _take_over(self, lost: AsyncWorkspace, host: str | None) -> AsyncWorkspace:
         terms = dataclasses.asdict(lost._terms)
@@ -584,8 +601,7 @@ class AsyncWorkspaces(_Pausing):
                 if host is not None:
                     raise
                 moved = await self._take_over(lost, "any")
-            await self._install(index, moved)
-        return moved
+            return await self._install(index, moved)
 
     async def pause(self) -> list[Point]:
         """Pauses every child that it can, and only then raises the first failure."""
@@ -600,3 +616,7 @@ class AsyncWorkspaces(_Pausing):
             await self.pause()
         finally:
             await asyncio.gather(*map(self._discard, self._unfinished.values()))
+
+
+def _family_of(session: str) -> str:
+    return session.rpartition("-")[0]

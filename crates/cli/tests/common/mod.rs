@@ -173,6 +173,7 @@ pub fn unmeasured(mut outcome: Value) -> Value {
         "save_seconds",
         "peak_memory_bytes",
         "memory_kills",
+        "sync_seconds",
     ] {
         outcome.as_object_mut().unwrap().remove(name);
     }

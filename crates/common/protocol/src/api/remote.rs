@@ -179,6 +179,9 @@ pub struct ExecOutcome {
     /// It is absent if they could not be counted.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub processes: Option<u32>,
+    /// With `sync`, for how long the outcome waited for that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sync_seconds: Option<f64>,
     /// The lease's host is draining, so move the session before the drain's deadline.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub draining: bool,

@@ -164,14 +164,16 @@ impl<'a> Request<'a> {
         let snapshot_ref = history::record(txn, from).await?.snapshot_ref;
         let files = self.files(txn, &all[0], &snapshot_ref).await?;
         let demand = self.leader.settle_limits(txn, all[0].id).await?;
-        let hosts = match &all[..] {
-            [held] if held.holder.is_some() => {
-                vec![self.choose_successor(held, &demand, &files).await?]
-            }
-            _ => {
+        let leaves = match (&all[..], &self.replaced) {
+            ([Session { id, holder: Some(holder), .. }], _) => Some((*id, &holder.host)),
+            (_, Some((old, Some(host)))) => Some((old.session, host)),
+            _ => None,
+        };
+        let hosts = match leaves {
+            Some(leaves) => vec![self.choose_successor(leaves, &demand, &files).await?],
+            None => {
                 let (writer, indexes) = (files.written_on.as_ref(), Vec::from_iter(0..all.len()));
-                let left = self.replaced.as_ref().and_then(|(_, host)| host.as_ref());
-                self.choose(&demand, &files.base, writer, left, &indexes, &[])?
+                self.choose(&demand, &files.base, writer, None, &indexes, &[])?
             }
         };
         // Recorded with the leases, so that answering takes no second commit.
@@ -265,16 +267,15 @@ impl<'a> Request<'a> {
         })
     }
 
-    /// A host for a session that has a holder. The commit drops that one's unsaved writes for good, so
+    /// A host for a lease that replaces a holder. The commit drops that one's unsaved writes for good, so
     /// whatever can be known to stop the new mount is found out first.
     async fn choose_successor(
         &self,
-        held: &Session,
+        (session, holder): (SessionId, &HostRun),
         demand: &Demand,
         files: &Files,
     ) -> Result<HostRun> {
-        let (node, session, writer) = (&self.leader.node, held.id, files.written_on.as_ref());
-        let holder = held.holder.as_ref().map(|it| &it.host);
+        let (node, holder, writer) = (&self.leader.node, Some(holder), files.written_on.as_ref());
         let choose = |failed: &[HostRun]| {
             let hosts = self.choose(demand, &files.base, writer, holder, &[0], failed);
             hosts.map(|mut hosts| hosts.remove(0))
