@@ -59,12 +59,13 @@ pub(super) async fn refresh(
                 (inode.mtime, inode.atime) = (mtime, mtime);
                 replacements.insert(ino, bytes);
             }
-            Err(error) if top == Ino::ROOT => return Err(error),
+            Err(error) if top == Ino::ROOT && !draft.is_image => return Err(error),
             // A project may keep broken repositories among its test data.
             Err(error) => first_error = first_error.or(Some(error)),
         }
     }
-    match replacements.is_empty() {
+    // An image is often pulled by a program that cannot know whether it has a repository.
+    match replacements.is_empty() && !draft.is_image {
         true => Err(first_error.unwrap_or_else(|| {
             let error = contents.refusal(b"", "it has no .git/index to refresh".into());
             error.with_hint("import it without --refresh-git-index")
