@@ -302,8 +302,9 @@ impl HostArgs {
             Some(_) => || IS_PAST_NOTICE.load(SeqCst),
             None => is_signalled as fn() -> bool,
         };
-        let containers = Relay::new(host.clone(), mount_dir, runtime, chunks, lowers, overlays, is_stopping)
-            .register(&mut router)?;
+        let containers =
+            Relay::new(host.clone(), mount_dir, runtime, chunks, lowers, overlays, is_stopping)
+                .register(&mut router)?;
         cache.serve(&mut router);
         same_store.register(&mut router);
         let routes = forklog_net::routes(router.into(), &credentials, &throttle);
