@@ -27,8 +27,9 @@ def test_replies_say_so_and_the_deadline_pauses_what_is_left(cluster: Cluster) -
         promise(cluster.call(*words).get("draining"), words)
 
     cluster.call("cluster", "drain", "host-0", "--deadline=1s", "--wait")
-    ended = cluster.call("show", mount.lease)["ended"]
-    promise((ended["cause"], ended["left_behind"]["processes"]) == ("drained", ["sleep"]), ended)
+    found = cluster.call("show", mount.lease)
+    promise(found["ended"]["cause"] == "drained", found)
+    promise(found["left_behind"]["processes"] == ["sleep"], found)
     promise(cluster.cli("cat", mount.session, "work/log") == "kept")
 
 

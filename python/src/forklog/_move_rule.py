@@ -60,7 +60,7 @@ def after_loss(
     cause = lease.ended.cause if lease.ended else "host_lost"
     if cause not in ("drained", "host_lost") and not (cause == "failed" and carry_on):
         return Refusal(None)
-    at_pause, before = lease.ended and lease.ended.left_behind, known.left_behind
+    at_pause, before = lease.left_behind, known.left_behind
     if at_pause and (not has_commands or (before and before.commands == at_pause.commands)):
         # The pause has saved everything, and no command that is under way had reached the host.
         reason = obstacle(at_pause, carry_on=carry_on)

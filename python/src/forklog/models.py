@@ -232,8 +232,6 @@ class SessionInfo(Model):
 
 class LeaseEnd(Model):
     cause: str | None
-    left_behind: LeftBehind | None = None
-    """What a draining host found as it paused the lease."""
 
 
 class ExecOutcome(Model):
@@ -300,6 +298,8 @@ class LeaseInfo(Model):
     """Whether it would have lapsed by now if it had the default host timeout."""
     draining: bool = False
     ended: LeaseEnd | None
+    left_behind: LeftBehind | None = None
+    """What a draining host found as it paused the lease."""
     commands: list[CommandInfo] | None = None
     """`None` if the lease has ended, or its host does not answer at once."""
 

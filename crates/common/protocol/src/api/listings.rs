@@ -92,6 +92,9 @@ pub struct LeaseInfo {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub draining: bool,
     pub ended: Option<LeaseEnd>,
+    /// What a draining host found as it paused the lease, once no more commands could start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left_behind: Option<super::LeftBehind>,
     /// Those that are running and the last 32 that have ended, oldest first. It is null if the lease
     /// has ended, or its host does not answer at once.
     pub commands: Option<Vec<CommandInfo>>,
@@ -101,9 +104,6 @@ pub struct LeaseInfo {
 pub struct LeaseEnd {
     /// It is absent for a lease that was lost under a release before 0.6.
     pub cause: Option<EndCause>,
-    /// What a draining host found as it paused the lease, once no more commands could start.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub left_behind: Option<super::LeftBehind>,
 }
 
 /// A page of the bases.

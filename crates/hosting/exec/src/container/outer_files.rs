@@ -10,11 +10,13 @@ use parking_lot::Mutex;
 
 use super::bundle::NAME_SERVICE;
 
+type Looks = Vec<(PathBuf, Option<Look>)>;
+
 #[derive(Default)]
 pub struct OuterFiles {
     /// The layer outlasts a container, so this is how it was before the first. Only these paths are
     /// looked at again, so no command can make a look take long.
-    layer: Mutex<Option<Vec<(PathBuf, Option<Look>)>>>,
+    layer: Mutex<Option<Looks>>,
     /// Each container has its own. A fork is given its parent's `hosts`, so only other bytes count.
     name_service: Mutex<Vec<(&'static str, Vec<u8>)>>,
 }
@@ -63,7 +65,7 @@ impl OuterFiles {
     }
 }
 
-fn look_below(top: &Path) -> Vec<(PathBuf, Option<Look>)> {
+fn look_below(top: &Path) -> Looks {
     let (mut left, mut found) = (vec![top.to_owned()], Vec::new());
     while let Some(path) = left.pop() {
         let look = look_at(&path, usize::MAX).ok();

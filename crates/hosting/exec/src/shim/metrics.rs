@@ -31,6 +31,10 @@ const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
 const ASKED_AT_ONCE: usize = 32;
 
 #[derive(Serialize, Deserialize)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "an event is sent or counted at once, and never kept"
+)]
 pub enum Event {
     ContainerStarted(Duration),
     ContainerFailed,

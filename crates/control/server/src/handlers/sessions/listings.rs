@@ -90,6 +90,7 @@ async fn show_lease(leader: Arc<ShardLeader>, ShowLease { lease }: ShowLease) ->
     let view = leader.shard.view();
     let read = async {
         let (mut commands, mut live, mut silent, mut draining) = (None, false, false, false);
+        let mut left_behind = None;
         let (host, position, ended) = match leases::current(&view, lease).await {
             Ok((session, holder)) => {
                 commands = commands_of(&leader.node, lease, &holder.host.address).await;
@@ -100,14 +101,24 @@ async fn show_lease(leader: Arc<ShardLeader>, ShowLease { lease }: ShowLease) ->
             }
             Err(error) if error.kind == ErrorKind::Fenced => {
                 let (cause, host) = endings::of(&view, lease).await?;
-                let end =
-                    LeaseEnd { cause, left_behind: endings::left_behind(&view, lease).await? };
-                (host, leases::last_saved(&view, lease).await?, Some(end))
+                left_behind = endings::left_behind(&view, lease).await?;
+                (host, leases::last_saved(&view, lease).await?, Some(LeaseEnd { cause }))
             }
             Err(error) => return Err(error),
         };
         let session = lease.session;
-        Ok(LeaseInfo { lease, session, host, position, live, silent, draining, ended, commands })
+        Ok(LeaseInfo {
+            lease,
+            session,
+            host,
+            position,
+            live,
+            silent,
+            draining,
+            ended,
+            left_behind,
+            commands,
+        })
     };
     leader.confirmed(read.await).await
 }
