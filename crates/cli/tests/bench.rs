@@ -46,6 +46,17 @@ fn simulated_hosts_keep_every_save_through_one_fault_after_another() {
 }
 
 #[test]
+fn each_kind_of_call_is_answered_and_costed_over_tls() {
+    let calls = ["save", "sync", "exec", "turn", "show", "takeover", "spawn"];
+    let report = Shell::new().json(&format!("bench cpu --seed 7 --calls {}", calls.join(",")));
+    for call in calls {
+        assert!(report[call]["each"]["server_us"].is_number(), "{report}");
+        assert!(report[call]["seconds"]["count"].as_u64().unwrap() > 0, "{report}");
+    }
+    assert_eq!(report["takeover"]["seconds"]["count"], 200);
+}
+
+#[test]
 fn a_large_family_keeps_every_write_through_a_failover_and_a_collection() {
     let report = bench("search --profile none");
     assert_eq!(report["saves after the failover"]["count"], 48);

@@ -51,6 +51,8 @@ enum Benchmark {
     Scale(scale::Args),
     /// Every server killed and started again, under 3,000 simulated hosts with 120,000 sessions
     Recovery(scale::recovery::Args),
+    /// What a save, a turn and a takeover cost the servers and the store, with TLS
+    Cpu(scale::cpu::Args),
     /// What 30,000 idle simulated hosts cost each server, while some come and go
     Idle(scale::idle::Args),
     /// Calls, memory and a failover with a million sessions in one family and ten million stored
@@ -130,6 +132,7 @@ pub async fn run(Args { benchmark, common }: Args) -> Result<Report> {
         Benchmark::Exec(args) => exec::run(&args, &common).await?,
         Benchmark::Scale(args) => scale::run(&args, &common).await?,
         Benchmark::Recovery(args) => scale::recovery::run(&args, &common).await?,
+        Benchmark::Cpu(args) => scale::cpu::run(&args, &common).await?,
         Benchmark::Idle(args) => scale::idle::run(&args, &common).await?,
         Benchmark::IdleWorker(args) => match scale::idle::work(&args).await? {},
         Benchmark::Search(args) => search::run(&args, &common).await?,

@@ -11,10 +11,6 @@ use forklog_protocol::api::ClusterStatus;
 use forklog_protocol::node::HostStatus;
 use forklog_protocol::version::NODE_VERSION;
 use forklog_standin::EXPRESS_PREFIX;
-use http_body_util::Empty;
-use hyper::body::Bytes;
-use hyper_util::client::legacy;
-use hyper_util::rt::TokioExecutor;
 use rustix::process::Signal;
 use serde::Deserialize;
 use tokio::process::Command;
@@ -138,6 +134,9 @@ impl LocalCluster {
         if let Some(keys) = store.store_credentials {
             command.arg("--store-credentials").arg(keys);
         }
+        if let Some(ca) = store.store_ca {
+            command.arg("--store-ca").arg(ca);
+        }
     }
 
     fn bare_command(&self) -> Result<Command> {
@@ -158,6 +157,10 @@ impl LocalCluster {
                 command.args(["store", "--profile", &layout.profile.to_string()]);
                 command.arg("--data").arg(self.disk_of(node));
                 command.arg("--credentials").args(self.store_args().store_credentials);
+                if layout.has_tls {
+                    let both = self.credentials_of(node).join("tls.pem");
+                    command.arg("--tls-cert").arg(&both).arg("--tls-key").arg(&both);
+                }
             }
             Node::Server(_) => {
                 command.arg("server").args(self.express_log_flag()).args(&layout.server_args);
@@ -218,9 +221,12 @@ impl LocalCluster {
         if node == Node::Store {
             return async { self.control()?.stats().await }.await.is_ok();
         }
-        let url = format!("{}/readyz", self.layout.address(node)).parse().expect("a valid URL");
-        let http = legacy::Client::builder(TokioExecutor::new()).build_http::<Empty<Bytes>>();
-        http.get(url).await.is_ok_and(|response| response.status().is_success())
+        let ca = self.ca_file().and_then(|file| std::fs::read(file).ok());
+        let ca = ca.and_then(|pem| reqwest::Certificate::from_pem(&pem).ok());
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only(ca).build();
+        let url = format!("{}/readyz", self.layout.address(node));
+        let answer = async { http?.get(url).send().await?.error_for_status() };
+        answer.await.is_ok()
     }
 
     /// Why a node that no longer runs did not stop in good order, if it did not.

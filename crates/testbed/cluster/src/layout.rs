@@ -92,6 +92,11 @@ pub struct Options {
     pub adopt: bool,
     /// Keeps a new cluster's log in the stand-in's low-latency bucket.
     pub express_log: bool,
+    /// Has a new cluster's nodes and stand-in use TLS, to measure its cost. Only a [`LocalCluster`]'s
+    /// own clients then know whom to trust.
+    ///
+    /// [`LocalCluster`]: crate::LocalCluster
+    pub tls: bool,
     /// Caps each host's traffic, to the store and to peers together, in Gbit/s.
     pub host_gbit: Option<f64>,
     /// Starts hosts even where `syncfs` would save nothing. The directory remembers it.
@@ -122,6 +127,8 @@ pub struct Layout {
     pub store: Option<String>,
     #[serde(default)]
     pub has_express_log: bool,
+    #[serde(default)]
+    pub has_tls: bool,
     pub host_gbit: Option<f64>,
     #[serde(default)]
     pub allows_unheard_syncfs: bool,
@@ -149,6 +156,7 @@ impl Layout {
             profile: Profile::None,
             store: options.store.clone(),
             has_express_log: options.express_log,
+            has_tls: options.tls,
             host_gbit: None,
             allows_unheard_syncfs: false,
             host_args: Vec::new(),
@@ -272,7 +280,8 @@ impl Layout {
     }
 
     pub fn address(&self, node: Node) -> Address {
-        Address(format!("http://{}", self.socket(node)).into())
+        let scheme = if self.has_tls { "https" } else { "http" };
+        Address(format!("{scheme}://{}", self.socket(node)).into())
     }
 
     pub fn server_urls(&self) -> String {

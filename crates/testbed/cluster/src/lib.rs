@@ -16,8 +16,8 @@ use std::time::Duration;
 use forklog_client::{Client, ClusterDir, DEFAULT_TIMEOUT};
 use forklog_core::retry::retry;
 use forklog_core::{Error, Result};
-use forklog_protocol::Address;
 use forklog_protocol::node::{HostReport, HostStatus};
+use forklog_protocol::{Address, Caller};
 use forklog_standin::{BUCKET, Control};
 pub use forklog_standin::{Fault, Faults, Profile, Stats};
 use forklog_store::StoreArgs;
@@ -105,7 +105,22 @@ impl LocalCluster {
 
     /// A client with an admin token and connections of its own.
     pub fn client(&self) -> Result<Client> {
-        Ok(self.dir.connect(None)?.with_timeout(self.timeout))
+        let client = match self.ca_file() {
+            None => self.dir.connect(None)?,
+            Some(ca) => {
+                let token = self.authority()?.token(Caller::Admin)?;
+                Client::connect(&self.layout.server_urls(), &token, Some(&ca))?
+            }
+        };
+        Ok(client.with_timeout(self.timeout))
+    }
+
+    pub fn has_tls(&self) -> bool {
+        self.layout.has_tls
+    }
+
+    fn ca_file(&self) -> Option<PathBuf> {
+        self.has_tls().then(|| self.secrets_dir().join("ca.pem"))
     }
 
     pub fn hosts(&self) -> Vec<String> {
@@ -126,7 +141,8 @@ impl LocalCluster {
             Some(url) => StoreArgs::new(url, None),
             None => {
                 let url = format!("{}/{BUCKET}", self.layout.address(Node::Store));
-                StoreArgs::new(url, Some(self.secrets_dir().join(STAND_IN_KEYS)))
+                let keys = self.secrets_dir().join(STAND_IN_KEYS);
+                StoreArgs { store_ca: self.ca_file(), ..StoreArgs::new(url, Some(keys)) }
             }
         }
     }

@@ -67,8 +67,10 @@ impl LocalCluster {
     }
 
     fn issue_tokens(&self, authority: &Authority) -> Result<()> {
-        for (node, role) in self.roles() {
-            authority.issue(role, &[], &self.credentials_of(node))?;
+        let stand_in = (self.has_tls() && self.layout.store.is_none()).then_some(Node::Store);
+        for (node, role) in self.roles().chain(stand_in.map(|node| (node, Role::Store))) {
+            let name = self.has_tls().then(|| self.layout.socket(node).ip().to_string());
+            authority.issue(role, name.as_slice(), &self.credentials_of(node))?;
         }
         write_private(&self.dir.token_file(), authority.token(Caller::Admin)?)
     }

@@ -58,8 +58,8 @@ impl Kind {
 
 /// What a command does. It travels as the command's only word.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Script {
-    takes: Duration,
+pub struct Script {
+    pub takes: Duration,
     /// Where its output starts in [`TEXT`].
     start: usize,
     /// How much of it is printed at once, and how much in all.
@@ -69,6 +69,10 @@ struct Script {
 }
 
 impl Script {
+    pub fn draw_quick(rng: &mut SmallRng) -> Self {
+        Self::draw(Kind::Quick, rng)
+    }
+
     fn draw(kind: Kind, rng: &mut SmallRng) -> Self {
         let mut between = |low: f64, high: f64| low * (high / low).powf(rng.random());
         let seconds = if kind == Kind::Waiting { between(1.0, 12.0) } else { between(0.002, 0.5) };
@@ -90,8 +94,8 @@ impl Script {
 /// Stands in for the shims of one host.
 pub struct Shims {
     host: Host,
-    /// Each command by its key, with the time at which it ends.
-    commands: Mutex<HashMap<String, (Script, Instant)>>,
+    /// Each command by its key, with the time at which it ends and whether it then saves.
+    commands: Mutex<HashMap<String, (Script, Instant, bool)>>,
 }
 
 impl Shims {
@@ -101,11 +105,11 @@ impl Shims {
     }
 
     async fn answer(self: Arc<Self>, ToShim { lease, call, .. }: ToShim) -> Result<ShimReply> {
-        self.host.live_workspace(lease).await?;
+        let workspace = self.host.live_workspace(lease).await?;
         let (key, from) = match call {
             ShimCall::Exec(exec) => {
-                let Exec { key, command, .. } = exec.decode()?.call;
-                self.start(&key, Exec::WIRE.decode(command[0].as_bytes())?);
+                let Exec { key, command, sync, .. } = exec.decode()?.call;
+                self.start(&key, Exec::WIRE.decode(command[0].as_bytes())?, sync);
                 (key, 0)
             }
             ShimCall::ReadOutput(read) => {
@@ -115,7 +119,7 @@ impl Shims {
             _ => return Err(Error::invalid("these shims only run commands")),
         };
         let command = self.commands.lock().get(&key).copied();
-        let (script, end) = command.ok_or_else(|| Error::not_found("no such command"))?;
+        let (script, end, sync) = command.ok_or_else(|| Error::not_found("no such command"))?;
         let patience = if from < script.early { GATHER_TIME } else { WAIT_MAX };
         if Instant::now() < end {
             sleep_until(end.min(Instant::now() + patience)).await;
@@ -124,23 +128,28 @@ impl Shims {
         let written = if has_ended { script.bytes } else { script.early };
         let to = written.min(from + PIECE_BYTES_MAX);
         let data_base64 = Base64::new(&script.output()[from..to]);
+        let mut outcome = (has_ended && to == written).then(|| ExecOutcome::of_exit(script.exit));
+        if let Some(outcome) = outcome.as_mut().filter(|_| sync) {
+            (outcome.session, outcome.processes) = (Some(lease.session), Some(0));
+            outcome.position = Some(Box::pin(workspace.save()).await?);
+        }
         Ok(ShimReply::from(ExecProgress {
             started: true,
             stdout: Piece { offset: from as u64, data_base64 },
             stderr: Piece::default(),
-            outcome: (has_ended && to == written).then(|| ExecOutcome::of_exit(script.exit)),
+            outcome,
             ..ExecProgress::default()
         }))
     }
 
-    fn start(self: &Arc<Self>, key: &str, script: Script) {
+    fn start(self: &Arc<Self>, key: &str, script: Script, sync: bool) {
         self.commands.lock().entry(key.into()).or_insert_with(|| {
             let (shims, key) = (self.clone(), key.to_owned());
             tokio::spawn(async move {
                 sleep(script.takes + WAIT_MAX + KEEP_FINISHED).await;
                 shims.commands.lock().remove(&key);
             });
-            (script, Instant::now() + script.takes)
+            (script, Instant::now() + script.takes, sync)
         });
     }
 }
@@ -171,7 +180,7 @@ pub async fn keep_running(
         let lease = *leases.choose(&mut rng).ok_or("there is none").doing("choosing a lease")?;
         let (client, script) = (client.clone(), Script::draw(kind, &mut rng));
         running.spawn(async move {
-            run(&client, lease, number.to_string(), script).await?;
+            run(&client, lease, number.to_string(), script, false).await?;
             let due = due + script.takes;
             Ok(Sample { kind, due, added: due.elapsed() })
         });
@@ -182,16 +191,16 @@ pub async fn keep_running(
     samples.into_iter().chain(running.join_all().await).collect()
 }
 
-async fn run(client: &Client, lease: LeaseId, key: String, script: Script) -> Result<()> {
+pub async fn run(client: &Client, lease: LeaseId, key: String, script: Script, sync: bool) -> Result<()> {
     let command = [serde_json::to_string(&script).doing("encoding a command")?];
-    let exec = serde_json::json!({ "lease": lease, "key": key, "command": command });
+    let exec = serde_json::json!({ "lease": lease, "key": key, "command": command, "sync": sync });
     let exec: Exec = serde_json::from_value(exec).doing("encoding a command")?;
     let (mut progress, mut left) = (client.call(&exec).await?, script.output());
     loop {
         let rest = left.strip_prefix(&progress.stdout.data_base64.bytes()?[..]);
         left = rest.ok_or("it printed other bytes").doing(&key)?;
         if let Some(outcome) = progress.outcome {
-            let is_right = left.is_empty() && outcome.exit == Some(script.exit);
+            let is_right = left.is_empty() && outcome.exit == Some(script.exit) && outcome.position.is_some() == sync;
             return check(is_right, format_args!("command {key} ended wrongly: {outcome:?}"));
         }
         let stdout_offset = (script.bytes - left.len()) as u64;

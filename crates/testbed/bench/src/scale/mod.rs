@@ -1,11 +1,13 @@
 //! `scale`: a whole lab, at the protocol level. Nothing is mounted.
 
 mod commands;
+pub mod cpu;
 pub(crate) mod fleet;
 mod health;
 pub mod idle;
 pub mod recovery;
 mod resident;
+mod setup;
 mod working_set;
 
 use std::ops::{Range, RangeInclusive};

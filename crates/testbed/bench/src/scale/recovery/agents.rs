@@ -9,7 +9,6 @@ use forklog_core::{BaseId, Error, LeaseId, Result, SessionId, UploadId};
 use forklog_protocol::api::Spawn;
 use forklog_tree::Ino;
 use forklog_workspace::{NewFile, Workspace};
-use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -19,15 +18,15 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::saves::Saves;
-use super::{PATIENCE, SECOND};
+use super::{PATIENCE, SAVE_BYTES, SECOND};
 use crate::rig::Rig;
 use crate::scale::fleet::{Fleet, OWNER};
 use crate::scale::health::Health;
 use crate::scale::resident::Resident;
+use crate::scale::setup::in_parallel;
 use crate::scale::{SECONDS_BETWEEN_SYNCS, SET_UP_IN_FLIGHT};
 use crate::system::{Context, check};
 
-const SAVE_BYTES: RangeInclusive<usize> = 1000..=40_000;
 const SESSIONS_PER_STEADY_WRITER: usize = 10;
 /// What the busiest and the least busy of the steady writers write in a second.
 const STEADY_BYTES_MAX: usize = 1_000_000;
@@ -54,15 +53,6 @@ struct Agent {
     abandon: CancellationToken,
     /// Gives the last turn whose save was acknowledged.
     task: Option<JoinHandle<Result<u64>>>,
-}
-
-/// Runs each job as a task of its own, so that they use every core.
-pub async fn in_parallel<T: Send + 'static>(
-    at_once: usize,
-    jobs: impl Iterator<Item = impl Future<Output = Result<T>> + Send + 'static>,
-) -> Result<Vec<T>> {
-    let tasks = stream::iter(jobs).map(tokio::spawn).buffer_unordered(at_once);
-    tasks.map(|ended| ended.doing("running a job")?).try_collect().await
 }
 
 impl Agents {

@@ -9,15 +9,15 @@ use clap::ValueEnum;
 use forklog_cluster::Faults;
 use forklog_core::{BaseId, Result};
 use forklog_protocol::api::Show;
-use futures::future::try_join_all;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::SECOND;
-use super::agents::{Agents, in_parallel, new_file};
+use super::agents::{Agents, new_file};
 use crate::rig::Rig;
 use crate::scale::fleet::Fleet;
 use crate::scale::health::Health;
+use crate::scale::setup::{in_parallel, restart_servers};
 use crate::system::{Context, numbers_after};
 use crate::{Report, Scale};
 
@@ -262,10 +262,4 @@ impl Lab<'_> {
         let seconds = began.elapsed().as_secs_f64();
         Ok((f64::from(made) / seconds, answered.load(Relaxed) as f64 / seconds))
     }
-}
-
-pub async fn restart_servers(Rig { cluster, .. }: &Rig) -> Result<()> {
-    let servers = cluster.servers();
-    try_join_all(servers.iter().map(|server| cluster.kill(server))).await?;
-    try_join_all(servers.iter().map(|server| cluster.restart(server, false))).await.map(drop)
 }

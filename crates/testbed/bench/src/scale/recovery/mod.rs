@@ -5,28 +5,24 @@ mod faults;
 mod saves;
 
 use std::fmt::Display;
-use std::sync::Arc;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use clap::ValueEnum;
-use forklog_cluster::{Faults, Options};
+use forklog_cluster::Faults;
 use forklog_core::retry::retry;
 use forklog_core::{Condition, Error, ErrorKind, PackId, Result};
-use forklog_net::{ListenArgs, Listener, Role};
-use rustix::process::Pid;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::time::{Instant, sleep};
 
-use self::agents::{Agents, in_parallel};
+use self::agents::Agents;
 use self::faults::{Fault, Lab};
 use super::HOSTS;
-use super::fleet::{self, Fleet, Machine};
-use crate::data::Repository;
+use super::setup::{ServerArgs, in_parallel, servers_cpu_seconds};
 use crate::rig::Rig;
-use crate::system::{Context, cpu_seconds};
 use crate::{Common, Report};
 
-const SESSIONS: usize = 120_000;
+pub const SESSIONS: usize = 120_000;
+pub const SAVE_BYTES: RangeInclusive<usize> = 1000..=40_000;
 /// A cluster that is slower than this before a fault is overloaded, and has no calm to return to.
 const CALM_SECONDS_MAX: f64 = 0.5;
 const SECOND: Duration = Duration::from_secs(1);
@@ -43,36 +39,26 @@ pub struct Args {
     /// Play one part in this many of the whole load [default: 200 small, 1 full]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1000))]
     share: Option<u16>,
-    /// Each takes 6,000 of this process's descriptors under the whole load
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(2..))]
-    servers: u32,
-    /// Keep this many cores for the servers, which then use no others [default: all are shared]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
-    server_cores: Option<u16>,
+    #[command(flatten)]
+    servers: ServerArgs,
+    /// Use TLS, between nodes and to the store
+    #[arg(long)]
+    tls: bool,
     /// Store this many empty packs first [default: 200 small, 1000000 full]
     #[arg(long, value_name = "N")]
     packs: Option<u32>,
 }
 
 pub async fn run(args: &Args, common: &Common) -> Result<Report> {
-    let (servers, shards) = (Some(args.servers), Some(common.scale.pick(4, 32)));
-    let options = Options { hosts: Some(1), servers, shards, ..Options::default() };
+    let options = args.servers.options(common.scale.pick(4, 32), args.tls);
     Rig::run(common, options, async |rig| measure(args, common, rig).await).await
 }
 
 async fn measure(args: &Args, common: &Common, rig: &Rig) -> Result<Report> {
     let share = usize::from(args.share.unwrap_or(common.scale.pick(200, 1)));
     let (hosts, sessions) = (HOSTS / share, SESSIONS / share);
-    fleet::log_to(&rig.scratch)?;
-    // Sessions that the cluster placed on the real host could not be checked.
-    rig.cluster.terminate(&rig.cluster.hosts()[0]).await?;
-    let base = Repository::generate(&rig.scratch.join("base"), 400, common.seed)?;
-    let base = rig.client.import(&base.dir, Default::default()).await?;
-    if let Some(count) = args.server_cores {
-        keep_cores_for_children(rig, count.into())?;
-        faults::restart_servers(rig).await?;
-    }
-    let (started, fleet) = (Instant::now(), Arc::new(start_fleet(rig, hosts).await?));
+    let started = Instant::now();
+    let (base, fleet) = args.servers.start(rig, hosts, common.seed).await?;
     let agents = Agents::settle(rig, fleet.clone(), base, sessions, common.seed).await?;
     eprintln!("{sessions} sessions started in {:.1?}", started.elapsed());
     let calm_store = Faults { profile: common.profile, ..Faults::default() };
@@ -118,14 +104,6 @@ fn failed_in(step: impl Display) -> impl FnOnce(Error) -> Error {
     }
 }
 
-async fn start_fleet(rig: &Rig, hosts: usize) -> Result<Fleet> {
-    let (listen, credentials) = (([127, 0, 0, 1], 0).into(), rig.scratch.join("credentials"));
-    rig.cluster.authority()?.issue(Role::Host, &[], &credentials)?;
-    let listener = Listener::bind(&ListenArgs { listen, advertise: None, credentials })?;
-    let (servers, store) = (rig.client.servers().addresses(), rig.cluster.store_args().open()?);
-    Ok(Fleet::start(hosts, Machine::new(&listener, servers, store), listener).await)
-}
-
 /// They have the names of live uploads, so servers take them for real ones. It leaves the store
 /// without its latency.
 async fn plant_packs(rig: &Rig, agents: &Agents, count: u32) -> Result<()> {
@@ -141,28 +119,4 @@ async fn plant_packs(rig: &Rig, agents: &Agents, count: u32) -> Result<()> {
         }
     };
     in_parallel(64, (0..count as usize).map(plant)).await.map(drop)
-}
-
-fn servers_cpu_seconds(rig: &Rig) -> Result<f64> {
-    rig.cluster.servers().iter().map(|server| cpu_seconds(rig.pid(server)?)).sum()
-}
-
-/// The processes that this thread starts inherit its cores. The simulated hosts, which run on other
-/// threads, and the store get the rest.
-fn keep_cores_for_children(rig: &Rig, count: usize) -> Result<()> {
-    let allowed = sched_getaffinity(None).doing("listing cores")?;
-    let (mut kept, mut rest) = (CpuSet::new(), allowed);
-    for core in (0..CpuSet::MAX_CPU).rev().filter(|core| allowed.is_set(*core)).take(count) {
-        kept.set(core);
-        rest.unset(core);
-    }
-    for process in [std::process::id(), rig.pid("store")?] {
-        let threads =
-            std::fs::read_dir(format!("/proc/{process}/task")).doing("listing threads")?;
-        for thread in threads.filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok()) {
-            // The thread may have ended, or no core may be left.
-            let _ = sched_setaffinity(Pid::from_raw(thread), &rest);
-        }
-    }
-    sched_setaffinity(None, &kept).doing("choosing cores")
 }
