@@ -6,23 +6,22 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
-use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use forklog_core::flow::{Progress, Turnstile};
 use forklog_core::retry::DELETES_AT_ONCE;
 use forklog_core::{
-    Condition, Error, Listed, Object, PutOutcome, Result, Store, TRIAL_PREFIX, Version,
+    Condition, DAMAGE_TRIAL_SUFFIX, Error, Listed, Object, PutOutcome, Result, Store, TRIAL_PREFIX, Version,
 };
 use futures::{FutureExt, StreamExt, stream};
-use md5::{Digest, Md5};
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::AmazonS3Builder;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
-    ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
+    GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutResult, RetryConfig, UpdateVersion,
 };
 use parking_lot::Mutex;
 
+use crate::digests::{Clients, Digest};
 use crate::http::{Http, KEEPS_DAMAGE, Refusal, WOULD_EXPIRE, causes};
 use crate::identity::NoKeys;
 use crate::{Location, StoreArgs, identity};
@@ -45,9 +44,8 @@ const DELETE: &str = "delete";
 const DENIAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct S3Store {
-    client: AmazonS3,
-    /// Makes more clients with the same connections and keys.
-    builder: AmazonS3Builder,
+    clients: Clients,
+    digest: Mutex<Digest>,
     location: Location,
     denial_logged: Mutex<Option<Instant>>,
     /// What the uploads in flight may have in buffers.
@@ -72,16 +70,15 @@ impl S3Store {
             .with_http_connector(http)
             // A retried create would find its own first copy, and report that it had lost.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            // The signature then covers the body's SHA-256, so the store refuses a damaged body.
-            .with_unsigned_payload(false)
             // A bulk delete has its keys in a body that MinIO and SeaweedFS do not check, so damage
             // could name a live object. A single one has its key in the signed path.
             .with_disable_bulk_delete(true);
-        let client = build(builder.clone())?;
+        let clients = Clients::new(builder)?;
+        let digest = location.express_zone().map_or(Digest::Sha256AndMd5, |_| Digest::Sha256);
         tracing::info!(%bucket, prefix = location.prefix, "using the store");
         Ok(Self {
-            client,
-            builder,
+            clients,
+            digest: Mutex::new(digest),
             location,
             denial_logged: Mutex::default(),
             buffered_bytes: 0.into(),
@@ -89,16 +86,47 @@ impl S3Store {
         })
     }
 
-    /// A client that signs and sends the MD5 of this body, which is all that SeaweedFS checks. The
-    /// library takes headers only for a whole client. S3 Express does not support this one.
-    fn client_for(&self, body: &[u8]) -> Result<AmazonS3> {
-        if self.location.express_zone().is_some() {
-            return Ok(self.client.clone());
+    async fn send(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        mode: PutMode,
+        digest: Digest,
+    ) -> Result<object_store::Result<PutResult>> {
+        let (path, own) = (self.path(key)?, bytes.len().min(BUFFERED_BYTES_MAX));
+        let earlier = self.buffered_bytes.fetch_add(own, Relaxed);
+        scopeguard::defer! { self.buffered_bytes.fetch_sub(own, Relaxed); }
+        // Connections share a link equally, so a small upload does not wait for large ones to end.
+        let buffered = own + earlier.min(own * UPLOADS_SHARING_MAX);
+        let limit = TIMEOUT + Duration::from_secs_f64(buffered as f64 / SLOWEST_BYTES_PER_SECOND);
+        let client = self.clients.sending(digest, &bytes)?;
+        bounded(limit, client.put_opts(&path, bytes.into(), mode.into())).await
+    }
+
+    /// Settles on the cheapest hash by which the store refuses a damaged copy of the body, and takes the
+    /// sound one. [`Http`] sends the damaged copy, which a store may keep, so no write has a condition.
+    async fn try_digests(&self, key: &str, bytes: Bytes) -> Result<PutOutcome> {
+        let is_express = self.location.express_zone().is_some();
+        let mut failure = None;
+        for digest in Digest::SINGLE.into_iter().filter(|it| !is_express || *it != Digest::Md5) {
+            let error = match self.send(key, bytes.clone(), PutMode::Overwrite, digest).await? {
+                Ok(stored) => {
+                    tracing::debug!(bucket = self.location.bucket, ?digest, "the store checks");
+                    *self.digest.lock() = digest;
+                    return Ok(PutOutcome::Stored(version(stored.e_tag)?));
+                }
+                Err(error) => error,
+            };
+            let refusal = Refusal::behind(&error);
+            let is_ignored = refusal.is_some_and(|no| no.code == KEEPS_DAMAGE);
+            if !is_ignored && !refusal.is_some_and(|no| matches!(no.status, 400 | 403 | 501)) {
+                return Err(self.explain("write", key, &error));
+            }
+            if is_ignored || failure.is_none() {
+                failure = Some(error);
+            }
         }
-        let digest = BASE64_STANDARD.encode(Md5::digest(body)).parse().expect("base64 is ASCII");
-        let headers = [(http::HeaderName::from_static("content-md5"), digest)];
-        let options = ClientOptions::new().with_default_headers(headers.into_iter().collect());
-        build(self.builder.clone().with_client_options(options))
+        Err(self.explain("write", key, &failure.expect("some hash was tried")))
     }
 
     fn path(&self, key: &str) -> Result<Path> {
@@ -109,7 +137,7 @@ impl S3Store {
     async fn fetch(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>> {
         let is_ranged = range.is_some();
         let (path, options) = (self.path(key)?, GetOptions::new().with_range(range));
-        let reply = match bounded(TIMEOUT, self.client.get_opts(&path, options)).await? {
+        let reply = match bounded(TIMEOUT, self.clients.usual.get_opts(&path, options)).await? {
             Ok(reply) => reply,
             Err(error) => {
                 return match Refusal::behind(&error).map(|no| (no.status, no.code.as_str())) {
@@ -138,7 +166,7 @@ impl S3Store {
     }
 
     async fn delete_one(&self, key: &str) -> Result<()> {
-        let outcome = bounded(TIMEOUT, self.client.delete(&self.path(key)?)).await?;
+        let outcome = bounded(TIMEOUT, self.clients.usual.delete(&self.path(key)?)).await?;
         let refusal = outcome.as_ref().err().and_then(Refusal::behind);
         self.deletes.note(refusal.is_some_and(|no| matches!(no.status, 429 | 503)));
         if let Err(error) = &outcome
@@ -187,7 +215,7 @@ impl S3Store {
         let options =
             PaginatedListOptions { page_token, offset, ..PaginatedListOptions::default() };
         let page =
-            bounded(LISTING_TIMEOUT, self.client.list_paginated(Some(&full_prefix), options))
+            bounded(LISTING_TIMEOUT, self.clients.usual.list_paginated(Some(&full_prefix), options))
                 .await?;
         let page = page.map_err(|error| self.explain("list", prefix, &error))?;
         let listed = page.result.objects.iter().filter_map(|object| {
@@ -222,7 +250,7 @@ impl S3Store {
             }
             Some((_, KEEPS_DAMAGE)) => Error::invalid(message).with_hint(
                 "this store would keep a save that was damaged on its way; use one that checks a \
-                 body against its signature or its Content-MD5",
+                 body against its CRC64, its signature or its Content-MD5",
             ),
             // A machine that wakes from a pause has an old clock, but only for a moment.
             Some((_, "RequestTimeTooSkewed")) => {
@@ -272,6 +300,9 @@ impl Store for S3Store {
     }
 
     async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<PutOutcome> {
+        if key.starts_with(TRIAL_PREFIX) && key.ends_with(DAMAGE_TRIAL_SUFFIX) {
+            return self.try_digests(key, bytes).await;
+        }
         let is_conditional = condition != Condition::Always;
         let mode = match condition {
             Condition::Always => PutMode::Overwrite,
@@ -280,14 +311,8 @@ impl Store for S3Store {
                 PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None })
             }
         };
-        let (path, own) = (self.path(key)?, bytes.len().min(BUFFERED_BYTES_MAX));
-        let earlier = self.buffered_bytes.fetch_add(own, Relaxed);
-        scopeguard::defer! { self.buffered_bytes.fetch_sub(own, Relaxed); }
-        // Connections share a link equally, so a small upload does not wait for large ones to end.
-        let buffered = own + earlier.min(own * UPLOADS_SHARING_MAX);
-        let limit = TIMEOUT + Duration::from_secs_f64(buffered as f64 / SLOWEST_BYTES_PER_SECOND);
-        let client = self.client_for(&bytes)?;
-        match bounded(limit, client.put_opts(&path, bytes.into(), mode.into())).await? {
+        let digest = *self.digest.lock();
+        match self.send(key, bytes, mode, digest).await? {
             Ok(stored) => Ok(PutOutcome::Stored(version(stored.e_tag)?)),
             Err(error) => match Refusal::behind(&error).map(|no| (no.status, no.code.as_str())) {
                 Some((304 | 409 | 412, _) | (404, "NoSuchKey")) if is_conditional => {
@@ -332,10 +357,6 @@ impl Store for S3Store {
         }
         Ok(())
     }
-}
-
-fn build(builder: AmazonS3Builder) -> Result<AmazonS3> {
-    builder.build().map_err(|error| Error::invalid(format!("cannot use the store: {error}")))
 }
 
 /// The time starts afresh whenever the connection takes more of the request's body.

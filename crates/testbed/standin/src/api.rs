@@ -12,6 +12,7 @@ use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use hyper::header::{HeaderMap, HeaderName, HeaderValue};
 use parking_lot::Mutex;
+use s3s::checksum::ChecksumHasher;
 use s3s::dto::{self, ETag, ETagCondition, StreamingBlob};
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 
@@ -159,6 +160,9 @@ impl S3 for Api {
             let fate = self.admit(operation, &bucket, &key);
             // Even a refusal waits for the body, or the client would see only a broken pipe.
             let (body, fate) = (receive(body, content_length, fate.as_ref().ok()).await?, fate?);
+            if request.input.checksum_crc64nvme.is_some_and(|stated| stated != crc_of(&body)) {
+                return Err(s3_error!(BadDigest));
+            }
             let len = body.iter().map(|piece| piece.len() as u64).sum();
             self.injector.lock().stats.bytes_written += len;
             match self.mutate(fate, len, move |bucket| bucket.put(&key, &body, &condition)).await? {
@@ -232,6 +236,13 @@ impl S3 for Api {
         let deleted = Some(keys.into_iter().map(entry).collect());
         Ok(S3Response::new(dto::DeleteObjectsOutput { deleted, ..Default::default() }))
     }
+}
+
+/// The library checks a body's SHA-256, and leaves this to the service.
+fn crc_of(body: &[Bytes]) -> String {
+    let mut hasher = ChecksumHasher { crc64nvme: Some(Default::default()), ..Default::default() };
+    body.iter().for_each(|piece| hasher.update(piece));
+    hasher.finalize().checksum_crc64nvme.expect("it was asked for")
 }
 
 /// Fails a request whose fault leaves the bucket untouched.
