@@ -7,6 +7,7 @@ mod admission;
 mod audit;
 mod authority;
 mod credentials;
+mod credits;
 mod lingering;
 mod listener;
 mod liveness;

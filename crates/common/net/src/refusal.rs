@@ -15,11 +15,14 @@ pub struct Refusal {
     /// For a token that is past its rate.
     #[serde(skip)]
     pub(crate) retry_after: Option<Duration>,
+    /// The node had no room for the call.
+    #[serde(skip)]
+    pub(crate) is_busy: bool,
 }
 
 impl From<Error> for Refusal {
     fn from(error: Error) -> Self {
-        Self { error, retry_after: None }
+        Self { error, retry_after: None, is_busy: false }
     }
 }
 
@@ -52,6 +55,7 @@ impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
         let retry_after = self.retry_after.map(|wait| [(RETRY_AFTER, wait.as_secs() + 1)]);
         let kind = axum::Extension(self.error.kind);
-        (self.status(), retry_after, kind, axum::Json(self)).into_response()
+        let busy = self.is_busy.then_some([(crate::credits::BUSY, "1")]);
+        (self.status(), retry_after, busy, kind, axum::Json(self)).into_response()
     }
 }

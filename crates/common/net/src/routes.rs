@@ -81,7 +81,8 @@ pub fn routes_telling_delays(
 impl Endpoint {
     async fn answer(&self, request: Request) -> Result<Bytes, Refusal> {
         let caller = authorize(&self.credentials, request.headers(), self.access, self.name)?;
-        let _admitted = self.admission.admit(request.body().size_hint().lower()).await?;
+        let admitted = self.admission.admit(request.body().size_hint().lower()).await;
+        let _admitted = admitted.map_err(|error| Refusal { is_busy: true, ..error.into() })?;
         let removal = Removal::of(self.name, caller, request.headers());
         let author = author_of(caller, request.headers());
         let body = self.read_body(request).await?;

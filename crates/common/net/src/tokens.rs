@@ -136,5 +136,5 @@ impl Verifier {
 fn too_often(rate: NonZeroU32, wait: Duration) -> Refusal {
     let error = Error::unavailable(format!("the token is past its rate of {rate} a second"))
         .with_hint("retry later, or ask for a token with a higher --rate");
-    Refusal { error, retry_after: Some(wait) }
+    Refusal { retry_after: Some(wait), ..error.into() }
 }

@@ -29,6 +29,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until};
 use tokio_rustls::TlsConnector;
 
+use crate::credits::{BUSY, Credits};
 use crate::listener::MEMBERSHIP_MARK;
 use crate::liveness::Liveness;
 use crate::same_store::{PROCESS, Route, SameStore, needs_proof, processes_in};
@@ -47,7 +48,7 @@ const IDLE_MAX: Duration = Duration::from_secs(60);
 /// A stream has no pings, so this bounds its opening. A host answers within 10 s.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
 
-type Sender = (SendRequest<Full<Bytes>>, Liveness);
+type Sender = (SendRequest<Full<Bytes>>, Liveness, Credits);
 /// Shared, so that all the calls waiting for a node make one attempt to connect.
 type Connection = Shared<BoxFuture<'static, Result<Sender>>>;
 /// Each node's connection, and when a call last began on it.
@@ -182,7 +183,12 @@ impl Http {
     }
 
     async fn exchange(&self, to: &Address, name: &str, body: Bytes) -> Result<Answer> {
-        let (mut sender, liveness) = self.connection(to).await?;
+        let (mut sender, liveness, credits) = self.connection(to).await?;
+        // A node's calls are bounded by its own admission, or by its number of leases.
+        let credit = match self.same_store {
+            Some(_) => None,
+            None => Some(credits.take(name).await.ok_or_else(|| too_many(to, name))?),
+        };
         self.throttle.sent(body.len()).await;
 
         let request = Request::post(format!("{to}/v{}/{name}", version_of(name)));
@@ -204,6 +210,9 @@ impl Http {
                 return Err(out_of_reach(to, "it has gone silent"));
             }
         };
+        if let Some(credit) = credit.filter(|_| head.headers.contains_key(BUSY)) {
+            credit.note_busy();
+        }
         self.throttle.received(reply.len()).await;
         if self.same_store.is_none() {
             *self.stalls.lock() = crate::stall_reports::listed_in(&head.headers);
@@ -233,7 +242,7 @@ impl Http {
         let is_usable = |connection: &Connection| match connection.peek() {
             Some(opened) => opened
                 .as_ref()
-                .is_ok_and(|(sender, liveness)| !sender.is_closed() && !liveness.is_lost()),
+                .is_ok_and(|(sender, liveness, _)| !sender.is_closed() && !liveness.is_lost()),
             None => true,
         };
         let pool = match membership_thread::is_current() {
@@ -336,11 +345,16 @@ async fn handshake(
         .await
         .map_err(|error| out_of_reach(to, error))?;
     tokio::spawn(connection);
-    Ok((sender, liveness))
+    Ok((sender, liveness, Credits::default()))
 }
 
 fn out_of_reach(to: &Address, cause: impl std::fmt::Display) -> Error {
     Error::unavailable(format!("cannot reach {to}: {cause}"))
+}
+
+fn too_many(to: &Address, name: &str) -> Error {
+    Error::unavailable(format!("too many `{name}` calls at once for {to}"))
+        .with_hint("retry later with the same key")
 }
 
 fn bad_url(to: &Address, cause: impl std::fmt::Display) -> Error {
