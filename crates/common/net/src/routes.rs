@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use axum::body::HttpBody;
 use axum::extract::Request;
-use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
+use axum::http::{HeaderMap, HeaderValue};
 use axum::routing::{get, post};
 use bytes::Bytes;
 use forklog_core::limits::MESSAGE_BYTES_MAX;
@@ -13,13 +13,15 @@ use forklog_core::{Error, ErrorKind, Result};
 use forklog_protocol::version::{
     NO_SUCH_CALL, is_between_servers, refuse_older_caller, version_of,
 };
-use forklog_protocol::{Access, Author, Caller, Incoming, Router, Served, Wire, not_allowed};
+use forklog_protocol::{Access, Author, Caller, Incoming, Referral, Router, Served, Wire, not_allowed};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 
 use crate::admission::{Admission, Lobby};
 use crate::audit::Removal;
 use crate::{Credentials, Refusal, Throttle};
 
+/// It carries a [`Referral`], on the answer to a call that was passed on.
+pub(crate) const LEADER: &str = "forklog-leader";
 const JSON_BYTES_MAX: usize = 1 << 20;
 
 struct Endpoint {
@@ -59,7 +61,10 @@ pub fn routes_telling_delays(
             Wire::Binary => "application/octet-stream",
         };
         let handler = move |request| async move {
-            endpoint.answer(request).await.map(|reply| ([(CONTENT_TYPE, content_type)], reply))
+            let (reply, referral) = Referral::during(endpoint.answer(request)).await;
+            let referral = referral.and_then(|it| HeaderValue::try_from(it.encode()).ok());
+            let reply = reply.map(|reply| ([(CONTENT_TYPE, content_type)], reply));
+            (referral.map(|it| [(LEADER, it)]), reply)
         };
         routes = routes.route(&format!("/v{}/{name}", version_of(name)), post(handler));
         for older in 1..version_of(name) {

@@ -8,11 +8,11 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::flow::Progress;
-use forklog_core::{Error, ErrorKind, Result, is_loopback, membership_thread};
+use forklog_core::{Error, ErrorKind, Result, ShardId, is_loopback, membership_thread};
 use forklog_protocol::same_store::Greet;
 use forklog_protocol::stream::Stream;
 use forklog_protocol::version::{explain_refusal, is_between_servers, version_of};
-use forklog_protocol::{Address, Call, Net, Transport};
+use forklog_protocol::{Address, Call, Net, Referral, Transport};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use http_body_util::{BodyExt, Full};
@@ -32,6 +32,7 @@ use tokio_rustls::TlsConnector;
 use crate::credits::{BUSY, Credits};
 use crate::listener::MEMBERSHIP_MARK;
 use crate::liveness::Liveness;
+use crate::routes::LEADER;
 use crate::same_store::{PROCESS, Route, SameStore, needs_proof, processes_in};
 use crate::streams::{self, Handshake};
 use crate::{
@@ -64,6 +65,8 @@ pub(crate) struct Http {
     same_store: Option<SameStore>,
     /// The cluster's stalls, as the latest answer listed them.
     stalls: Arc<Mutex<Vec<Range<std::time::Instant>>>>,
+    /// A client's. Hosts learn the leaders from the answers to their heartbeats.
+    referrals: Arc<Mutex<HashMap<ShardId, Address>>>,
 }
 
 enum Answer {
@@ -93,6 +96,7 @@ fn connect_as(
         membership_connections: Arc::default(),
         same_store,
         stalls: Arc::default(),
+        referrals: Arc::default(),
     }))
 }
 
@@ -118,6 +122,10 @@ impl Transport for Http {
             it.start.elapsed().min(last).saturating_sub(it.end.elapsed())
         };
         self.stalls.lock().iter().map(overlap).max().unwrap_or_default()
+    }
+
+    fn take_referral(&self, shard: ShardId) -> Option<Address> {
+        self.referrals.lock().remove(&shard)
     }
 
     async fn open(&self, to: &Address, name: &str, query: &str) -> Result<Stream> {
@@ -216,6 +224,10 @@ impl Http {
         self.throttle.received(reply.len()).await;
         if self.same_store.is_none() {
             *self.stalls.lock() = crate::stall_reports::listed_in(&head.headers);
+            let referral = head.headers.get(LEADER).and_then(|it| it.to_str().ok());
+            if let Some(Referral { shard, leader }) = referral.and_then(Referral::decode) {
+                self.referrals.lock().insert(shard, leader);
+            }
         }
         let status = head.status;
         let note = |at: &Mutex<_>| {

@@ -175,6 +175,11 @@ pub trait Transport: Send + Sync + 'static {
         std::time::Duration::ZERO
     }
 
+    /// The leader that an answer has named for `shard` since this was last asked.
+    fn take_referral(&self, _shard: ShardId) -> Option<Address> {
+        None
+    }
+
     /// Opens the stream at `GET /vN/{name}?{query}`.
     async fn open(&self, to: &Address, name: &str, query: &str) -> Result<crate::stream::Stream> {
         Err(Error::invalid(format!("this transport cannot carry the stream {to}/{name}?{query}")))

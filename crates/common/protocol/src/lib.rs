@@ -11,6 +11,7 @@ mod gate;
 mod host_answer;
 mod namespaces;
 pub mod node;
+mod referral;
 mod router;
 pub mod same_store;
 mod servers;
@@ -22,6 +23,7 @@ pub use author::{Archive, Author, author, by_author};
 pub use call::{Access, Address, Call, Caller, FamilyToken, Net, Transport, Wire};
 pub use host_answer::HostAnswer;
 pub use namespaces::{in_namespace, namespace};
+pub use referral::Referral;
 pub use router::{Incoming, Router, Served, not_allowed, while_wanted};
 pub use servers::Servers;
 

@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 use crate::api::PULL_KEY_PREFIX;
 use crate::namespaces::confine;
 use crate::{
-    Access, Author, Call, Caller, FamilyToken, HostAnswer, Wire, by_author, in_namespace, namespace,
+    Access, Author, Call, Caller, FamilyToken, HostAnswer, Referral, Wire, by_author, in_namespace, namespace,
 };
 
 /// A call that a router answers.
@@ -150,7 +150,7 @@ impl Router {
         let unknown = || Error::invalid(format!("this node has no call named {name:?}"));
         let (_, handler) = self.handlers.get(name).ok_or_else(unknown)?;
         let answer = in_namespace(Some(namespace), handler(caller, namespace, body)?);
-        let answer = by_author(Some(author), answer);
+        let answer = Referral::carried(by_author(Some(author), answer));
         let gone = CancellationToken::new();
         let _on_drop = gone.clone().drop_guard();
         let reply = match tokio::spawn(CALLER_GONE.scope(gone, answer)).await {

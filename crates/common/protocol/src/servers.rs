@@ -20,6 +20,8 @@ const HEDGE_AFTER_MAX: Duration = Duration::from_secs(8);
 const SLOWNESS_LASTS: Duration = Duration::from_secs(5);
 /// A leader that only this caller cannot reach stays the leader, and would cost each call a hedge.
 const PASS_OVER_FOR: Duration = Duration::from_secs(10);
+/// A client that could not reach a shard's leader has another server pass its calls on for this long.
+const DIVERTED_FOR: Duration = Duration::from_secs(60);
 /// When a server freezes, every call that waits for it needs a hedge to reach another.
 const FREE_HEDGES_PER_SECOND: u32 = 100;
 
@@ -44,6 +46,8 @@ struct Known {
     last_answers: BTreeMap<Address, Instant>,
     /// When each server was last silent on a call that another then answered.
     overtaken: BTreeMap<Address, Instant>,
+    /// When a call for each shard last needed another server than its first.
+    diverted: BTreeMap<ShardId, Instant>,
     /// For a host's calls, by the server to which they first went.
     gates: BTreeMap<Address, Arc<Gate>>,
     /// The slowest of the recent answers to a host: when it came, and how long it took.
@@ -67,6 +71,7 @@ impl Servers {
             leaders,
             last_answers,
             overtaken,
+            diverted: BTreeMap::new(),
             gates,
             slowest: None,
         };
@@ -217,6 +222,9 @@ impl Servers {
                 if !is_first {
                     self.prefer(shard, to);
                 }
+                if let Some(shard) = shard {
+                    self.follow_referral(shard);
+                }
                 Ok(reply)
             }
         });
@@ -260,5 +268,17 @@ impl Servers {
             known.addresses.swap(0, index);
         }
         known.leaders.extend(shard.map(|shard| (shard, server)));
+        known.diverted.extend(shard.map(|shard| (shard, Instant::now())));
+    }
+
+    /// A client calls only the addresses that it was given, since it may be unable to reach any other.
+    /// Nor does it soon go back to a leader that has failed it, which other servers may well reach.
+    fn follow_referral(&self, shard: ShardId) {
+        let Some(leader) = self.net.0.take_referral(shard) else { return };
+        let mut known = self.known.write();
+        let is_diverted = known.diverted.get(&shard).is_some_and(|at| at.elapsed() < DIVERTED_FOR);
+        if known.addresses.contains(&leader) && !is_diverted {
+            known.leaders.insert(shard, leader);
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::{Error, ErrorKind, Namespace, NamespaceName, Result, ShardId};
-use forklog_protocol::{Call, FamilyToken, Router, while_wanted};
+use forklog_protocol::{Address, Call, FamilyToken, Referral, Router, while_wanted};
 use forklog_protocol::{author, by_author, in_namespace, namespace};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
@@ -122,12 +122,16 @@ impl Routes {
                     C::WIRE.encode(&call)
                 };
                 // Hanging up in turn tells the leader that the caller has gone.
-                match while_wanted(reach_leader::<C>(&node, shard?, body)).await? {
+                let shard = shard?;
+                match while_wanted(reach_leader::<C>(&node, shard, body)).await? {
                     Reached::Here(leader) => {
                         mark(&node, &mut call, is_resent);
                         handler(leader, call).await
                     }
-                    Reached::Answered(reply) => Ok(reply),
+                    Reached::Answered(reply, leader) => {
+                        Referral { shard, leader }.give();
+                        Ok(reply)
+                    }
                 }
             }
         })
@@ -178,7 +182,7 @@ pub async fn call_leader<C: Call>(node: &Node, shard: ShardId, call: &C) -> Resu
             let failed = |error| Error::internal(format!("`{}` failed: {error}", C::NAME));
             C::WIRE.decode(&tokio::spawn(answer).await.map_err(failed)??)
         }
-        Reached::Answered(reply) => Ok(reply),
+        Reached::Answered(reply, _) => Ok(reply),
     }
 }
 
@@ -206,7 +210,7 @@ async fn term_for(node: &Node, shard: ShardId, call: &str) -> Result<Option<Arc<
 
 enum Reached<R> {
     Here(Arc<ShardLeader>),
-    Answered(R),
+    Answered(R, Address),
 }
 
 async fn reach_leader<C: Call>(
@@ -238,7 +242,7 @@ async fn reach_leader<C: Call>(
         tokio::select! {
             biased;
             reply = send => {
-                return Ok(Reached::Answered(C::WIRE.decode(&reply?)?));
+                return Ok(Reached::Answered(C::WIRE.decode(&reply?)?, leader.address.clone()));
             }
             // A failed leader never answers, so the call follows the shard.
             () = cluster.until(|now| now.leader_of(shard) != Some(leader)) => {}
