@@ -9,7 +9,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use forklog_core::{Error, ErrorKind, Result};
-use forklog_net::{Credentials, Refusal, authenticate};
+use forklog_net::{Credentials, Refusal, Shallow, authenticate};
 use forklog_protocol::Access;
 use tokio::time::Instant;
 
@@ -45,11 +45,11 @@ pub fn monitored(
         .route("/readyz", get(readiness))
         .route("/metrics", get(scrape))
         .with_state(Monitor { vitals, metrics: metrics.clone(), credentials });
-    calls.route_layer(from_fn_with_state(metrics, count_call)).merge(pages)
+    calls.route_layer((from_fn_with_state(Arc::new(metrics), count_call), Shallow)).merge(pages)
 }
 
 async fn count_call(
-    State(metrics): State<Metrics>,
+    State(metrics): State<Arc<Metrics>>,
     path: MatchedPath,
     request: Request,
     next: Next,

@@ -7,7 +7,7 @@ use axum::extract::{Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use forklog_core::{Error, ErrorKind, Result};
-use forklog_net::{Refusal, SameStore};
+use forklog_net::{Refusal, SameStore, Shallow};
 use forklog_protocol::same_store::Greet;
 use forklog_protocol::version::API_VERSION;
 use forklog_protocol::{Address, Net};
@@ -33,7 +33,7 @@ impl Standing {
 
     /// Sends clients on to their next server while this one is astray.
     pub fn guard(&self, routes: axum::Router) -> axum::Router {
-        routes.route_layer(from_fn_with_state(self.clone(), refuse_while_astray))
+        routes.route_layer((from_fn_with_state(self.clone(), refuse_while_astray), Shallow))
     }
 }
 

@@ -17,7 +17,7 @@ use hyper::body::{Frame, SizeHint};
 /// Most clients read nothing until they have sent everything, which may be a whole archive.
 const LINGER_MAX: Duration = Duration::from_secs(60);
 
-pub async fn linger(request: Request) -> Request {
+pub fn linger(request: Request) -> Request {
     match request.version() {
         Version::HTTP_2 => request,
         _ => request.map(|body| Body::new(Lingering(body))),

@@ -37,7 +37,7 @@ pub fn report_stalls(
             std::thread::sleep(TICK);
         }
     });
-    routes.route_layer(map_response(move |mut response: Response| {
+    let add_header = map_response(move |mut response: Response| {
         let span = |(began, ended): (Duration, Duration)| {
             format!("{:.2}-{:.2}", began.as_secs_f64(), ended.as_secs_f64())
         };
@@ -47,7 +47,8 @@ pub fn report_stalls(
             response.headers_mut().insert(HEADER, value);
         }
         std::future::ready(response)
-    }))
+    });
+    routes.route_layer((add_header, crate::Shallow))
 }
 
 /// The stalls that an answer has just listed.

@@ -27,6 +27,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 pub(crate) use self::membership::MEMBERSHIP_MARK;
+use crate::lingering::linger;
 use crate::streams::Carrier;
 use crate::watchdog::{Verdict, Watchdog};
 use crate::{
@@ -149,7 +150,8 @@ impl Listener {
     }
 
     async fn serve_at_most(self, connections: usize, routes: axum::Router) -> Infallible {
-        let routes = routes.layer(axum::middleware::map_request(crate::lingering::linger));
+        // Until a router has its state, it builds a handler's middleware anew for each request.
+        let routes = routes.with_state(());
         let of_membership = membership::only_its_calls(routes.clone());
         let (room, full) = (Arc::new(Semaphore::new(connections)), Arc::new(Notify::new()));
         loop {
@@ -252,7 +254,7 @@ async fn converse(
             request.extensions_mut().insert(carrier);
         }
         let call = watchdog.begin_call();
-        let reply = routes.call(request.map(|body| call.watch_request(Body::new(body))));
+        let reply = routes.call(linger(request.map(|body| call.watch_request(Body::new(body)))));
         async move { reply.await.map(|reply| reply.map(|body| call.watch_reply(body))) }
     });
     let mut connection = pin!(http.serve_connection_with_upgrades(TokioIo::new(stream), service));

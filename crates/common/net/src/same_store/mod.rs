@@ -45,7 +45,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::trials::{Evidence, TrialObject, Trials, silence};
-use crate::Refusal;
+use crate::{Refusal, Shallow};
 
 /// Names the caller and then its servers in a request, and the callee in a challenge.
 pub(crate) const PROCESS: HeaderName = HeaderName::from_static("forklog-process");
@@ -179,7 +179,7 @@ impl SameStore {
 
     /// Challenges the calls of nodes that have not passed.
     pub fn guard(&self, routes: axum::Router) -> axum::Router {
-        routes.route_layer(from_fn_with_state(self.clone(), challenge_strangers))
+        routes.route_layer((from_fn_with_state(self.clone(), challenge_strangers), Shallow))
     }
 
     /// Whether a host that works with another server has lately called this one, and failed.
