@@ -1,10 +1,11 @@
 //! Folds slots into checkpoints, and raises the floor.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{FamilyId, PackId, Result, ShardId, UploadId, compute};
 use forklog_tree::{Map, PackWriter};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::sleep;
 
 use crate::cleaner::Cleaner;
@@ -19,6 +20,35 @@ const EDITS_AT_ONCE: usize = 4096;
 /// A checkpoint also moves as many bytes out of sparse packs as it wrote, within these bounds.
 const MOVED_BYTES_MIN: u64 = 8 << 20;
 const MOVED_BYTES_MAX: u64 = 32 << 20;
+
+const FOLDS_AT_ONCE: usize = 3;
+/// A shard goes ahead without a turn after this long, or once its tail is this many times what is due.
+/// So neither a stuck checkpoint nor a crowd of them lengthens another shard's failover by much.
+const TURN_TIMEOUT: Duration = Duration::from_secs(4);
+const TIMES_DUE_MAX: usize = 4;
+
+/// Staggers the checkpoints of one server's shards. Under an even load, and after an outage, they all fall
+/// due together, and would take its CPU from commits and twice their tails in memory.
+#[derive(Clone)]
+pub struct CheckpointTurns(Arc<Semaphore>);
+
+impl Default for CheckpointTurns {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(FOLDS_AT_ONCE)))
+    }
+}
+
+impl CheckpointTurns {
+    async fn await_due(shard: &Shard) -> Option<OwnedSemaphorePermit> {
+        shard.checkpoint_due(1).await;
+        tokio::select! {
+            biased;
+            turn = shard.backend().checkpoint_turns.0.clone().acquire_owned() => turn.ok(),
+            () = shard.checkpoint_due(TIMES_DUE_MAX) => None,
+            () = sleep(TURN_TIMEOUT) => None,
+        }
+    }
+}
 
 /// A call for a checkpoint now, to be answered with the bytes freed.
 pub type Demand = oneshot::Sender<Result<u64>>;
@@ -61,7 +91,7 @@ impl Checkpointer {
                     let _ = demand.send(outcome.clone());
                     outcome.map(drop)
                 }
-                () = self.shard.checkpoint_due() => self.pass().await,
+                turn = CheckpointTurns::await_due(&self.shard) => self.pass(turn).await,
             };
             if let Err(error) = outcome {
                 tracing::warn!(shard = self.shard.id().0, %error, "a checkpoint failed");
@@ -78,15 +108,16 @@ impl Checkpointer {
             while is_thorough && self.cleaner.has_sparse_packs() {
                 self.shard.clone().unless_deposed(self.fold()).await?;
             }
-            self.pass().await?;
+            self.pass(None).await?;
         }
         Ok(before.saturating_sub(self.cleaner.stored_bytes().await?))
     }
 
     #[tracing::instrument(name = "checkpoint", skip_all, fields(shard = self.shard.id().0))]
-    async fn pass(&mut self) -> Result<()> {
+    async fn pass(&mut self, turn: Option<OwnedSemaphorePermit>) -> Result<()> {
         let shard = self.shard.clone();
         shard.unless_deposed(self.fold()).await?;
+        drop(turn);
         let current = shard.view().layers.checkpoint;
         shard.unless_deposed(self.cleaner.clean(&self.head, &current)).await
     }

@@ -29,7 +29,7 @@ mod txn;
 mod view;
 
 pub use audit::StoredLog;
-pub use checkpoints::is_checkpoint;
+pub use checkpoints::{CheckpointTurns, is_checkpoint};
 pub use ends::{gone_back, require_recorded_end};
 pub use locks::{Guard, Locks};
 pub use losses::{lost, require_head};

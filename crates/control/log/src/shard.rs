@@ -13,7 +13,7 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::checkpoints::{Checkpointer, Demand};
+use crate::checkpoints::{CheckpointTurns, Checkpointer, Demand};
 use crate::driver::Driver;
 use crate::fencing::{Nonce, Slot};
 use crate::linger::PROMPT_WITHIN;
@@ -38,12 +38,13 @@ pub struct Backend {
     pub env: Env,
     pub store: Arc<dyn Store>,
     pub chunks: Chunks,
+    pub checkpoint_turns: CheckpointTurns,
 }
 
 impl Backend {
     pub fn new(env: Env, store: Arc<dyn Store>, cache_bytes: u64) -> Self {
         let chunks = Chunks::new(Arc::new(StorePacks::new(store.clone())), cache_bytes);
-        Self { env, store, chunks }
+        Self { env, store, chunks, checkpoint_turns: CheckpointTurns::default() }
     }
 }
 
@@ -259,10 +260,11 @@ impl Shard {
         self.0.staging.lock()
     }
 
-    pub(crate) async fn checkpoint_due(&self) {
+    /// Returns once the tail is so many `times` as long as one that is due a checkpoint.
+    pub(crate) async fn checkpoint_due(&self, times: usize) {
         loop {
             let durable = *self.0.durable.borrow();
-            if self.staging().is_checkpoint_due() {
+            if self.staging().is_checkpoint_due(times) {
                 return;
             }
             self.reached(durable.next()).await;

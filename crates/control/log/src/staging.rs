@@ -211,9 +211,9 @@ impl Staging {
         Some((Slot(self.last.0 - self.queue.len() as u64), batch))
     }
 
-    pub fn is_checkpoint_due(&self) -> bool {
-        self.last.0 - self.floor.0 >= TAIL_SLOTS_DUE
-            || self.active_bytes + self.frozen_bytes >= TAIL_BYTES_DUE
+    pub fn is_checkpoint_due(&self, times: usize) -> bool {
+        self.last.0 - self.floor.0 >= TAIL_SLOTS_DUE * times as u64
+            || self.active_bytes + self.frozen_bytes >= TAIL_BYTES_DUE * times
     }
 
     /// Sets aside everything up to a slot boundary, or gives again what a failed checkpoint left.

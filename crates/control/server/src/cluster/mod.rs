@@ -74,6 +74,7 @@ pub struct Cluster {
     /// The shards that this server has led, or has heard another say that it leads. Any other may
     /// come from a copy of the bucket.
     seen_led: Mutex<BTreeSet<ShardId>>,
+    checkpoint_turns: forklog_log::CheckpointTurns,
     /// The shards led now, and those that cannot be opened.
     pub terms: watch::Sender<BTreeMap<ShardId, Result<Arc<ShardLeader>>>>,
     detector: Mutex<FailureDetector>,
@@ -115,6 +116,7 @@ impl Cluster {
             started: Default::default(),
             listing_started: Default::default(),
             seen_led: Default::default(),
+            checkpoint_turns: Default::default(),
             terms: Default::default(),
             departures: Default::default(),
             roster_read: Mutex::new(Instant::now()),
