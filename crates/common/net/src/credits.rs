@@ -90,7 +90,8 @@ impl Drop for Credit {
         let next = {
             let window = &mut *self.window.lock();
             window.in_flight -= 1;
-            let (room, mut next) = (window.limit_now().saturating_sub(window.in_flight), Vec::new());
+            let (room, mut next) =
+                (window.limit_now().saturating_sub(window.in_flight), Vec::new());
             while next.len() < room
                 && let Some(waiter) = window.waiting.pop_front()
             {

@@ -13,7 +13,9 @@ use forklog_core::{Error, ErrorKind, Result};
 use forklog_protocol::version::{
     NO_SUCH_CALL, is_between_servers, refuse_older_caller, version_of,
 };
-use forklog_protocol::{Access, Author, Caller, Incoming, Referral, Router, Served, Wire, not_allowed};
+use forklog_protocol::{
+    Access, Author, Caller, Incoming, Referral, Router, Served, Wire, not_allowed,
+};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 
 use crate::admission::{Admission, Lobby};

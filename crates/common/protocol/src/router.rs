@@ -11,7 +11,8 @@ use tokio_util::sync::CancellationToken;
 use crate::api::PULL_KEY_PREFIX;
 use crate::namespaces::confine;
 use crate::{
-    Access, Author, Call, Caller, FamilyToken, HostAnswer, Referral, Wire, by_author, in_namespace, namespace,
+    Access, Author, Call, Caller, FamilyToken, HostAnswer, Referral, Wire, by_author, in_namespace,
+    namespace,
 };
 
 /// A call that a router answers.

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use forklog_core::flow::{Progress, Turnstile};
 use forklog_core::retry::DELETES_AT_ONCE;
 use forklog_core::{
-    Condition, DAMAGE_TRIAL_SUFFIX, Error, Listed, Object, PutOutcome, Result, Store, TRIAL_PREFIX, Version,
+    Condition, DAMAGE_TRIAL_SUFFIX, Error, Listed, Object, PutOutcome, Result, Store, TRIAL_PREFIX,
+    Version,
 };
 use futures::{FutureExt, StreamExt, stream};
 use object_store::aws::AmazonS3Builder;
@@ -214,9 +215,11 @@ impl S3Store {
         let offset = after.filter(|_| page_token.is_none()).map(|key| format!("{root}{key}"));
         let options =
             PaginatedListOptions { page_token, offset, ..PaginatedListOptions::default() };
-        let page =
-            bounded(LISTING_TIMEOUT, self.clients.usual.list_paginated(Some(&full_prefix), options))
-                .await?;
+        let page = bounded(
+            LISTING_TIMEOUT,
+            self.clients.usual.list_paginated(Some(&full_prefix), options),
+        )
+        .await?;
         let page = page.map_err(|error| self.explain("list", prefix, &error))?;
         let listed = page.result.objects.iter().filter_map(|object| {
             let key = object.location.as_ref().strip_prefix(root)?.to_owned();

@@ -21,7 +21,8 @@ impl Envelope {
     pub fn seal(&self, body: &impl Serialize) -> Bytes {
         // A slot has hundreds of kilobytes, which a growing vector would copy again and again.
         let len = postcard::serialize_with_flavor(body, postcard::ser_flavors::Size::default());
-        let mut start = Vec::with_capacity(OVERHEAD_BYTES + len.expect("bodies have known lengths"));
+        let mut start =
+            Vec::with_capacity(OVERHEAD_BYTES + len.expect("bodies have known lengths"));
         start.extend(self.magic.into_iter().chain([self.version]));
         let mut bytes = postcard::to_extend(body, start).expect("bodies have known lengths");
         bytes.extend(checksum(&bytes));

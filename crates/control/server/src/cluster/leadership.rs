@@ -108,7 +108,12 @@ impl Term<'_> {
     async fn serve(&mut self, takeovers: &Semaphore) -> Result<()> {
         let turn = takeovers.acquire().await.expect("it is never closed");
         let Node { env, store, chunks, cluster, .. } = &**self.node;
-        let backend = Backend { env: env.clone(), store: store.clone(), chunks: chunks.clone(), checkpoint_turns: cluster.checkpoint_turns.clone() };
+        let backend = Backend {
+            env: env.clone(),
+            store: store.clone(),
+            chunks: chunks.clone(),
+            checkpoint_turns: cluster.checkpoint_turns.clone(),
+        };
         let shard = Shard::take_over_after(&backend, self.id, mend_log(self.node, self.id)).await?;
         self.shard = Some(shard.clone());
         drop(turn);

@@ -93,7 +93,12 @@ impl Mounts {
     }
 
     /// Succeeds if the host can mount. One that `is_fixed` is waited for.
-    pub async fn rehearse(&self, node: &Arc<Node>, mut call: Rehearse, is_fixed: bool) -> Result<()> {
+    pub async fn rehearse(
+        &self,
+        node: &Arc<Node>,
+        mut call: Rehearse,
+        is_fixed: bool,
+    ) -> Result<()> {
         // The host opens the files only to check an owner, and the tail is most of the call's bytes.
         if call.files.owner.is_none() {
             call.files.snapshot.tail.clear();

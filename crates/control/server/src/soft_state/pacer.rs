@@ -25,6 +25,7 @@ const RATE_MAX: f64 = 100_000.0;
 /// For each tick. A resume's cost comes some 100 ms after its start, so a faster rise would overshoot.
 const RISE: f64 = 1.025;
 const FALL: f64 = 0.95;
+const LULL: Duration = Duration::from_millis(200);
 /// What a storm has shown of the server's room is forgotten after this.
 const RATE_LASTS: Duration = Duration::from_secs(2);
 
@@ -41,7 +42,12 @@ struct State {
 impl Default for Pacer {
     fn default() -> Self {
         let now = Instant::now();
-        Self(Mutex::new(State { rate: RATE_AT_FIRST, allowance: BURST, refilled: now, adjusted: now }))
+        Self(Mutex::new(State {
+            rate: RATE_AT_FIRST,
+            allowance: BURST,
+            refilled: now,
+            adjusted: now,
+        }))
     }
 }
 
@@ -52,8 +58,8 @@ impl Pacer {
             if state.adjusted.elapsed() > RATE_LASTS {
                 state.rate = RATE_AT_FIRST;
             }
-            // Otherwise the time that callers take to pass would let the next ones by, with no tick.
-            if state.refilled.elapsed() > RATE_LASTS / 10 {
+            // In a storm every refill waits for a tick, since only that measures the server.
+            if state.refilled.elapsed() > LULL {
                 state.refill();
             } else {
                 let due = Instant::now().max(state.refilled + TICK);

@@ -191,7 +191,13 @@ pub async fn keep_running(
     samples.into_iter().chain(running.join_all().await).collect()
 }
 
-pub async fn run(client: &Client, lease: LeaseId, key: String, script: Script, sync: bool) -> Result<()> {
+pub async fn run(
+    client: &Client,
+    lease: LeaseId,
+    key: String,
+    script: Script,
+    sync: bool,
+) -> Result<()> {
     let command = [serde_json::to_string(&script).doing("encoding a command")?];
     let exec = serde_json::json!({ "lease": lease, "key": key, "command": command, "sync": sync });
     let exec: Exec = serde_json::from_value(exec).doing("encoding a command")?;
@@ -200,7 +206,9 @@ pub async fn run(client: &Client, lease: LeaseId, key: String, script: Script, s
         let rest = left.strip_prefix(&progress.stdout.data_base64.bytes()?[..]);
         left = rest.ok_or("it printed other bytes").doing(&key)?;
         if let Some(outcome) = progress.outcome {
-            let is_right = left.is_empty() && outcome.exit == Some(script.exit) && outcome.position.is_some() == sync;
+            let is_right = left.is_empty()
+                && outcome.exit == Some(script.exit)
+                && outcome.position.is_some() == sync;
             return check(is_right, format_args!("command {key} ended wrongly: {outcome:?}"));
         }
         let stdout_offset = (script.bytes - left.len()) as u64;

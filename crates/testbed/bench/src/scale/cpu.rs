@@ -217,7 +217,8 @@ impl Load {
 
     /// The sessions that it moves take no further calls.
     async fn take_over(&mut self) -> Result<Vec<Duration>> {
-        let (began, moved) = (Instant::now(), self.residents.split_off(self.residents.len() * 2 / 3));
+        let (began, moved) =
+            (Instant::now(), self.residents.split_off(self.residents.len() * 2 / 3));
         let take = |(number, old): (usize, Arc<Resident>)| {
             let (client, fleet) = (self.client(number), self.fleet.clone());
             async move {
