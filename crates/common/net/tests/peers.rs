@@ -2,14 +2,16 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use axum::extract::{ConnectInfo, Request};
 use axum::response::IntoResponse;
-use forklog_core::{Error, ErrorKind};
+use forklog_core::{Error, ErrorKind, FamilyId, ShardId};
 use forklog_net::{Authority, Credentials, Refusal, Role, Throttle, authenticate, connect, routes};
 use forklog_protocol::version::{NODE_VERSION, UPGRADE_STEPS};
-use forklog_protocol::{Address, Caller, Net, Router, call};
+use forklog_protocol::{Address, Caller, Net, Referral, Router, Servers, call};
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use serde::{Deserialize, Serialize};
@@ -170,4 +172,75 @@ async fn an_idle_connection_is_not_used_again() {
     tokio::time::sleep(Duration::from_secs(239)).await;
     tokio::time::resume();
     assert_ne!(port().await, first);
+}
+
+#[derive(Serialize, Deserialize)]
+struct Who;
+call!(Who => String, "who", Json, Read, |_call| [FamilyId { shard: ShardId(0), number: 1 }]);
+
+#[tokio::test]
+async fn a_client_follows_a_referral_to_an_address_of_its_own_that_has_not_failed_it() {
+    let (cluster, is_cut_off) = (Cluster::new(), Arc::new(AtomicBool::new(false)));
+    let serve_calls = |router| {
+        serve(routes(Arc::new(router), &cluster.credentials("server"), &Throttle::default()))
+    };
+    let (mut router, cut) = (Router::default(), is_cut_off.clone());
+    router.on(move |Who| {
+        let answer = (!cut.load(SeqCst)).then(|| "leader".to_owned());
+        std::future::ready(answer.ok_or_else(|| Error::unavailable("it is cut off")))
+    });
+    let leader = serve_calls(router).await;
+    let (mut router, referral) =
+        (Router::default(), Referral { shard: ShardId(0), leader: leader.clone() });
+    router.on(move |Who| {
+        let referral = referral.clone();
+        async move {
+            referral.give();
+            Ok("other".to_owned())
+        }
+    });
+    let other = serve_calls(router).await;
+
+    let token = cluster.1.token(Caller::Client).unwrap();
+    let net = connect(&Credentials::of_client(&token, None).unwrap(), &Throttle::default());
+    let who = async |servers: &Servers| servers.call(&Who, Duration::from_secs(60)).await.unwrap();
+    let confined = Servers::new(net.clone(), vec![other.clone()]);
+    assert_eq!([who(&confined).await, who(&confined).await], ["other", "other"]);
+
+    let both = Servers::new(net, vec![other, leader]);
+    assert_eq!([who(&both).await, who(&both).await], ["other", "leader"]);
+    is_cut_off.store(true, SeqCst);
+    assert_eq!(who(&both).await, "other");
+    is_cut_off.store(false, SeqCst);
+    assert_eq!([who(&both).await, who(&both).await], ["other", "other"]);
+}
+
+#[tokio::test]
+async fn a_client_that_finds_a_server_busy_holds_its_further_calls_back() {
+    let (tell, mut arrived) = tokio::sync::mpsc::unbounded_channel();
+    let answer = async move |body: String| {
+        if body == "refuse" {
+            let refusal = Refusal::from(Error::unavailable("too many"));
+            return ([("forklog-busy", "1")], refusal).into_response();
+        }
+        tell.send(()).unwrap();
+        std::future::pending().await
+    };
+    let server = serve(axum::Router::new().fallback(answer)).await;
+    let net = Cluster::new().net("host");
+    let call = |body: &'static str| net.0.send(&server, "show", body.into());
+    let mut waiting = futures::stream::FuturesUnordered::from_iter((0..100).map(|_| call("wait")));
+    let all_arrived = async {
+        for _ in 0..100 {
+            arrived.recv().await;
+        }
+    };
+    tokio::select! {
+        ended = futures::StreamExt::next(&mut waiting) => panic!("{ended:?}"),
+        () = all_arrived => {}
+    }
+    call("refuse").await.unwrap_err();
+    let held_back = call("wait").await.unwrap_err();
+    assert!(held_back.is_retryable() && held_back.message.contains("calls at once"), "{held_back}");
+    assert!(arrived.is_empty());
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use forklog_core::retry::retry;
-use forklog_core::{Condition, Error, ErrorKind};
+use forklog_core::{Condition, DAMAGE_TRIAL_SUFFIX, Error, ErrorKind, TRIAL_PREFIX};
 use forklog_standin::{Args, StandIn};
 use forklog_store::{Keys, StoreArgs};
 use tempfile::TempDir;
@@ -86,7 +86,13 @@ async fn a_body_that_is_damaged_on_its_way_is_not_stored() {
     tokio::spawn(relay(listener, endpoint, is_damaging.clone()));
 
     let store = args.open().unwrap();
-    for (len, condition) in [(46, Condition::Absent), (4 << 20, Condition::Always)] {
+    let (small, large) = (Condition::Absent, Condition::Always);
+    for (len, condition) in [(46, &small), (4 << 20, &large), (47, &small), (5 << 20, &large)] {
+        // The trial leaves the later writes with a single hash.
+        if len == 47 {
+            let trial = format!("{TRIAL_PREFIX}1/0{DAMAGE_TRIAL_SUFFIX}");
+            store.put(&trial, "sound".into(), Condition::Absent).await.unwrap();
+        }
         let (key, mut body) = (len.to_string(), vec![0; len]);
         body[len / 2] = 0xff;
         let put = || store.put(&key, body.clone().into(), condition.clone());
