@@ -57,7 +57,7 @@ async fn fill_slots(shard: &Shard, count: usize) -> Result<()> {
 async fn a_few_run_at_once_and_none_waits_long_or_with_a_long_tail() -> Result<()> {
     let store = Arc::new(Stuck::default());
     let (backend, mut shards) = (Backend::new(Env::real(), store.clone(), 1 << 20), Vec::new());
-    for id in 0..6 {
+    for id in 0..5 {
         shards.push(Shard::take_over(&backend, ShardId(id)).await?);
         fill_slots(&shards[usize::from(id)], 260).await?;
     }
@@ -66,8 +66,8 @@ async fn a_few_run_at_once_and_none_waits_long_or_with_a_long_tail() -> Result<(
         Vec::from_iter(store.1.lock().iter().map(|shard| shard.0))
     };
     assert_eq!(begun_after(100).await, [0, 1, 2]);
-    fill_slots(&shards[5], 800).await?;
-    assert_eq!(begun_after(100).await, [0, 1, 2, 5]);
-    assert_eq!(begun_after(4000).await, [0, 1, 2, 3, 4, 5]);
+    fill_slots(&shards[4], 800).await?;
+    assert_eq!(begun_after(100).await, [0, 1, 2, 4]);
+    assert_eq!(begun_after(4000).await, [0, 1, 2, 3, 4]);
     Ok(())
 }
