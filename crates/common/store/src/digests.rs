@@ -22,6 +22,11 @@ pub enum Digest {
 impl Digest {
     /// The cheapest comes first.
     pub const SINGLE: [Self; 3] = [Self::Crc64, Self::Sha256, Self::Md5];
+
+    /// What a client sends that has made no trial, as no host does.
+    pub fn untried(is_express: bool) -> Self {
+        if is_express { Self::Sha256 } else { Self::Sha256AndMd5 }
+    }
 }
 
 /// Clients that share their connections and keys.

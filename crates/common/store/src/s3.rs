@@ -75,7 +75,7 @@ impl S3Store {
             // could name a live object. A single one has its key in the signed path.
             .with_disable_bulk_delete(true);
         let clients = Clients::new(builder)?;
-        let digest = location.express_zone().map_or(Digest::Sha256AndMd5, |_| Digest::Sha256);
+        let digest = Digest::untried(location.express_zone().is_some());
         tracing::info!(%bucket, prefix = location.prefix, "using the store");
         Ok(Self {
             clients,
@@ -104,30 +104,23 @@ impl S3Store {
         bounded(limit, client.put_opts(&path, bytes.into(), mode.into())).await
     }
 
-    /// Settles on the cheapest hash by which the store refuses a damaged copy of the body, and takes the
-    /// sound one. [`Http`] sends the damaged copy, which a store may keep, so no write has a condition.
+    /// Fails unless the store refuses a damaged copy of the body, and takes the sound one, under the hashes
+    /// that hosts send. It then settles on the cheapest single hash for which the same holds. [`Http`] sends
+    /// the damaged copy, which a store may keep, so no write has a condition.
     async fn try_digests(&self, key: &str, bytes: Bytes) -> Result<PutOutcome> {
         let is_express = self.location.express_zone().is_some();
-        let mut failure = None;
+        let send = |digest| self.send(key, bytes.clone(), PutMode::Overwrite, digest);
+        let stored = send(Digest::untried(is_express)).await?;
+        let stored = stored.map_err(|error| self.explain("write", key, &error))?;
         for digest in Digest::SINGLE.into_iter().filter(|it| !is_express || *it != Digest::Md5) {
-            let error = match self.send(key, bytes.clone(), PutMode::Overwrite, digest).await? {
-                Ok(stored) => {
-                    tracing::debug!(bucket = self.location.bucket, ?digest, "the store checks");
-                    *self.digest.lock() = digest;
-                    return Ok(PutOutcome::Stored(version(stored.e_tag)?));
-                }
-                Err(error) => error,
-            };
-            let refusal = Refusal::behind(&error);
-            let is_ignored = refusal.is_some_and(|no| no.code == KEEPS_DAMAGE);
-            if !is_ignored && !refusal.is_some_and(|no| matches!(no.status, 400 | 403 | 501)) {
-                return Err(self.explain("write", key, &error));
-            }
-            if is_ignored || failure.is_none() {
-                failure = Some(error);
+            // A failure of any kind only leaves this client with a dearer hash.
+            if let Ok(Ok(_)) = send(digest).await {
+                tracing::debug!(bucket = self.location.bucket, ?digest, "the store checks");
+                *self.digest.lock() = digest;
+                break;
             }
         }
-        Err(self.explain("write", key, &failure.expect("some hash was tried")))
+        Ok(PutOutcome::Stored(version(stored.e_tag)?))
     }
 
     fn path(&self, key: &str) -> Result<Path> {
@@ -253,7 +246,7 @@ impl S3Store {
             }
             Some((_, KEEPS_DAMAGE)) => Error::invalid(message).with_hint(
                 "this store would keep a save that was damaged on its way; use one that checks a \
-                 body against its CRC64, its signature or its Content-MD5",
+                 body against its signature or its Content-MD5",
             ),
             // A machine that wakes from a pause has an old clock, but only for a moment.
             Some((_, "RequestTimeTooSkewed")) => {

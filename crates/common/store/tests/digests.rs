@@ -76,9 +76,9 @@ async fn after_the_trial_a_write_has_only_the_cheapest_hash_that_the_store_enfor
 }
 
 #[tokio::test]
-async fn a_store_that_enforces_no_hash_fails_the_trial() {
-    for rejects in [&[][..], &[CRC], &[MD5]] {
-        let error = trial(&*picky(&[], rejects).0).await.unwrap_err();
+async fn a_store_that_enforces_no_hash_that_hosts_send_fails_the_trial() {
+    for checks in [&[][..], &[CRC]] {
+        let error = trial(&*picky(checks, &[]).0).await.unwrap_err();
         assert!(error.kind == ErrorKind::Invalid && error.message.contains("damaged"), "{error}");
     }
 }
