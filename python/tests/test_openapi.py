@@ -64,7 +64,8 @@ def test_every_call_answers_as_described(pulling, tree):
     parent = call("create", {"base": base, "labels": {"a": "b"}, "key": "c"})["session"]
     mounts = call("spawn", {"from": parent, "count": 1, "key": "s"})["children"]
     back = {"lease": mounts[0]["lease"], "to": mounts[0]["session"], "key": "back"}
-    mounts[0] = call("roll-back", back)
+    mounts[0], replaced = call("roll-back", back), mounts[0]["session"]
+    call("delete", {"session": replaced})
     call("notices", {"hosts": ["host-0"]})
     mounts.append(call("resume", {"session": parent, "key": "r"}))
     login = dict(zip(("username", "password"), LOGIN, strict=True))
