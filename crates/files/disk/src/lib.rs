@@ -2,6 +2,7 @@
 
 mod archive;
 mod compare;
+mod confined;
 mod digest;
 mod draft;
 mod export;
@@ -30,6 +31,7 @@ use tokio::sync::Semaphore;
 pub use archive::{ArchiveOptions, ArchivePlan, digest_archive, import_archive};
 pub use archive::{Body, Listed, list_archive};
 pub use compare::have_same_files;
+pub use confined::open_confined;
 pub use digest::digests_of_directory;
 pub use export::{ExportOptions, Exported, export};
 pub use git_index::GitOwner;

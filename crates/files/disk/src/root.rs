@@ -11,10 +11,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use forklog_core::{Error, Result};
-use rustix::fs::{Mode, OFlags, ResolveFlags, open, openat, openat2};
+use rustix::fs::{Mode, OFlags, ResolveFlags, open, openat};
 use rustix::io::Errno;
 
 use super::Quoted;
+use super::confined::open_confined;
 use super::location::Location;
 
 pub(super) struct Root {
@@ -44,8 +45,8 @@ impl Root {
 
     /// Opens a file to read, through only those symlinks that stay under the directory.
     pub fn open_beneath(&self, path: &str) -> io::Result<File> {
-        let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOCTTY;
-        match openat2(&self.fd, path, flags, Mode::empty(), ResolveFlags::BENEATH) {
+        let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY;
+        match open_confined(&self.fd, Path::new(path), flags, Mode::empty(), ResolveFlags::BENEATH) {
             Err(Errno::XDEV) => {
                 Err(io::Error::other("it is a link that leads out of the directory"))
             }

@@ -5,21 +5,15 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::path::Path;
 
-use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
-use rustix::io::Errno;
-
-/// The kernel gives up on a `..` that races with any rename on the machine.
-const ATTEMPTS_MAX: usize = 64;
+use forklog_disk::open_confined;
+use rustix::fs::{Mode, OFlags, ResolveFlags};
 
 pub struct Root(pub File);
 
 impl Root {
     pub fn open(&self, path: &Path, flags: OFlags, mode: Mode) -> io::Result<OwnedFd> {
         let resolve = ResolveFlags::IN_ROOT | ResolveFlags::NO_MAGICLINKS;
-        let open =
-            || openat2(&self.0, Path::new(".").join(path), flags | OFlags::CLOEXEC, mode, resolve);
-        let mut attempts = std::iter::repeat_with(open).take(ATTEMPTS_MAX);
-        Ok(attempts.find(|it| !matches!(it, Err(Errno::AGAIN))).unwrap_or(Err(Errno::AGAIN))?)
+        Ok(open_confined(&self.0, &Path::new(".").join(path), flags, mode, resolve)?)
     }
 
     pub fn open_file(&self, path: &Path, flags: OFlags, mode: Mode) -> io::Result<File> {
