@@ -84,7 +84,7 @@ class Trainer:
         outcome = "ok"
         try:
             return await call
-        except Exception as error:
+        except BaseException as error:
             outcome = type(error).__name__
             self.errors[f"{self.phase} {name} {outcome}: {error}"[:400]] += 1
             raise
@@ -214,7 +214,7 @@ class Trainer:
         elif kind == "turns":
             await self.beside_turns(asyncio.sleep(float(seconds)), barrier)
         else:
-            parents = [self.live.pop() for _ in range(self.args.parents)]
+            parents = [self.live.pop(0) for _ in range(self.args.parents)]
             work = {"step": self.step, "storm": self.storm}[kind]
             await self.beside_turns(self.each(work, parents), barrier)
 

@@ -51,26 +51,27 @@ class _Connection(asyncio.Protocol):
         self._h2 = H2Connection(H2Configuration(header_encoding=None))
         self._calls: dict[int, _Call] = {}
         self._transport: asyncio.Transport | None = None
+        self._failure = "the connection has closed"
         self.opening = asyncio.create_task(self._open(tls))
 
-    async def _open(self, tls: ssl.SSLContext | None) -> str | None:
-        """Gives the reason if it fails."""
+    async def _open(self, tls: ssl.SSLContext | None) -> None:
         host, port = self._url.hostname, self._url.port or (443 if tls else 80)
-        loop, failure = asyncio.get_running_loop(), None
+        loop = asyncio.get_running_loop()
         try:
             await loop.create_connection(lambda: self, host or "", port, ssl=tls)
-        except (OSError, asyncio.CancelledError) as cause:
-            # Only `close` cancels it, and those who wait for it were not cancelled.
-            self.is_usable, failure = False, str(cause)
-        return failure
+        except OSError as cause:
+            self.is_usable, self._failure = False, str(cause)
 
     async def post(self, path: str, token: str, content: bytes) -> Response:
         self.users += 1
         if self._idling:
             self._idling.cancel()
         try:
-            if (failure := await asyncio.shield(self.opening)) or not self.is_usable:
-                raise self._unavailable(failure or "the connection has closed")
+            if not self.opening.done():
+                # `close` may cancel it, and awaiting it would pass that on to this caller.
+                await asyncio.wait([self.opening])
+            if not self.is_usable or not self._transport:
+                raise self._unavailable(self._failure)
             return await self._exchange(path, token, content)
         finally:
             self.users -= 1
