@@ -6,4 +6,98 @@
 2. Does that fleet get through the restart of all servers, and the loss of a third of its hosts, with every answer right?
 
 One kernel cannot answer either. It has process ids for about 5,000 containers, and its global locks decide the result from 1,400 on.
-A cluster of two host machines first tries the scripts at the same density.
+A cluster of two host machines first tried the scripts at the same density.
+
+## What ran
+
+[`scripts/fleet`](../scripts/fleet) drives it. The code is `3d8c0893`: sealed sessions on FUSE, before the overlay and this release's work on the servers.
+**Each figure is from one run.**
+
+| | |
+|---|---|
+| machines | 128 virtual ones, with 8 cores of an AMD EPYC, 32 GiB and Linux 7.3. Links have TLS, and go through tunnels that cost CPU |
+| hosts | 3,000 processes on 110 machines, with crun 1.8 |
+| the rest | 8 servers with 16 shards; 64 Python trainers on 8 machines; a stand-in for data and one for the log, in memory, with the `s3` profile |
+| sessions | 40,000 of 8 images with Zipf popularity. 5,000 fork 16 ways, and the others take a turn every 20 s |
+| a child | `git status` (it is then *ready*), `git grep`, an edit of 4 KB and a checksum, the last three with `--sync`, and a pause. Two of each 16 are merged and read back |
+
+**The counts are full size, and the hardware is not.** A customer gives each host a machine, which is 24,000 cores, and we had 880. So 27 hosts share a kernel,
+and the task is small: git, BusyBox and 300 files. The run shows what a child costs beyond its own commands, and what the servers do at full size. What a real task costs
+is for `bench rollout`.
+
+## The table
+
+**The step took 83 s, and the limit is 2.4 s.** The same commands in a warm directory, with no container and nothing to save, take 25 ms of CPU at the median machine
+(15 to 36). For 80,000 children on these machines that is 2.2 s. A child also needs seven commits one after the other, at 30 ms each.
+
+Times in the first three columns are from the step's start. No phase waits for the others to end.
+
+| phase | half of the hosts done, s | 90% | the last | the tail | one call: p50, s | p99 |
+|---|---|---|---|---|---|---|
+| the parent's edit | 1.2 | 1.6 | 3.7 | 2.2 | 0.9 | 1.7 |
+| `spawn` of 16 | 8.3 | 10.8 | 14.7 | 4.0 | 4.5 | 10.5 |
+| **ready**: the container's start and `git status` | 34.2 | 43.9 | 62.3 | 18.3 | **21.4** | **42.8** |
+| search | 42.3 | 55.3 | 74.7 | 19.4 | 8.3 | 22.1 |
+| edit | 42.8 | 55.7 | 75.2 | 19.4 | 0.9 | 3.8 |
+| checksum | 43.1 | 55.9 | 75.3 | 19.4 | 0.6 | 3.5 |
+| pause | 46.5 | 60.0 | 78.4 | 18.4 | 3.4 | 5.8 |
+| merge, with the parent's pause | 59.7 | 74.8 | 83.0 | 8.3 | 1.4 | 5.6 |
+| the other sessions' turns meanwhile (in calm: 0.11 and 0.22) | | | | | 0.43 | 4.5 |
+
+Fork-to-ready was 27.7 s at p50 and 51.4 s at p99. A second storm, with no later phases, was ready in 19.9, 27.8 and 39.9 s.
+
+Until 90% of the hosts were done, at 60 s, by each machine's `/proc`:
+
+| share of the cores | computing: programs | in the kernel | of those, sending (tunnels) | on disk | taken by the hypervisor | waiting | sent, MB/s each | waiting for |
+|---|---|---|---|---|---|---|---|---|
+| hosts | 17% | 58% | 1% | 0% | 2% | 23% | 0.8 | 9% while a machine still had children: the kernel's locks, by the profile. The rest is machines that had finished |
+| servers | 30% | 26% | 8% | 0% | 4% | 40% | 17 | hosts: an `exec` took 3.8 s on average, and a save's commit 0.10 |
+| trainers | 40% | 14% | 4% | 0% | 2% | 45% | 2.4 | the same calls |
+| stores | 4% | 13% | 3% | 0% | 0% | 83% | 2.8 | requests: a PUT took 44 ms, of which the profile's latency is about 35 |
+
+**The hosts were busy, so give each less to do.** They spent about 500 ms of CPU for each child, with the other sessions' turns counted in, which is 20 times its commands' need. A profile of one machine, from 4 s to 19 s:
+
+| program | share | what it does there |
+|---|---|---|
+| crun, with the copy of itself that it starts | 28% | mounts, cgroups, a seccomp filter that it compiles each time |
+| the host | 25% | FUSE for each lease, so that no page is shared |
+| the shim | 18% | a mount namespace of its own, with new file systems for its covers |
+| git and the shell | 15% | the child's own work |
+
+Across all of those, 18% is the first touch of a page, which these machines' hypervisor makes dear. Only sharing pages cuts that. Another 3% is `pivot_root`, which walks every task of the machine, twice for each child.
+
+**Why the last were last: slower machines, and nothing moves work off them.** The first machine ended at 33 s and the last at 78 s, each with 776 children. The last five had 3 to 5% idle time, and lost 3 to 8% to the hypervisor.
+The first needed 229 CPU-s in all, and the last had used 441 by 60 s. Neither the number of children (536 to 988; correlation 0.21) nor the speed of the floor (0.28) predicts the order,
+so a host's test of its power at its start would not either. We suspect the price of a first touch, and did not measure it for each machine. With work spread perfectly, all would have ended at about the mean, 49 s.
+
+## A bad day
+
+All 120,000 sessions then took a turn every 20 s, which is 6,000 a second. Every server was killed at 24 s and started again, and 1,000 hosts were killed at 69 s.
+
+| turns begun at, s | p50, s | p99 | the worst |
+|---|---|---|---|
+| 0 to 20, in calm | 0.12 | 0.3 to 2.5 | 3.0 |
+| 25 to 30 | 3.5 | 72 | 101 |
+| 35 to 65 | 0.13 | 35 to 66 | 92 |
+| 70 to 95 | 2.8 to 7.5 | 23 to 37 | 58 |
+| 125 to 130 | 0.13 | 3.6 | 4.3 |
+
+**Nothing was lost.** Each turn prints the number of the one before. 39,201 sessions heard `fenced`, all on killed hosts. Each was taken over (p50 2.1 s, p99 37 s) and had its last confirmed turn.
+No other call of the 1.7 million failed. But the driver forgot the count of 2,519 parents when it resumed them, took their right answers for wrong, and stopped their turns. So the faults checked 117,481 sessions.
+
+**One slow server held the tail for 100 s.** It lost 30% of its time to the hypervisor. After the restart its slots took 0.95 s, where the others' took 0.046, and even its GETs took 0.6 s, so its commits
+were queued behind its requests. Between 40 s and 64 s it refused 15,881 saves, each after 5.8 s, and finished 8,862. The other seven were half idle, and it kept its two shards, since slowness never deposes a leader.
+
+## What else it found
+
+- Python's client [cancelled callers](bugs/a-closed-connection-cancels-its-callers.md) whose connection was given up as it opened. That was on the small cluster.
+- In the storm nearly every pause waited out its 3 s for the container's processes to go, which takes 0.1 s on an idle machine.
+- Six in ten commands need a second call for their outcome under this load, and seven in eight calls are passed on to another server.
+- A ninth of a server's busy time in calm is flushes of other cores' TLBs. We suspect its allocator's purging.
+- 3,000 hosts were up in 24 s, and 40,000 sessions had started, cold, in 22 s. A server peaked at 3.4 GiB, and closed idle connections for lack of room.
+
+## What to speed up, in order
+
+1. A container's start, and the pages that siblings do not share.
+2. A saturated server must keep its commits ahead of its requests, and give a shard away.
+3. Placement cannot know a machine's speed in a storm beforehand, so the last children should be placed as the first become ready.

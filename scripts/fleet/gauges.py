@@ -17,16 +17,23 @@ TICK = os.sysconf("SC_CLK_TCK")
 
 
 def words(path: str) -> list[list[str]]:
-    return [line.replace(":", " ").split() for line in Path(path).read_text().splitlines()]
+    return [
+        line.replace(":", " ").split() for line in Path(path).read_text().splitlines()
+    ]
 
 
 def machine(groups: dict[int, str]) -> dict[str, float]:
     """Every figure but `free_mib` only grows, and times are in seconds."""
     now = Counter[str]()
-    now.update({name: int(it) / TICK for name, it in zip(CPU_STATES, words("/proc/stat")[0][1:])})
+    now.update(
+        {
+            name: int(it) / TICK
+            for name, it in zip(CPU_STATES, words("/proc/stat")[0][1:])
+        }
+    )
     for name, *counts in words("/proc/net/dev")[2:]:
         if name.startswith(("eth", "en")):
-            now.update(received=int(counts[0]), sent=int(counts[8]))
+            now.update(sent=int(counts[8]))
     for _, _, name, *counts in words("/proc/diskstats"):
         if re.fullmatch(r"[sv]d[a-z]|nvme\dn\d", name):
             now.update({"disk": int(counts[9]) / 1000})
@@ -43,7 +50,9 @@ def find(patterns: dict[str, str]) -> dict[int, str]:
     for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
             line = (process / "cmdline").read_text().replace("\0", " ")
-            found |= {int(process.name): k for k, it in patterns.items() if re.match(it, line)}
+            found |= {
+                int(process.name): k for k, it in patterns.items() if re.match(it, line)
+            }
     return found
 
 
@@ -56,16 +65,29 @@ def scrape(url: str) -> None:
     context = ssl.create_default_context(cafile=os.environ["FORKLOG_CA"])
     while True:
         request = urllib.request.Request(f"{url}/metrics", headers=headers)
-        with contextlib.suppress(OSError), urllib.request.urlopen(request, None, 5, context=context) as it:
-            lines = re.findall(r"^forklog_(\S+) (\S+)$", it.read().decode(), re.MULTILINE)
-            emit(metrics={k: round(float(v), 3) for k, v in lines if "_bucket" not in k and float(v)})
+        with (
+            contextlib.suppress(OSError),
+            urllib.request.urlopen(request, None, 5, context=context) as it,
+        ):
+            lines = re.findall(
+                r"^forklog_(\S+) (\S+)$", it.read().decode(), re.MULTILINE
+            )
+            emit(
+                metrics={
+                    k: round(float(v), 3)
+                    for k, v in lines
+                    if "_bucket" not in k and float(v)
+                }
+            )
         time.sleep(2)
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--metrics", help="a node's URL")
-    parser.add_argument("groups", nargs="*", help="NAME=REGEX counts such running programs' CPU")
+    parser.add_argument(
+        "groups", nargs="*", help="NAME=REGEX counts such running programs' CPU"
+    )
     args = parser.parse_args()
     groups = find(dict(it.split("=", 1) for it in args.groups))
     if args.metrics:

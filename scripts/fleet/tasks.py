@@ -16,7 +16,10 @@ APPLETS = ("sh", "cat", "head", "md5sum", "mv", "wc")
 
 PARENT_EDIT = "echo {name} >> src/0/0.txt"
 STATUS, STATUS_OUTPUT = "git status --porcelain", " M src/0/0.txt\n"
-SEARCH, SEARCH_OUTPUT = "git grep -l needle | wc -l", f"{len(range(0, FILES, NEEDLE_EVERY))}\n"
+SEARCH, SEARCH_OUTPUT = (
+    "git grep -l needle | wc -l",
+    f"{len(range(0, FILES, NEEDLE_EVERY))}\n",
+)
 EDIT = "cat > src/{name}.txt"
 CHECK = "md5sum < src/{name}.txt"
 # It prints the number of the last turn, so a turn that was confirmed and then lost shows.
@@ -34,7 +37,9 @@ def make_root(root: Path, seed: int) -> None:
     for applet in APPLETS:
         (root / "bin" / applet).symlink_to("busybox")
     shutil.copy("/usr/bin/git", root / "bin")
-    for library in re.findall(r"/\S+", subprocess.check_output(["ldd", "/usr/bin/git"], text=True)):
+    for library in re.findall(
+        r"/\S+", subprocess.check_output(["ldd", "/usr/bin/git"], text=True)
+    ):
         copy = root / library.lstrip("/")
         copy.parent.mkdir(parents=True, exist_ok=True)
         shutil.copy(library, copy)
@@ -44,8 +49,21 @@ def make_root(root: Path, seed: int) -> None:
         file.parent.mkdir(parents=True, exist_ok=True)
         text = draw.randbytes(int(draw.lognormvariate(7.4, 0.8))).hex("\n", 32)
         file.write_text(text + ("\n" if number % NEEDLE_EVERY else "\nneedle\n"))
-    git = ["/usr/bin/git", "-C", root / "repo", "-c", "user.name=task", "-c", "user.email=task"]
-    for words in (["init", "-q"], ["add", "."], ["commit", "-qm", "Start"], ["gc", "-q"]):
+    git = [
+        "/usr/bin/git",
+        "-C",
+        root / "repo",
+        "-c",
+        "user.name=task",
+        "-c",
+        "user.email=task",
+    ]
+    for words in (
+        ["init", "-q"],
+        ["add", "."],
+        ["commit", "-qm", "Start"],
+        ["gc", "-q"],
+    ):
         subprocess.run([*git, *words], check=True)
 
 
@@ -58,7 +76,11 @@ def make_image(root: Path, layout: Path) -> None:
         digest = hashlib.sha256(data).hexdigest()
         (blobs / digest).write_bytes(data)
         media_type = f"application/vnd.oci.image.{kind}"
-        return {"mediaType": media_type, "digest": f"sha256:{digest}", "size": len(data)}
+        return {
+            "mediaType": media_type,
+            "digest": f"sha256:{digest}",
+            "size": len(data),
+        }
 
     tar = io.BytesIO()
     with tarfile.open(fileobj=tar, mode="w") as archive:
@@ -72,7 +94,10 @@ def make_image(root: Path, layout: Path) -> None:
     }
     described = blob("config.v1+json", json.dumps(config).encode())
     manifest = json.dumps({"schemaVersion": 2, "config": described, "layers": [layer]})
-    index = {"schemaVersion": 2, "manifests": [blob("manifest.v1+json", manifest.encode())]}
+    index = {
+        "schemaVersion": 2,
+        "manifests": [blob("manifest.v1+json", manifest.encode())],
+    }
     (layout / "index.json").write_text(json.dumps(index))
     (layout / "oci-layout").write_text('{"imageLayoutVersion": "1.0.0"}')
 

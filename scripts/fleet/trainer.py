@@ -28,8 +28,8 @@ STARTS_AT_ONCE = 48
 @dataclass
 class Held:
     session: str
-    lease: str
-    host: str
+    lease: str = ""
+    host: str = ""
     turn: int = 0
 
 
@@ -49,7 +49,9 @@ class Barrier:
         self.host, _, self.port = address.rpartition(":")
         self.arrivals = asyncio.Barrier(count)
 
-    async def serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    async def serve(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
         with contextlib.suppress(asyncio.CancelledError):
             while await reader.readline():
                 await self.arrivals.wait()
@@ -92,21 +94,34 @@ class Trainer:
             self.rows.append([*row, round(time.time(), 3), outcome])
 
     async def run(
-        self, name: str, held: Held, line: str, *outputs: str, sync: bool = True, stdin: bytes = b""
+        self,
+        name: str,
+        held: Held,
+        line: str,
+        *outputs: str,
+        sync: bool = True,
+        stdin: bytes = b"",
     ) -> None:
         async def checked() -> None:
-            done = await self.client.exec(held.lease, "sh", "-c", line, sync=sync, stdin=stdin)
+            done = await self.client.exec(
+                held.lease, "sh", "-c", line, sync=sync, stdin=stdin
+            )
             seen = (done.returncode, done.stdout.decode(), done.stderr)
             expect(seen, *((0, it, b"") for it in outputs or [""]))
 
         await self.timed(name, held.host, checked())
 
-    async def resume(self, name: str, session: str, takeover: bool = False) -> Held:
-        call = self.client.resume(session, host="any", takeover=takeover, wait=True)
+    async def resume(self, name: str, held: Held, takeover: bool = False) -> Held:
+        call = self.client.resume(
+            held.session, host="any", takeover=takeover, wait=True
+        )
         mount = await self.timed(name, "", call)
-        return Held(session, mount.lease, mount.host)
+        held.lease, held.host = mount.lease, mount.host
+        return held
 
-    async def each(self, work: Callable[[T], Awaitable[object]], items: Iterable[T]) -> None:
+    async def each(
+        self, work: Callable[[T], Awaitable[object]], items: Iterable[T]
+    ) -> None:
         """A failed call is in the record, and ends only its own piece of work."""
         for result in await asyncio.gather(*map(work, items), return_exceptions=True):
             is_recorded = isinstance(result, forklog.ForklogError | WrongAnswer)
@@ -116,7 +131,9 @@ class Trainer:
     async def import_tasks(self) -> None:
         async def add(task: Path) -> None:
             name = f"task-{task.name}"
-            await self.client.import_image(task / "oci", name=name, refresh_git_index=True, key=name)
+            await self.client.import_image(
+                task / "oci", name=name, refresh_git_index=True, key=name
+            )
 
         if self.args.index == 0:
             await asyncio.gather(*map(add, self.args.tasks.iterdir()))
@@ -128,17 +145,27 @@ class Trainer:
 
         async def start_one(task: int) -> None:
             async with turns:
-                create = self.client.create(f"task-{task}", sealed=True, network="none", **options)
-                held = await self.resume("resume", await self.timed("create", "", create))
+                create = self.client.create(
+                    f"task-{task}", sealed=True, network="none", **options
+                )
+                held = await self.resume(
+                    "resume", Held(await self.timed("create", "", create))
+                )
                 await self.run("status", held, tasks.STATUS, sync=False)
                 self.live.append(held)
 
         popularity = [1 / (rank + 1) for rank in ranks]
-        await self.each(start_one, self.draw.choices(ranks, popularity, k=self.args.residents))
+        await self.each(
+            start_one, self.draw.choices(ranks, popularity, k=self.args.residents)
+        )
 
     async def fork(self, parent: Held) -> list[Held]:
-        await self.run("parent", parent, tasks.PARENT_EDIT.format(name=parent.session), sync=False)
-        forks = await self.timed("spawn", parent.host, self.client.spawn(parent.lease, WIDTH))
+        await self.run(
+            "parent", parent, tasks.PARENT_EDIT.format(name=parent.session), sync=False
+        )
+        forks = await self.timed(
+            "spawn", parent.host, self.client.spawn(parent.lease, WIDTH)
+        )
         return [Held(it.session, it.lease, it.host, parent.turn) for it in forks]
 
     async def ready(self, child: Held) -> None:
@@ -159,17 +186,22 @@ class Trainer:
 
         async def merge(winners: list[str]) -> None:
             await self.client.pause(parent.lease)
-            merged = await self.client.merge_many(winners, parent.session, preset="code")
+            merged = await self.client.merge_many(
+                winners, parent.session, preset="code"
+            )
             expect(merged.applied, True)
 
         async def read_back(name: str) -> None:
-            expect(await self.client.read(parent.session, f"repo/src/{name}.txt"), edits[name])
+            expect(
+                await self.client.read(parent.session, f"repo/src/{name}.txt"),
+                edits[name],
+            )
 
         await self.each(play, await self.fork(parent))
         winners = self.draw.sample(list(edits), min(WINNERS, len(edits)))
         await self.timed("merge", parent.host, merge(winners))
         await self.each(lambda it: self.timed("read", "", read_back(it)), winners)
-        self.live.append(await self.resume("go on", parent.session))
+        self.live.append(await self.resume("go on", parent))
 
     async def storm(self, parent: Held) -> None:
         children = await self.fork(parent)
@@ -186,12 +218,13 @@ class Trainer:
             await self.take_turn(held)
 
     async def take_turn(self, held: Held) -> None:
-        line = tasks.TURN.format(size=self.draw.randint(1000, 10_000), number=held.turn + 1)
+        line = tasks.TURN.format(
+            size=self.draw.randint(1000, 10_000), number=held.turn + 1
+        )
         try:
             await self.run("turn", held, line, f"{held.turn}\n")
         except (forklog.Fenced, forklog.Interrupted):
-            moved = await self.resume("takeover", held.session, takeover=True)
-            held.lease, held.host = moved.lease, moved.host
+            await self.resume("takeover", held, takeover=True)
             # The turn that was cut short may have been saved.
             await self.run("again", held, line, f"{held.turn}\n", f"{held.turn + 1}\n")
         held.turn += 1
@@ -199,7 +232,9 @@ class Trainer:
     async def beside_turns(self, work: Awaitable[object], barrier: Barrier) -> None:
         ended = asyncio.Event()
         residents = list(self.live)
-        turns = asyncio.create_task(self.each(lambda it: self.take_turns(it, ended), residents))
+        turns = asyncio.create_task(
+            self.each(lambda it: self.take_turns(it, ended), residents)
+        )
         await work
         await barrier.wait()
         ended.set()
@@ -236,7 +271,10 @@ async def main(args: argparse.Namespace) -> int:
                 await barrier.wait()
             finally:
                 args.state.write_text(json.dumps([asdict(it) for it in trainer.live]))
-                record: dict[str, Any] = {"calls": trainer.rows, "errors": trainer.errors}
+                record: dict[str, Any] = {
+                    "calls": trainer.rows,
+                    "errors": trainer.errors,
+                }
                 file = args.out / f"calls-{args.label}-{args.index}.json.gz"
                 file.write_bytes(gzip.compress(json.dumps(record).encode(), 3))
             if args.index == 0:
@@ -247,16 +285,34 @@ async def main(args: argparse.Namespace) -> int:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("phases", help="of import, start, step, storm and turns:SECONDS, by commas")
-    parser.add_argument("--label", required=True, help="tells this run's records from others'")
+    parser.add_argument(
+        "phases", help="of import, start, step, storm and turns:SECONDS, by commas"
+    )
+    parser.add_argument(
+        "--label", required=True, help="tells this run's records from others'"
+    )
     parser.add_argument("--index", type=int, required=True)
-    parser.add_argument("--count", type=int, required=True, help="how many trainers there are")
-    parser.add_argument("--barrier", required=True, help="HOST:PORT at which trainer 0 listens")
-    parser.add_argument("--tasks", type=Path, required=True, help="what tasks.py has filled")
-    parser.add_argument("--residents", type=int, required=True, help="sessions that `start` makes")
-    parser.add_argument("--parents", type=int, required=True, help="how many of them fork")
-    parser.add_argument("--option", action="append", default=[], help="NAME=VALUE for `create`")
-    parser.add_argument("--state", type=Path, required=True, help="keeps leases for the next run")
+    parser.add_argument(
+        "--count", type=int, required=True, help="how many trainers there are"
+    )
+    parser.add_argument(
+        "--barrier", required=True, help="HOST:PORT at which trainer 0 listens"
+    )
+    parser.add_argument(
+        "--tasks", type=Path, required=True, help="what tasks.py has filled"
+    )
+    parser.add_argument(
+        "--residents", type=int, required=True, help="sessions that `start` makes"
+    )
+    parser.add_argument(
+        "--parents", type=int, required=True, help="how many of them fork"
+    )
+    parser.add_argument(
+        "--option", action="append", default=[], help="NAME=VALUE for `create`"
+    )
+    parser.add_argument(
+        "--state", type=Path, required=True, help="keeps leases for the next run"
+    )
     parser.add_argument("--out", type=Path, required=True)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--timeout", type=float, default=120)
