@@ -312,6 +312,12 @@ fn written_files_stay_cached_while_no_write_fails() {
     let path = session.path.join("file");
     let file = File::create_new(&path).unwrap();
     file.write_all_at(&[1; PAGE], 0).unwrap();
+    // Some machines reclaim cached pages at any time. A lock stops that, but not the host's drop.
+    let _lock = Program::start(|locked| {
+        // SAFETY: the page has just been mapped.
+        unsafe { rustix::mm::mlock(map(&open(&path, 0), PAGE).cast(), PAGE) }.unwrap();
+        locked.store(1, SeqCst);
+    });
     // Each of these makes the kernel forget an inode, which takes a number out of turn.
     for _ in 0..100 {
         fs::write(session.path.join("brief"), "data").unwrap();
