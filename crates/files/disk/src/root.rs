@@ -46,7 +46,8 @@ impl Root {
     /// Opens a file to read, through only those symlinks that stay under the directory.
     pub fn open_beneath(&self, path: &str) -> io::Result<File> {
         let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY;
-        match open_confined(&self.fd, Path::new(path), flags, Mode::empty(), ResolveFlags::BENEATH) {
+        match open_confined(&self.fd, Path::new(path), flags, Mode::empty(), ResolveFlags::BENEATH)
+        {
             Err(Errno::XDEV) => {
                 Err(io::Error::other("it is a link that leads out of the directory"))
             }
