@@ -1,4 +1,4 @@
-"""Prints the README's list of open bugs from the scenarios' marks, with the worst first."""
+"""Writes the lists of open bugs from the scenarios' marks. With --check, it only compares them."""
 
 import contextlib
 import sys
@@ -6,10 +6,15 @@ from pathlib import Path
 
 import pytest
 
+REPOSITORY = Path(__file__).parent.parent
+FIRST, LAST = "<!-- scenarios/known_issues.py writes this list. -->\n", "<!-- It ends here. -->"
+README_ISSUES = 5
+
 
 class Lister:
     def __init__(self) -> None:
-        self.lines: list[str] = []
+        self.issues: list[tuple[str, str]] = []
+        """Each issue's line and its test, with the worst first."""
 
     def pytest_collection_finish(self, session: pytest.Session) -> None:
         # Only pytest's own settings make the harness importable.
@@ -21,12 +26,23 @@ class Lister:
                 name = item.name.partition("[")[0]
                 found[mark.kwargs["harm"]].setdefault(mark.kwargs["reason"], name)
         for harm, issues in found.items():
-            self.lines += [f"- **{harm.capitalize()}.** {it} (`{issues[it]}`)" for it in issues]
+            self.issues += [(f"- **{harm.capitalize()}.** {it}", issues[it]) for it in issues]
 
 
 if __name__ == "__main__":
     lister = Lister()
     with contextlib.redirect_stdout(sys.stderr):
         code = pytest.main(["--collect-only", "-qq", str(Path(__file__).parent)], [lister])
-    print("\n".join(lister.lines))
-    sys.exit(code)
+    if code:
+        sys.exit(code)
+    lists = {
+        "README.md": [f"{line}\n" for line, _ in lister.issues[:README_ISSUES]],
+        "docs/known-issues.md": [f"{line} (`{test}`)\n" for line, test in lister.issues],
+    }
+    for name, lines in lists.items():
+        old = (REPOSITORY / name).read_text()
+        new = old[: old.index(FIRST)] + FIRST + "".join(lines) + old[old.index(LAST) :]
+        if "--check" not in sys.argv:
+            (REPOSITORY / name).write_text(new)
+        elif new != old:
+            sys.exit(f"{name} does not list the open bugs; run {sys.argv[0]}")
