@@ -12,7 +12,7 @@ from pathlib import Path
 from random import Random
 from typing import Protocol
 
-from . import sealed_run, soak
+from . import moves_run, sealed_run, soak
 from .bases import Bases
 from .checks import UNDER_OUTAGES
 from .client import Client, Refused, fresh_key
@@ -216,7 +216,8 @@ def _under_outages(options: Options, client: Client, cluster: Path, servers: lis
 
 def _sealed(options: Options, client: Client, cluster: Path, servers: list[str]) -> bool:
     with _cluster(options, client, *sealed_run.prepare(options)):
-        sealed_run.play(options, client, Faults(client, cluster, options.seed, [], servers, []))
+        run = moves_run if options.moves else sealed_run
+        run.play(options, client, Faults(client, cluster, options.seed, [], servers, []))
     return True
 
 
@@ -232,8 +233,8 @@ def _run(options: Options) -> bool:
     play, required = _under_faults, tuple[str, ...]()
     if options.outages:
         play, required = _under_outages, UNDER_OUTAGES
-    elif options.sealed:
-        play, required = _sealed, sealed_run.REQUIRED
+    elif options.sealed or options.moves:
+        play, required = _sealed, moves_run.REQUIRED if options.moves else sealed_run.REQUIRED
     try:
         finished = play(options, client, cluster, servers)
     except Refused as refusal:
@@ -306,7 +307,12 @@ def _parser() -> argparse.ArgumentParser:
         action="store_true",
         help="in place of the usual work: strike a host as soon as a sealed lease tells of a sync",
     )
-    run.add_argument("--file-system", help="with --sealed: the sessions' data path")
+    run.add_argument(
+        "--moves",
+        action="store_true",
+        help="in place of the usual work: drain and kill the hosts of workspaces that move",
+    )
+    run.add_argument("--file-system", help="with --sealed or --moves: the sessions' data path")
     run.add_argument(
         "--plant-open-gate",
         action="store_true",

@@ -38,12 +38,17 @@ def prepare(options: argparse.Namespace) -> list[str]:
     return [f"--hosts={options.hosts + 1}", "--runtime=runc", "--container-network"]
 
 
-def play(options: argparse.Namespace, client: Client, faults: Faults) -> None:
-    """Kills a host once for each way, and then strikes at random for `--seconds`."""
+def create_root(options: argparse.Namespace, client: Client) -> str:
+    """A sealed session of the counter's image, for the scenes to fork."""
     limits = ["--sealed", f"--network={OUTSIDE}/32"]
     limits += [f"--file-system={options.file_system}"] if options.file_system else []
     image = import_image(client, counter.image())
-    root = client.ok("create", image, *limits, key=fresh_key())["session"]
+    return str(client.ok("create", image, *limits, key=fresh_key())["session"])
+
+
+def play(options: argparse.Namespace, client: Client, faults: Faults) -> None:
+    """Kills a host once for each way, and then strikes at random for `--seconds`."""
+    root = create_root(options, client)
     hosts = [f"host-{number + 1}" for number in range(options.hosts)]
 
     def scene_on(host: str) -> Sealed:
