@@ -10,7 +10,7 @@ import signal
 import time
 import traceback
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, field
 from random import Random
@@ -25,14 +25,16 @@ from .faults import Faults
 from .images import sums
 from .record import Answer, Broken, Compared, Fault, Leased, Recovered, Told
 from .sessions import Sessions
+from .shortages import fill_disk
 from .ways_out import ENDINGS, WAYS, Teller
 
 OWN_FILE_SYSTEM = "the file system is the one asked for"
 SAME_INSIDE = "a container shows the saved files"
-KILL, FREEZE, TAKEOVER = "kill", "freeze", "takeover"
-"""After the last two the old holder lives on, and must tell nothing that the new one lacks."""
+KILL, FREEZE, TAKEOVER, FULL_DISK = "kill", "freeze", "takeover", "full disk"
+"""After all but the first the old holder lives on, and must tell nothing that the new one lacks."""
 
 _ZOMBIE_SECONDS = 1
+_FULL_SECONDS = 3
 _BYSTANDER = "while :; do echo $$ > /other; sync /other; sleep 0.02; done"
 
 
@@ -77,7 +79,9 @@ class Sealed:
 
             def strike() -> None:
                 if len(first.heard) == wanted:
-                    if blow != TAKEOVER:
+                    if blow == FULL_DISK:
+                        fill_disk(self._faults, host)
+                    elif blow != TAKEOVER:
                         os.kill(pid, signal.SIGKILL if blow == KILL else signal.SIGSTOP)
                     has_struck.set()
 
@@ -86,6 +90,8 @@ class Sealed:
             listeners[0].add_done_callback(lambda _: has_struck.set())
             try:
                 has_struck.wait(PATIENCE_SECONDS)
+                if blow == FULL_DISK:
+                    wait(listeners, _FULL_SECONDS)
                 with self._struck(blow, pid, len(first.heard) >= wanted):
                     mounts = list(pool.map(self._take_over, self._counts))
             finally:
@@ -147,6 +153,8 @@ class Sealed:
         finally:
             if blow == KILL:
                 self._faults.restart(host, *self._random.choice([[], ["--wipe"]]))
+            elif blow == FULL_DISK:
+                fill_disk(self._faults, host).unlink()
             else:
                 os.kill(pid, signal.SIGCONT)
                 time.sleep(_ZOMBIE_SECONDS)

@@ -16,12 +16,20 @@ from .containers import import_image
 from .faults import Faults
 from .history import History
 from .network import Network
-from .sealed import FREEZE, KILL, OWN_FILE_SYSTEM, SAME_INSIDE, TAKEOVER, Sealed
+from .sealed import FREEZE, FULL_DISK, KILL, OWN_FILE_SYSTEM, SAME_INSIDE, TAKEOVER, Sealed
 from .sealed_checks import SEALED_SUFFIX, gates, told_by
 from .sessions import Sessions
+from .shortages import FULL_QUOTA, QUOTA_MIB, SHORT_MEMORY, run_short, small_disk
 from .ways_out import GATED, OUTSIDE, WAYS
 
-REQUIRED = (*map(told_by, WAYS), SEALED_SUFFIX, SAME_INSIDE, OWN_FILE_SYSTEM)
+REQUIRED = (
+    *map(told_by, WAYS),
+    SEALED_SUFFIX,
+    SAME_INSIDE,
+    OWN_FILE_SYSTEM,
+    SHORT_MEMORY,
+    FULL_QUOTA,
+)
 _CALM = "host-0"
 _LATENCY = ["--latency-ms", "150"]
 """A save then takes far longer than the news of it would, so an open gate loses a step."""
@@ -35,7 +43,8 @@ def prepare(options: argparse.Namespace) -> list[str]:
     if options.plant_open_gate:
         # A release build has no code that reads this.
         os.environ["FORKLOG_PLANT_OPEN_GATE"] = "1"
-    return [f"--hosts={options.hosts + 1}", "--runtime=runc", "--container-network"]
+    quota = f"--host-arg=--quota-mib={QUOTA_MIB}"
+    return [f"--hosts={options.hosts + 1}", "--runtime=runc", "--container-network", quota]
 
 
 def create_root(options: argparse.Namespace, client: Client) -> str:
@@ -74,6 +83,11 @@ def play(options: argparse.Namespace, client: Client, faults: Faults) -> None:
         with faults.misbehaving("latency", _LATENCY):
             list(pool.map(each_way, scenes))
         if not options.plant_open_gate:
+            short = pool.submit(run_short, Sessions(client, options.run, _CALM).unmodelled(), root)
+            with small_disk(faults, hosts[0]):
+                for way in ("outcome", "exec sync", "output"):
+                    scenes[0].play(way, FULL_DISK)
+            short.result()
             deadline = time.monotonic() + options.seconds
             others = pool.submit(faults.inject, options.seconds, False)
             list(pool.map(at_random, scenes))
