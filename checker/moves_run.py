@@ -55,7 +55,7 @@ class _Director:
         """The deadline comes once all who may move have done so."""
         began = time.monotonic()
         self._client.ok("cluster", "drain", host, "--deadline=1h")
-        self._wait("leave", lambda it: it.workspace.host != host or not it.habits.may_move)
+        self._wait("leave", lambda it: _is_elsewhere(it, host) or not it.habits.may_move)
         self._client.ok("cluster", "drain", host, "--deadline=1s", "--wait")
         self._client.ok("cluster", "drain", host, "--undo")
         self._client.recorder.add(
@@ -69,6 +69,11 @@ class _Director:
             if blow != "kill":
                 self._wait("leave", lambda it: it.workspace.host != host or not _goes_on(it))
         self.await_turns()
+
+
+def _is_elsewhere(trainer: Trainer, host: str) -> bool:
+    """One that is rolling back may have been given that host just before the drain."""
+    return trainer.is_under_way and trainer.workspace.host != host
 
 
 def _goes_on(trainer: Trainer) -> bool:

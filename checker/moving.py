@@ -71,10 +71,13 @@ class Trainer:
         self._sdk = forklog.Client(timeout=PATIENCE_SECONDS)
         forked = self._sessions.fork(root)
         self._checkpoints = [(f"{forked['children'][0]}@{forked['position']}", 0)]
-        self._steps, self._note, self._has_left = 0, b"", False
+        self._steps, self._note = 0, b""
+        self.is_under_way = False
+        """Whether a turn has returned since the last roll-back began."""
         self.workspace = self._resume(forked["children"][0], sessions.host)
 
     def _resume(self, session: str, host: str) -> forklog.Workspace:
+        self._moves = 0
         return self._sdk.resume(session, host=host, takeover=True, carry_on=self.habits.carry_on)
 
     def _compare(self, promise: str, expected: list[object], found: list[object]) -> None:
@@ -84,7 +87,6 @@ class Trainer:
     def play(self, is_over: Event) -> None:
         with self._sdk:
             while not is_over.wait(self._random.choice([0, 0, 0.1, 1])):
-                moves = len(self.workspace.moves)
                 try:
                     self._turn()
                 except (forklog.Fenced, forklog.Interrupted, forklog.Unavailable) as failure:
@@ -92,7 +94,8 @@ class Trainer:
                     self._roll_back()
                     continue
                 self.turns += 1
-                if len(self.workspace.moves) > moves:
+                if len(self.workspace.moves) > self._moves:
+                    self._moves = len(self.workspace.moves)
                     self._note_survival(None)
                 if self._random.random() < 0.03:
                     self._roll_back()
@@ -106,11 +109,11 @@ class Trainer:
 
     def _turn(self) -> None:
         workspace, (leave, look) = self.workspace, _UNSAVED[self.habits.leaves]
-        if not self._has_left or self._random.random() < 0.3:
+        if not self.is_under_way or self._random.random() < 0.3:
             note = fresh_key().encode()
             workspace.write_file("/note", note)
             self._note = note
-        script = f"""{counter.STEP} {":" if self._has_left else leave}
+        script = f"""{counter.STEP} {":" if self.is_under_way else leave}
             tail -n 1 log; step $(($(tail -n 1 log) + 1))
             usleep {self._random.choice([0, 300_000])}
             cat /note; echo; if {look}; then echo kept; else echo gone; fi"""
@@ -119,12 +122,13 @@ class Trainer:
         self._compare(EACH_TURN_ONCE, [str(self._steps), self._note.decode()], [*found])
         if not self.habits.may_move:
             self._compare(NOTHING_DROPPED, ["kept"], [unsaved])
-        self._steps, self._has_left = self._steps + 1, True
+        self._steps, self.is_under_way = self._steps + 1, True
         if point := done.checkpoint or (self._random.random() < 0.2 and workspace.sync()):
             self._checkpoints.append((f"{point.session}@{point.position}", self._steps))
 
     def _roll_back(self) -> None:
         """Goes back to a recent checkpoint, as a trainer does after a failure or a bad turn."""
+        self.is_under_way = False
         at, steps = self._random.choice(self._checkpoints[-3:])
         session, lease = self.workspace.session, self.workspace.lease
         is_own = at.startswith(f"{session}@") and self._random.random() < 0.5
@@ -142,5 +146,5 @@ class Trainer:
         with self._sessions.exported(f"{mount['session']}@{mount['position']}") as (path, _):
             self._compare(ROLLED_BACK, [steps], [counter.steps_in(counter.in_directory(path))])
         self._checkpoints.append((f"{mount['session']}@{mount['position']}", steps))
-        self._steps, self._has_left = steps, False
+        self._steps = steps
         self.workspace = self._resume(mount["session"], "any")
