@@ -118,6 +118,12 @@ fn a_lease_that_rotates_its_upload_keeps_what_it_may_yet_name() {
     holds_in_every_order(&[&[Acquire, Upload, Rotate], &[FailOver, Rotate], &[Append, Release]]);
 }
 
+#[test]
+fn a_lease_on_an_overlay_keeps_what_it_acquired_through_its_rotations() {
+    let start = &[Acquire, Upload, Append, Release, AcquireOnOverlay, Remove, Rotate, Trim];
+    holds_in_every_order(&[start, &[Upload, Append, Rotate, Trim]]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_rotation_gives_up_what_the_open_lease_no_longer_needs() -> Result<()> {
     let mut world = World::new(Limits::within(1 << 30)).await?;

@@ -17,7 +17,7 @@ use forklog_ledger::uploads::{self, Purpose};
 use forklog_ledger::{begin, begin_on, families, history, leases, pins, private, rotation};
 use forklog_log::{Backend, Shard, Txn};
 use forklog_protocol::Address;
-use forklog_protocol::api::{Labels, Point};
+use forklog_protocol::api::{self, Labels, Point};
 use forklog_protocol::node::{HostRun, RotateUpload};
 use forklog_tree::{Chunks, Extent, Ino, Key, Map, PackWriter, Reached, Tree};
 use tokio::task::yield_now;
@@ -37,6 +37,8 @@ pub enum Action {
     /// Holds the head under an upload, as a merge does.
     Hold,
     Acquire,
+    /// Its holder can read the acquired state until it releases the lease.
+    AcquireOnOverlay,
     /// Stores a pack that no record names yet.
     Upload,
     /// Names the last upload.
@@ -63,6 +65,7 @@ pub struct World {
     writer: Option<PackWriter>,
     uploaded: Option<ChunkRef>,
     acquired: Option<ChunkRef>,
+    lower: Option<Snapshot>,
     /// Whether the holder has yet to name `uploaded`, and so must be able to read it.
     is_unsaved: bool,
     begun: Option<Txn>,
@@ -81,8 +84,19 @@ impl World {
         let session =
             sessions::create(&mut txn, mirror, &Labels::new(), Digest([0; 16]), NOW).await?;
         txn.commit().await?;
-        let (writer, uploaded, acquired, is_unsaved, begun) = Default::default();
-        Ok(Self { store, shard, limits, session, writer, uploaded, acquired, is_unsaved, begun })
+        let (writer, uploaded, acquired, lower, is_unsaved, begun) = Default::default();
+        Ok(Self {
+            store,
+            shard,
+            limits,
+            session,
+            writer,
+            uploaded,
+            acquired,
+            lower,
+            is_unsaved,
+            begun,
+        })
     }
 
     /// Every kind of pass, as the server runs them, by the leader of this moment and with no cache.
@@ -160,7 +174,13 @@ impl World {
                 let upload = uploads::open(txn, session.id.family, Purpose::Work).await?;
                 pins::hold(txn, upload, head).await?;
             }
-            Action::Acquire => {
+            Action::Acquire | Action::AcquireOnOverlay => {
+                if let Action::AcquireOnOverlay = action {
+                    let (sealed, file_system) = (Some(true), Some(api::FileSystem::Overlay));
+                    let asked = api::Limits { sealed, file_system, ..Default::default() };
+                    forklog_ledger::limits::ask(txn, &[session.id], asked).await?;
+                    self.lower = Some(history::snapshot(txn, head).await?);
+                }
                 let snapshot_ref = history::record(txn, head).await?.snapshot_ref;
                 let host = HostRun { name: "host".into(), run: 1, address: Address("host".into()) };
                 let holder = leases::acquire(txn, &mut session, &snapshot_ref, host, NOW).await?;
@@ -186,7 +206,10 @@ impl World {
                 assert_eq!(rotation::rotate_upload(txn, &call).await?, writer.upload(), "a repeat");
                 self.acquired = self.read(Snapshot::of_root(root)).await?.data.pop_first();
             }
-            Action::Release => _ = leases::release(txn, lease, NOW).await?,
+            Action::Release => {
+                leases::release(txn, lease, NOW).await?;
+                self.lower = None;
+            }
             Action::Commit | Action::FailOver | Action::Upload => unreachable!(),
         }
         Ok(())
@@ -223,6 +246,9 @@ impl World {
     pub async fn verify(&self) -> Result<()> {
         if let Some(unsaved) = self.uploaded.filter(|_| self.is_unsaved) {
             chunks(self.store.clone()).read(&unsaved).await?;
+        }
+        if let Some(lower) = &self.lower {
+            self.read(lower.clone()).await?;
         }
         let (view, job) = (self.shard.view(), Reservation::unlimited());
         for session in self.sessions().await? {
