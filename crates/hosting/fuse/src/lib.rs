@@ -18,7 +18,6 @@ mod blanks;
 mod connection;
 mod context;
 mod fuse;
-mod git_caller;
 mod git_hook;
 mod handover;
 mod layers;
@@ -36,6 +35,7 @@ pub use attach::{
     mount_table, place_of,
 };
 pub use context::would_save_on_syncfs;
+pub use git_hook::CONTROL_PATH;
 pub use handover::FROZEN_FORMAT;
 pub use layers::{IDLE_LOWERS_MAX, Layers, SharedLowers, Unfit};
 pub use lower::Lowers;

@@ -112,17 +112,18 @@ impl Mounter for Fuse {
         let show = async {
             let mount = self.blanks.take().await?;
             mount.show(workspace.clone()).await?;
-            self.publish(lease, |_| Ok(mount)).await
+            let connection = mount.connection.clone();
+            Ok((self.publish(lease, |_| Ok(mount)).await?, connection))
         };
         if !workspace.is_on_overlay() {
-            return show.await;
+            return show.await.map(|(mounted, _)| mounted);
         }
         match tokio::join!(show, self.overlays.make_disk(&workspace)) {
-            (Ok(control), Ok(disk)) => {
-                let overlay = self.overlays.open(lease, workspace, disk);
+            (Ok((control, connection)), Ok(disk)) => {
+                let overlay = self.overlays.open(lease, workspace, disk, connection);
                 Ok(Arc::new(OverlayMount { overlay, control }))
             }
-            (Ok(control), Err(cause)) => {
+            (Ok((control, _)), Err(cause)) => {
                 control.unmount().await;
                 Err(cause)
             }

@@ -17,6 +17,7 @@ use crate::edited;
 use crate::reference::{Reference, Slots};
 use crate::shared::{Key, SharedCache, shared_cache};
 use crate::summary::{Summary, Tracked, TrackedFile};
+use crate::upper::{Cover, Covers};
 use crate::user::Viewer;
 
 const LISTING_PAGE: usize = 1024;
@@ -38,14 +39,19 @@ pub struct Check<'a> {
     pub tracked: &'a Tracked,
     pub version: Version,
     pub basis: Basis<'a>,
+    /// It is `None` unless the tree is the lower of an overlay.
+    pub covers: Option<Covers>,
 }
 
 /// How one directory of the tree compares with one of the index.
+#[derive(Clone)]
 pub struct Findings {
     dir: Ino,
     /// Whether each of the index's files is clean by its stat data alone.
     is_clean: Box<[bool]>,
     is_all_clean: bool,
+    /// The places of the files that have other names too.
+    linked: Box<[usize]>,
     /// Each of the index's subdirectories, if it is there and the user may list it.
     subdirectories: Box<[Option<Ino>]>,
     has_untracked: bool,
@@ -76,7 +82,10 @@ impl Check<'_> {
     }
 
     async fn work_out_doubts(&self) -> Result<Option<Doubts>> {
-        let found = self.walk().await?;
+        let mut found = self.walk().await?;
+        if let Some(covers) = &self.covers {
+            self.cover(&mut found, covers);
+        }
         let mut paths = Vec::new();
         for (directory, found) in self.tracked.directories.iter().zip(&found) {
             if found.as_ref().is_some_and(|it| it.is_all_clean) {
@@ -99,6 +108,29 @@ impl Check<'_> {
         }
         let may_refresh = found[0].is_none() || found.iter().flatten().any(|it| it.may_refresh);
         Ok(Some(Doubts { paths, may_refresh }))
+    }
+
+    /// Turns what was found in an overlay's lower into what is sure to hold in the overlay.
+    fn cover(&self, found: &mut Slots, Covers(covers): &Covers) {
+        for (at, cover) in covers {
+            match (cover, &mut found[*at]) {
+                (Cover::Part { files, has_untracked }, Some(findings)) => {
+                    Arc::make_mut(findings).doubt(files, *has_untracked);
+                }
+                (_, slot) => *slot = None,
+            }
+        }
+        for (at, directory) in self.tracked.directories.iter().enumerate() {
+            match &mut found[at] {
+                None => directory.subdirectories.iter().for_each(|(_, it)| found[*it] = None),
+                // A change through another name leaves no trace of itself in this directory.
+                Some(findings) if !findings.linked.is_empty() => {
+                    let linked = findings.linked.clone();
+                    Arc::make_mut(findings).doubt(&linked, true);
+                }
+                Some(_) => {}
+            }
+        }
     }
 
     /// Git may skip a directory only if every name at or below it is tracked, and its cache says so
@@ -190,8 +222,9 @@ impl Check<'_> {
     fn key_with_tree(&self) -> Option<Key> {
         let map = self.tree.raw();
         let root = map.map().root().filter(|_| map.edit_count() <= SHARED_EDITS_MAX)?;
+        self.covers.as_ref().is_none_or(|it| it.0.is_empty()).then_some(())?;
         let mut hasher = blake3::Hasher::new();
-        hasher.update(&self.key(self.version));
+        hasher.update(&self.key(self.version)).update(&[self.covers.is_some().into()]);
         hasher.update(&self.top.0.to_le_bytes()).update(&root.hash.0);
         for part in map.edits().flat_map(|(key, value)| [Some(key), value.as_ref()]) {
             // The lengths keep one part from passing for two, and an empty value for a removal.
@@ -205,6 +238,7 @@ impl Check<'_> {
         let mut is_clean = vec![false; directory.files.len()];
         let mut subdirectories = vec![None; directory.subdirectories.len()];
         let (mut has_untracked, mut may_refresh, mut after) = (false, false, None);
+        let mut linked = Vec::new();
         loop {
             let page = self.tree.entries_plus(dir, after.as_deref(), LISTING_PAGE).await?;
             for (named, inode) in &page {
@@ -227,6 +261,7 @@ impl Check<'_> {
                 }
                 match directory.files.binary_search_by_key(&name, |it| self.tracked.name_of(it)) {
                     Ok(at) => {
+                        linked.extend((inode.nlink > 1).then_some(at));
                         let stat = directory.files[at].stat;
                         let matched = stat.filter(|stat| matches(*stat, ino, inode, self.viewer));
                         is_clean[at] = matched.is_some_and(|stat| self.version.trusts(stat));
@@ -243,8 +278,25 @@ impl Check<'_> {
             after = Some(last.name.clone());
         }
         let is_all_clean = is_clean.iter().all(|it| *it);
-        let (is_clean, subdirectories) = (is_clean.into(), subdirectories.into());
-        Ok(Findings { dir, is_clean, is_all_clean, subdirectories, has_untracked, may_refresh })
+        let (is_clean, linked, subdirectories) =
+            (is_clean.into(), linked.into(), subdirectories.into());
+        Ok(Findings {
+            dir,
+            is_clean,
+            is_all_clean,
+            linked,
+            subdirectories,
+            has_untracked,
+            may_refresh,
+        })
+    }
+}
+
+impl Findings {
+    fn doubt(&mut self, files: &[usize], has_untracked: bool) {
+        files.iter().for_each(|at| self.is_clean[*at] = false);
+        self.is_all_clean &= files.is_empty();
+        self.has_untracked |= has_untracked;
     }
 }
 

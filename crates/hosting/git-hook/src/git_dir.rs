@@ -9,7 +9,7 @@ use forklog_tree::{Ino, Inode, Key, KeyRange, Kind, Tree, WORKSPACE_INO};
 use forklog_workspace::LiveFiles;
 
 /// A `config` that is larger gets plain git.
-const CONFIG_BYTES_MAX: u64 = 256 << 10;
+pub const CONFIG_BYTES_MAX: u64 = 256 << 10;
 
 /// The directory that has `git_dir` as its `.git`, if there is one.
 pub async fn work_tree(tree: &Tree, git_dir: Ino) -> Result<Option<Ino>> {

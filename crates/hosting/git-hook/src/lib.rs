@@ -20,15 +20,17 @@ mod edited;
 mod git_dir;
 mod mend;
 mod reference;
+mod repository;
 mod shared;
 mod summary;
+mod upper;
 mod user;
 
 use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 
 use bytes::Bytes;
-use forklog_core::{Position, Result};
+use forklog_core::Position;
 use forklog_tree::Ino;
 use forklog_workspace::{FsResult, LiveFiles, Workspace};
 use parking_lot::Mutex;
@@ -37,10 +39,13 @@ use serde::{Deserialize, Serialize};
 use crate::check::Check;
 pub use crate::command::{Command, NO_GIT_HOOK_VARIABLE};
 use crate::earlier::{Basis, Entries, Version};
+use crate::git_dir::read_config;
 pub use crate::git_dir::{had_old_hook, work_tree};
-use crate::git_dir::{has_newer_rules, read_config};
 use crate::mend::Repairs;
+use crate::repository::LastKey;
+pub use crate::repository::Repository;
 use crate::summary::{IndexFile, Summary};
+pub use crate::upper::Upper;
 use crate::user::Viewer;
 pub use crate::user::{IdMap, User};
 
@@ -111,8 +116,7 @@ pub enum Writer {
 pub struct Hook {
     /// The latest gits to be given the hook.
     gits: Mutex<VecDeque<Started>>,
-    /// The key of the latest index, which takes milliseconds to work out for an unsaved one.
-    last_key: Mutex<Option<(IndexFile, shared::Key)>>,
+    last_key: LastKey,
     /// The index whose findings the latest answer used.
     basis: Mutex<Option<Version>>,
     /// The position at which git first ran here.
@@ -167,31 +171,37 @@ impl Hook {
         }
     }
 
-    /// The settings for a git that is reading those of `git_dir`. Also returns the index if it had
+    /// The settings for a git that is reading those of `repository`. Also returns the index if it had
     /// to be mended, so that the kernel's copy can be dropped.
     pub async fn settings(
         &self,
-        workspace: &Workspace,
-        git_dir: Ino,
+        repository: &Repository<'_>,
         git: &Git,
     ) -> FsResult<(Settings, Option<Ino>)> {
+        let Repository { workspace, git_dir, .. } = *repository;
+        let is_overlay = repository.above.is_some();
         self.gits.lock().retain(|it| !it.is(git.pid, git_dir));
         let look = |files| async move {
-            let config = read_config(&files, git_dir).await?;
+            let config = repository.config(&files).await?;
+            if is_overlay && !config.as_ref().is_some_and(|it| it.includes_hook()) {
+                return Ok(None);
+            }
             let command = git.command.filter(|_| config.is_some_and(|it| it.suits_hook()));
-            let Some((index, summary)) = self.index(&files, git_dir).await? else {
+            let Some((index, summary)) = repository.index(&files, &self.last_key).await? else {
                 return Ok(None);
             };
-            let has_newer_rules = has_newer_rules(files.tree(), git_dir, &index.inode).await?;
+            let has_newer_rules = repository.has_newer_rules(files.tree(), &index.inode).await?;
             Ok(Some((command, index, summary, has_newer_rules)))
         };
         // A mount with no lease can save nothing, so it could not keep an index safe.
-        let found = if workspace.lease().is_some() { workspace.inspect(look).await? } else { None };
+        let may_mend = is_overlay || workspace.lease().is_some();
+        let found = if may_mend { workspace.inspect(look).await? } else { None };
         let Some((command, index, summary, has_newer_rules)) = found else {
             return Ok((Settings::Plain, None));
         };
         if summary.needs_mending {
-            let is_mended = mend::mend(workspace, index, mend::repairs).await?;
+            // In an overlay it is in the lower or a program has it open, and plain git will replace it.
+            let is_mended = !is_overlay && mend::mend(workspace, index, mend::repairs).await?;
             return Ok((Settings::Plain, is_mended.then_some(index.ino)));
         }
         let Some(command) = command.filter(|_| summary.tracked.is_some()) else {
@@ -200,7 +210,9 @@ impl Hook {
         let cache = summary.cache.as_ref().filter(|it| !it.directories.is_empty());
         let has_cache = cache.is_some_and(|it| it.location == git.working_directory);
         let position = workspace.position();
-        let is_untouched = *self.first_position.get_or_init(|| position) == position
+        // An overlay cannot refuse git its lock.
+        let is_untouched = !is_overlay
+            && *self.first_position.get_or_init(|| position) == position
             && workspace.unsaved_bytes() == 0;
         let (settings, saving) = match command {
             Command::Searches if git.is_crowded => {
@@ -235,10 +247,10 @@ impl Hook {
     /// A new token and then paths, each ended by a NUL. The path `/` stands for everything.
     pub async fn answer(
         &self,
-        workspace: &Workspace,
-        git_dir: Ino,
+        repository: &Repository<'_>,
         question: &Question<'_>,
     ) -> FsResult<Bytes> {
+        let Repository { workspace, git_dir, .. } = *repository;
         // A store moves its file's times only once its page is here, whoever then looks at them.
         workspace.take_in_mmap_writes().await?;
         let everything = Bytes::from(format!("{TOKEN_START}unchecked\0/\0"));
@@ -257,7 +269,7 @@ impl Hook {
         }
         let viewer = Viewer { user: &question.user, owner: workspace.owner() };
         let check = |files: LiveFiles| async move {
-            let (tree, found) = (files.tree(), self.index(&files, git_dir).await?);
+            let (tree, found) = (files.tree(), repository.index(&files, &self.last_key).await?);
             let Some((index, summary)) = found.filter(|(index, _)| *index == seen) else {
                 return Ok(None);
             };
@@ -273,6 +285,9 @@ impl Hook {
             if !is_read || !viewer.may(tree, index.ino, &index.inode, 0o4).await? {
                 return Ok(None);
             }
+            let Some(covers) = repository.covers(&summary, viewer.user).await else {
+                return Ok(None);
+            };
             let version = Version { key: summary.key, written: index.inode.mtime.seconds as u32 };
             let earlier = self.basis.lock().and_then(|it| Some((it, Summary::cached(it.key)?)));
             let earlier = earlier.as_ref().and_then(|(version, summary)| {
@@ -280,7 +295,8 @@ impl Hook {
             });
             let basis = Basis::choose(Entries { version, tracked }, earlier);
             *self.basis.lock() = Some(basis.entries.version);
-            let check = Check { tree, top, viewer, summary: &summary, tracked, version, basis };
+            let check =
+                Check { tree, top, viewer, summary: &summary, tracked, version, basis, covers };
             Ok(check.doubts().await?.map(|doubts| (summary.key, doubts)))
         };
         let Some((key, doubts)) = workspace.inspect(check).await? else { return Ok(everything) };
@@ -336,21 +352,6 @@ impl Hook {
     ) -> Option<T> {
         let pid = pid?;
         self.gits.lock().iter_mut().find(|it| it.is(pid, git_dir)).map(then)
-    }
-
-    async fn index(
-        &self,
-        files: &LiveFiles,
-        git_dir: Ino,
-    ) -> Result<Option<(IndexFile, Arc<Summary>)>> {
-        let Some(index) = IndexFile::find(files, git_dir, b"index").await? else { return Ok(None) };
-        let known = self.last_key.lock().filter(|(last, _)| *last == index);
-        let key = match known {
-            Some((_, key)) => key,
-            None => index.key(files).await?,
-        };
-        *self.last_key.lock() = Some((index, key));
-        Ok(index.summary(files, key).await?.map(|summary| (index, summary)))
     }
 }
 

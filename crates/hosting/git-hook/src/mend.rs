@@ -29,6 +29,14 @@ pub fn removals(index: &Index, _: Option<&UntrackedCache>) -> Vec<Patch> {
     emptying(index).chain(UntrackedCache::voiding(index)).collect()
 }
 
+/// For an index whose writer was not seen. Another hook's token shows that an included file gave git that
+/// hook, which must not rely on our cache.
+pub fn repairs_for_any_writer(index: &Index) -> Vec<Patch> {
+    let has_other_hook = Fsmonitor::of(index).is_some() && own_extension(index).is_none();
+    let repairs = if has_other_hook { removals } else { reset };
+    repairs(index, UntrackedCache::of(index).as_ref())
+}
+
 fn emptying(index: &Index) -> impl Iterator<Item = Patch> {
     own_extension(index).into_iter().flat_map(|it| it.emptying())
 }

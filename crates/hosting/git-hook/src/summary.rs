@@ -15,7 +15,7 @@ use crate::git_dir;
 use crate::shared::{Key, SharedCache, shared_cache};
 
 /// This is room for half a million files. A larger index gets plain git.
-const INDEX_BYTES_MAX: u64 = 64 << 20;
+pub const INDEX_BYTES_MAX: u64 = 64 << 20;
 /// This holds the summaries of about sixteen indexes of the Linux source.
 const SUMMARIES_BYTES: u64 = 128 << 20;
 /// A file can have an extent for each byte, so they are listed for this many bytes at a time.
@@ -83,17 +83,14 @@ impl IndexFile {
     pub async fn summary(&self, files: &LiveFiles, key: Key) -> Result<Option<Arc<Summary>>> {
         let summarise = async {
             let (bytes, permit) = self.read(files).await?;
-            let summary = compute(move || (Summary::of(key, bytes), permit).0).await;
-            let weight = summary.as_ref().map_or(0, Summary::memory_bytes);
-            Result::Ok((summary.map(Arc::new), weight as u64))
+            Result::Ok(compute(move || (Summary::weighed(key, bytes), permit).0).await)
         };
         Ok(SUMMARIES.get_or_insert_async(&key, summarise).await?.0)
     }
 
     /// The permit is for holding the bytes.
     pub async fn read(&self, files: &LiveFiles) -> Result<(Bytes, SemaphorePermit<'static>)> {
-        let permit =
-            READING.acquire_many(self.inode.size as u32).await.expect("it is never closed");
+        let permit = room_for(self.inode.size).await;
         let read = |step| git_dir::read(files, self.ino, step);
         let mut parts = stream::iter(self.steps()).map(read).buffered(STEPS_AT_ONCE);
         let mut bytes = Vec::with_capacity(self.inode.size as usize);
@@ -109,6 +106,11 @@ impl IndexFile {
     }
 }
 
+/// Waits until an index of this size may be in memory.
+pub async fn room_for(size: u64) -> SemaphorePermit<'static> {
+    READING.acquire_many(size as u32).await.expect("it is never closed")
+}
+
 pub fn parse(bytes: Bytes) -> Option<Index> {
     Index::parse(bytes, INDEX_BYTES_MAX as usize)
 }
@@ -117,6 +119,21 @@ impl Summary {
     /// The one with this key, unless the host has let it go.
     pub fn cached(key: Key) -> Option<Arc<Self>> {
         SUMMARIES.get(&key)?.0
+    }
+
+    /// That of the index with this key and these bytes, which is then cached.
+    pub fn shared(key: Key, bytes: Bytes) -> Option<Arc<Self>> {
+        Self::cached(key).or_else(|| {
+            let (summary, weight) = Self::weighed(key, bytes);
+            SUMMARIES.insert(key, (summary.clone(), weight));
+            summary
+        })
+    }
+
+    fn weighed(key: Key, bytes: Bytes) -> (Option<Arc<Self>>, u64) {
+        let summary = Self::of(key, bytes);
+        let weight = summary.as_ref().map_or(0, Self::memory_bytes);
+        (summary.map(Arc::new), weight as u64)
     }
 
     fn of(key: Key, bytes: Bytes) -> Option<Self> {

@@ -41,7 +41,7 @@ pub const NAME_SERVICE: &str = "/tmp/etc";
 /// It is in the container's own `/dev`, so it leaves no mount point in the workspace.
 const INIT: &str = "/dev/init";
 /// A container on an overlay finds the files of git's hook here.
-const CONTROL: &str = "/dev/.forklog";
+const CONTROL: &str = forklog_fuse::CONTROL_PATH;
 /// Where a container has files of its own, on top of its root.
 pub const COVERED_PATHS: [&str; 6] =
     ["/dev", "/proc", "/sys", "/etc/hostname", "/etc/hosts", RESOLVER_SETTINGS];

@@ -32,6 +32,7 @@ use tokio::sync::OnceCell;
 use self::base::{Base, Layer, Start};
 use self::mount::LowerMount;
 use self::nodes::Node;
+pub use self::nodes::number_in_tree;
 use self::pins::User;
 use self::requests::BASE_NAME;
 pub use self::requests::LowerFiles;
@@ -104,7 +105,8 @@ impl SharedLowers {
         base.files.report_damage_to(workspace);
         start.files.report_damage_to(workspace);
         let waits = Mutex::new(SummedWaits::new(mount.connection.waiting.waits()));
-        Ok(Ok(Layers { start, user: mount.pins.add_user(), mount, waits, used }))
+        let user = mount.pins.add_user();
+        Ok(Ok(Layers { start, user, mount, waits, used }))
     }
 
     /// How many lowers the host has, and how many of their files are pinned.
@@ -158,6 +160,11 @@ impl Layers {
             true => with_own_descriptors(&[overlay], || xattrs.restore(overlay)),
             false => Ok(()),
         }
+    }
+
+    /// What the layers show together.
+    pub fn files(&self) -> &Workspace {
+        &self.start.files
     }
 
     /// The tree's inode for the node that a copy's origin names.

@@ -9,7 +9,8 @@ use crate::fuse::ino_of;
 /// A [survey](super::survey) turns down the few of format 1 that lie between.
 const OWN: u64 = 1 << 61;
 const SERIAL_SHIFT: u32 = 32;
-pub const SERIALS_END: u32 = 1 << (61 - SERIAL_SHIFT);
+/// No delta has this serial number or a greater one. It marks the links to git's hook.
+pub const SERIALS_END: u32 = (1 << (61 - SERIAL_SHIFT)) - 1;
 
 /// Numbers from here on would collide with the bits that [`shown_number`] repeats.
 pub const NUMBERS_END: u64 = 1 << 50;
@@ -27,6 +28,8 @@ pub enum Node {
     },
     /// Hides a name of the base.
     Whiteout,
+    /// Leads git to its hook, from the `.git` whose inode number has these low bits.
+    HookLink(u32),
 }
 
 impl Node {
@@ -37,6 +40,7 @@ impl Node {
             id => match (((id - OWN) >> SERIAL_SHIFT) as u32, id as u32) {
                 (0, 0) => Self::Base(Ino::ROOT),
                 (0, _) => Self::Whiteout,
+                (SERIALS_END, number) => Self::HookLink(number),
                 (serial, index) => Self::Delta { serial, index },
             },
         }
@@ -49,6 +53,7 @@ impl Node {
             Self::Base(Ino::ROOT) => OWN,
             Self::Base(Ino(id)) => id,
             Self::Whiteout => OWN + 1,
+            Self::HookLink(index) => Self::Delta { serial: SERIALS_END, index }.id(),
             Self::Delta { serial, index } => {
                 OWN | u64::from(serial) << SERIAL_SHIFT | u64::from(index)
             }
@@ -63,6 +68,11 @@ pub fn shown_number(number: u64) -> u64 {
     (number % (1 << REPEATED_BITS)) * NUMBERS_END + number
 }
 
+/// Undoes [`shown_number`], and what overlayfs has added to that.
+pub fn number_in_tree(shown: u64) -> u64 {
+    shown % NUMBERS_END
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::HashSet;
@@ -74,7 +84,13 @@ mod tests {
     fn each_node_has_an_id_of_its_own() {
         let last = Node::Delta { serial: SERIALS_END - 1, index: u32::MAX };
         let bases = [1, 2, (1 << 30) - 1, 1 << 62, 3 << 62].map(|id| Node::Base(Ino(id)));
-        let own = [Node::Top, Node::Whiteout, Node::Delta { serial: 1, index: 0 }, last];
+        let own = [
+            Node::Top,
+            Node::Whiteout,
+            Node::HookLink(u32::MAX),
+            Node::Delta { serial: 1, index: 0 },
+            last,
+        ];
         for node in bases.into_iter().chain(own) {
             assert_eq!(Node::of(node_of(node.id())), node);
         }

@@ -4,6 +4,8 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use forklog_git::HOOK_FILE;
+use forklog_git_hook::work_tree;
 use forklog_tree::{Entry, Ino};
 use forklog_workspace::{Attr, DirEntry, FsResult, ListFrom, Workspace};
 use parking_lot::Mutex;
@@ -19,8 +21,11 @@ use crate::fuse::{
     Answer, FOREVER_SECONDS, Listing, absent, answer_with, attributes, entry_out,
     extended_attributes,
 };
+use crate::git_hook::link_target;
 
 pub const BASE_NAME: &str = "base";
+/// As those of the hook's files, it fits 32 bits and is far from the numbers that trees count.
+const HOOK_LINK_NUMBER: u64 = u32::MAX as u64;
 const FOREVER: Duration = Duration::from_secs(FOREVER_SECONDS);
 
 pub struct LowerFiles {
@@ -40,7 +45,12 @@ struct Place {
 
 impl LowerFiles {
     pub fn new(base: Arc<Base>, serves_xattrs: bool) -> Arc<Self> {
-        Arc::new(Self { base, serves_xattrs, pins: OnceLock::new(), cookies: Mutex::default() })
+        Arc::new(Self {
+            base,
+            serves_xattrs,
+            pins: OnceLock::new(),
+            cookies: Mutex::default(),
+        })
     }
 
     pub async fn answer(&self, header: InHeader, mut args: Args<'_>) -> Answer {
@@ -54,9 +64,15 @@ impl LowerFiles {
             },
             opcode::GETATTR => attributes(self.attr(node).await?, FOREVER),
             opcode::STATX => extended_attributes(self.attr(node).await?, FOREVER),
-            opcode::READLINK => Ok(vec![files.readlink(ino).await?]),
+            opcode::READLINK => match node {
+                Node::HookLink(number) => Ok(vec![link_target(number).into()]),
+                _ => Ok(vec![files.readlink(ino).await?]),
+            },
             opcode::READDIRPLUS if node == Node::Top => Ok(Vec::new()),
-            opcode::READDIRPLUS => self.list(node, &place, args.take()?).await,
+            opcode::READDIRPLUS => {
+                let request: abi::TransferIn = args.take()?;
+                self.list(node, &place, request).await
+            }
             opcode::READ => {
                 let abi::TransferIn { offset, size, .. } = args.take()?;
                 files.read(ino, offset, size).await
@@ -111,12 +127,22 @@ impl LowerFiles {
         Ok(match node {
             Node::Top => Attr { mode: libc::S_IFDIR | 0o500, uid: 0, gid: 0, ..attr },
             Node::Whiteout => Attr { mode: libc::S_IFCHR, size: 0, blocks: 0, nlink: 1, ..attr },
+            Node::HookLink(number) => {
+                let (mode, size) = (libc::S_IFLNK | 0o777, link_target(number).len() as u64);
+                Attr { number: HOOK_LINK_NUMBER, mode, size, blocks: 0, nlink: 1, ..attr }
+            }
             Node::Base(_) | Node::Delta { .. } => attr,
         })
     }
 
     async fn look_up(&self, dir: Node, place: &Place, name: &[u8]) -> FsResult<Option<Attr>> {
         let found = match &place.start {
+            _ if name == HOOK_FILE.as_bytes() => {
+                let (files, ino) = (self.files_of(place), place.ino);
+                let top = files.inspect(|files| async move { work_tree(files.tree(), ino).await });
+                let Some(_) = top.await? else { return Ok(None) };
+                Node::HookLink(files.getattr(ino.0).await?.number as u32)
+            }
             Some(start) => match start.layer()?.delta.lookup(place.ino, name) {
                 Some(entry) => node_in(start, entry)?,
                 None => return Ok(None),

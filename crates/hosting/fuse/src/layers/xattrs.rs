@@ -28,8 +28,8 @@ const PATH_BYTES_MAX: usize = 2048;
 pub struct Xattrs {
     /// Whether its lower must answer for them.
     pub are_served: bool,
-    /// A path, a name and a value for each that is set through the overlay. The root's are always among
-    /// them, since an overlay's root is its upper's.
+    /// A path, a name and a value for each that is set through the overlay. The root is not among them:
+    /// an overlay's is its upper's, which is made with the tree's attributes.
     restored: Vec<(Vec<u8>, Bytes, Bytes)>,
 }
 
@@ -58,8 +58,6 @@ impl Xattrs {
         if are_served {
             restored.clear();
         }
-        let of_root = shown_of(files, Ino::ROOT).await?.into_iter();
-        restored.extend(of_root.map(|(name, value)| (b".".to_vec(), name, value)));
         Ok(Self { are_served, restored })
     }
 

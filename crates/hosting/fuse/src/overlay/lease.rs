@@ -3,7 +3,7 @@
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -15,6 +15,8 @@ use tokio::time::{Instant, sleep};
 use super::cuts::{Assembly, Cutter};
 use super::disk::{Disk, abandon_disk};
 use super::syncs::SyncWatch;
+use crate::connection::Connection;
+use crate::git_hook::OverlayHook;
 use crate::layers::{Layers, SharedLowers};
 use crate::mount::{blocking, failed};
 
@@ -39,6 +41,7 @@ pub struct Overlay {
     disk: Arc<Disk>,
     syncs: Arc<SyncWatch>,
     layers: SetOnce<Result<Arc<Layers>>>,
+    git_hook: OnceLock<Arc<OverlayHook>>,
     /// It is there from when the layers are until the lease's end.
     cutter: Arc<Mutex<Option<Cutter>>>,
     last_cut: parking_lot::Mutex<Instant>,
@@ -51,15 +54,25 @@ impl Overlay {
         disk: Disk,
         lowers: Arc<SharedLowers>,
         dir: PathBuf,
+        control: Arc<Connection>,
     ) -> Arc<Self> {
         let disk = Arc::new(disk);
         let syncs = Arc::new(SyncWatch::new(disk.clone(), files.clone()));
         let (layers, cutter, last_cut) = (SetOnce::new(), Arc::default(), Instant::now().into());
-        let this = Arc::new(Self { lease, files, disk, syncs, layers, cutter, last_cut });
+        let this = Arc::new(Self {
+            lease,
+            files,
+            disk,
+            syncs,
+            layers,
+            git_hook: OnceLock::new(),
+            cutter,
+            last_cut,
+        });
         let overlay = this.clone();
         tokio::spawn(async move {
             let work = async {
-                let _ = overlay.layers.set(overlay.make_layers(&lowers, dir).await);
+                let _ = overlay.layers.set(overlay.make_layers(&lowers, dir, control).await);
                 overlay.save_in_background().await;
             };
             tokio::select! {
@@ -94,7 +107,9 @@ impl Overlay {
     pub async fn assembled(&self, assembly: Assembly, error_probe: OwnedFd) -> Result<()> {
         let (layers, mut cutter, syncs) =
             (self.layers().await?, self.lock().await?, self.syncs.clone());
+        let git_hook = self.git_hook.get().expect("it comes with the layers").clone();
         let take = move || {
+            git_hook.note_mounted(assembly.root.as_fd())?;
             if syncs.error_probe.get().is_none() {
                 layers.restore_xattrs(assembly.root.as_fd())?;
                 cutter.upper.note_mounted()?;
@@ -106,7 +121,12 @@ impl Overlay {
         blocking(take).await.map_err(failed)
     }
 
-    async fn make_layers(&self, lowers: &Arc<SharedLowers>, dir: PathBuf) -> Result<Arc<Layers>> {
+    async fn make_layers(
+        &self,
+        lowers: &Arc<SharedLowers>,
+        dir: PathBuf,
+        control: Arc<Connection>,
+    ) -> Result<Arc<Layers>> {
         let granted = self.files.granted()?;
         let layers = lowers.give(self.lease, &self.files, granted).await?;
         let layers = Arc::new(layers.map_err(|unfit| {
@@ -117,6 +137,8 @@ impl Overlay {
         let spool = blocking(move || tempfile::tempfile_in(dir)).await.map_err(failed)?;
         let origins = Arc::new(move |node| below.ino_of_node(node));
         let upper = Upper::create(top, spool, origins, &self.files).await.map_err(failed)?;
+        let git_hook = OverlayHook::new(&control, layers.clone(), self.disk.top.as_fd());
+        let _ = self.git_hook.set(git_hook.map_err(failed)?);
         *self.cutter.lock().await = Some(Cutter::new(upper, self.disk.clone(), self.syncs.clone()));
         Ok(layers)
     }
@@ -165,7 +187,8 @@ impl Overlay {
             return Ok(());
         }
         let mut cutter = self.lock().await?;
-        let (cut, mut cutter) = blocking(move || (cutter.cut(), cutter)).await;
+        let mending = self.git_hook.get().expect("it comes with the cutter").prepare_cut().await;
+        let (cut, mut cutter) = blocking(move || ((cutter.cut(), mending).0, cutter)).await;
         *self.last_cut.lock() = Instant::now();
         match cut.map_err(|cause| self.give_up(&cause))? {
             Some(changes) => {

@@ -39,6 +39,7 @@ use self::disk::{Disk, FORMAT_OPTIONS, abandon_disks};
 pub(crate) use self::lease::OverlayMount;
 pub use self::lease::{Overlay, Parts};
 use crate::attach::DiskImage;
+use crate::connection::Connection;
 use crate::context::MountContext;
 use crate::layers::SharedLowers;
 use crate::mount::{blocking, check_descriptors};
@@ -90,8 +91,15 @@ impl Overlays {
     }
 
     /// The lower layers follow in the background, since they may wait for the store.
-    pub(crate) fn open(&self, lease: LeaseId, files: Workspace, disk: Disk) -> Arc<Overlay> {
-        let overlay = Overlay::start(lease, files, disk, self.lowers.clone(), self.dir.clone());
+    pub(crate) fn open(
+        &self,
+        lease: LeaseId,
+        files: Workspace,
+        disk: Disk,
+        control: Arc<Connection>,
+    ) -> Arc<Overlay> {
+        let overlay =
+            Overlay::start(lease, files, disk, self.lowers.clone(), self.dir.clone(), control);
         let leases = &mut *self.leases.lock();
         leases.retain(|_, it| it.strong_count() > 0);
         leases.insert(lease, Arc::downgrade(&overlay));

@@ -209,7 +209,6 @@ fn no_attribute_is_lost_or_obeyed_and_a_few_cost_no_requests() {
     let rig = Rig::new(&files[..102]);
     let base = changed(&rig, rig.base, |top| {
         fs::write(top.join("large"), files[102].1).unwrap();
-        set_xattr(top, "user.top", b"1");
         set_xattr(&top.join("dir"), "user.dir", b"2");
         set_xattr(&top.join("dir/0"), "user.base", b"3");
     });

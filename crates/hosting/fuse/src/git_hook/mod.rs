@@ -9,14 +9,17 @@
 //! finds anything else. So all callers get the same settings, those of plain git, except a git that
 //! works directly in the mount and so cannot have come through an overlay.
 
+mod caller;
+mod overlay;
+
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock, Weak};
 
 use bytes::Bytes;
 use forklog_git::HOOK_FILE;
 use forklog_git_hook::{
-    Hook, HookState, NO_PROGRAMS, Question, Settings, Writer, had_old_hook, work_tree,
+    Hook, HookState, NO_PROGRAMS, Question, Repository, Settings, Writer, had_old_hook, work_tree,
 };
 use forklog_tree::Ino;
 use forklog_workspace::{Charge, LiveFiles, Workspace};
@@ -24,10 +27,12 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
+use self::caller::{Caller, Process, Top};
+use self::overlay::hide_files;
+pub use self::overlay::{CONTROL_PATH, OverlayHook, link_target};
 use crate::connection::Connection;
 use crate::fuse::abi::{self, Args, InHeader, opcode};
 use crate::fuse::{Answer, FOREVER_SECONDS, answer_with, entry_out, ino_of, node_of};
-use crate::git_caller::{Caller, Process};
 use crate::mount::blocking;
 
 /// Every git looks for this in its git directory before it reads the index.
@@ -39,8 +44,20 @@ const INOS: u64 = 1 << 24;
 /// An answer is read at once. A git whose answer is pushed out first looks at everything.
 const ANSWERS_KEPT: usize = 16;
 
-/// The text of each [`Settings`], in their order.
-static SETTINGS: LazyLock<[Bytes; 7]> = LazyLock::new(|| {
+const KINDS_OF_SETTINGS: usize = 7;
+
+/// Where git finds the files, which decides where its settings have it ask.
+#[derive(Clone, Copy)]
+enum Shown {
+    InMount,
+    InOverlay,
+}
+
+/// The text of each [`Settings`] in their order, for each [`Shown`] in theirs.
+static SETTINGS: LazyLock<Vec<Bytes>> =
+    LazyLock::new(|| [".git", CONTROL_PATH].into_iter().flat_map(settings_asking_in).collect());
+
+fn settings_asking_in(dir: &str) -> [Bytes; KINDS_OF_SETTINGS] {
     let plain: Bytes = "[core]\n\tuntrackedCache = false\n".into();
     let version = "$(/proc/$PPID/exe version)";
     let no_programs = format!(
@@ -48,16 +65,17 @@ static SETTINGS: LazyLock<[Bytes; 7]> = LazyLock::new(|| {
         -a ! -e .git/hooks/pre-commit -a ! -e .git/hooks/post-index-change && echo {NO_PROGRAMS})"
     );
     let hooks = [("keep", ""), ("true", ""), ("keep", version), ("keep", &no_programs)];
-    let [usual, saving_cache, with_version, unless_programs] = hooks.map(hook_settings);
+    let [usual, saving_cache, with_version, unless_programs] =
+        hooks.map(|it| hook_settings(dir, it));
     let no_preload = [&usual[..], b"[core]\n\tpreloadIndex = false\n"].concat().into();
     let one_searcher = [&plain[..], b"[grep]\n\tthreads = 1\n"].concat().into();
     [plain, usual, saving_cache, with_version, unless_programs, no_preload, one_searcher]
-});
+}
 
 /// The shell's process id makes each question a new name. Git adds its two arguments again at the
 /// end, where the comment takes them. Newer gits take any FUSE mount for a remote one.
-fn hook_settings((cache, detail): (&str, &str)) -> Bytes {
-    let question = format!(r#"\".git/{HOOK_FILE},$$,$1,$2,{detail}\""#);
+fn hook_settings(dir: &str, (cache, detail): (&str, &str)) -> Bytes {
+    let question = format!(r#"\"{dir}/{HOOK_FILE},$$,$1,$2,{detail}\""#);
     Bytes::from(format!(
         r#"[core]
 	fsmonitor = "exec 2>/dev/null; PATH=/bin:/usr/bin:$PATH; exec cat {question} #"
@@ -72,6 +90,8 @@ fn hook_settings((cache, detail): (&str, &str)) -> Bytes {
 #[derive(Default)]
 pub struct GitHook {
     hook: Hook,
+    /// Set if the lease is on an overlay, once that has its layers.
+    pub overlay: OnceLock<Weak<OverlayHook>>,
     working: Arc<tokio::sync::Mutex<()>>,
     /// The latest answers that git has yet to read.
     unread: Mutex<VecDeque<(Unread, Charge)>>,
@@ -124,6 +144,16 @@ impl Connection {
         let dir = Ino(ino_of(header.node));
         if (FIRST_INO..FIRST_INO + INOS).contains(&dir.0) {
             return Some(self.git_hook.answer_about_file(header, args));
+        }
+        if files.is_on_overlay() {
+            let name = { args }.name().ok().filter(|_| header.opcode == opcode::LOOKUP);
+            let Some(name) = name.filter(|it| is_reserved(it)) else { return hide_files(header) };
+            let (connection, files, name) = (self.clone(), files.clone(), name.to_vec());
+            let call = Call { connection, files, header, dir, name };
+            return match Box::pin(call.apart(Call::look_up_for_overlay)).await {
+                Outcome::Answer(answer) => Some(answer),
+                Outcome::Stored | Outcome::AsUsual => hide_files(header),
+            };
         }
         // The names that a request gives follow a part of fixed size.
         let fixed_bytes = match header.opcode {
@@ -188,7 +218,11 @@ impl Call {
             Outcome::Stored => Some(files.lookup(dir.0, &name).await.and_then(|found| {
                 let Some(attr) = found else {
                     let is_settings = top_number.is_some() && name == HOOK_FILE.as_bytes();
-                    return if is_settings { entry_of(Settings::Plain) } else { Err(Errno::NOENT) };
+                    return if is_settings {
+                        entry_of(Settings::Plain, Shown::InMount)
+                    } else {
+                        Err(Errno::NOENT)
+                    };
                 };
                 connection.lookups.lock().add(attr.ino);
                 answer_with(abi::EntryOut { entry_valid: 0, ..entry_out(attr) })
@@ -216,22 +250,24 @@ impl Call {
 
     /// `top_number` is the inode number of the work tree.
     async fn look_up(self, top_number: u64) -> Outcome {
+        let repository = Repository::new(&self.files, self.dir);
+        let top = Top { number: top_number, overlay: None };
         match &self.name[HOOK_FILE.len()..] {
-            [] => self.settings(top_number).await,
-            [b',', question @ ..] => Outcome::Answer(self.ask(top_number, question).await),
+            [] => self.settings(&repository, top).await,
+            [b',', question @ ..] => Outcome::Answer(self.ask(&repository, top, question).await),
             _ => Outcome::Stored,
         }
     }
 
-    async fn settings(&self, top_number: u64) -> Outcome {
+    async fn settings(&self, repository: &Repository<'_>, top: Top) -> Outcome {
         let caller = Caller(self.header.thread);
         let look = move || {
             let may_be_git = caller.is_git() != Some(false);
-            may_be_git.then(|| (caller.process(), caller.as_git_in(top_number)))
+            may_be_git.then(|| (caller.process(), caller.as_git_in(top)))
         };
         let Some((process, git)) = blocking(look).await else { return Outcome::Stored };
         let found = match git {
-            Some(git) => self.hook().settings(&self.files, self.dir, &git).await.ok(),
+            Some(git) => self.hook().settings(repository, &git).await.ok(),
             None => None,
         };
         // Git would stop if it could not read the file, and plain git is always right.
@@ -240,7 +276,7 @@ impl Call {
         if !settings.has_hook() {
             self.flush_for(process).await;
         }
-        Outcome::Answer(entry_of(settings))
+        Outcome::Answer(entry_of(settings, Shown::InMount))
     }
 
     /// A plain git asks no question, and would miss a file whose times an mmap write has yet to move.
@@ -253,15 +289,15 @@ impl Call {
         }
     }
 
-    async fn ask(&self, top_number: u64, question: &[u8]) -> Answer {
+    async fn ask(&self, repository: &Repository<'_>, top: Top, question: &[u8]) -> Answer {
         let fields = Vec::from_iter(str::from_utf8(question).unwrap_or_default().split(','));
         let [_, "2", token, detail] = fields[..] else { return Err(Errno::NOENT) };
         let InHeader { thread, uid, unique, .. } = self.header;
         let caller = Caller(thread);
-        let look = move || caller.parent_if_alone_in(top_number).zip(caller.as_user(uid));
+        let look = move || caller.parent_if_alone_in(top).zip(caller.as_user(uid));
         let (pid, user) = blocking(look).await.unzip();
         let question = Question { pid, user: user.unwrap_or_default(), token, detail };
-        let contents = self.hook().answer(&self.files, self.dir, &question).await?;
+        let contents = self.hook().answer(repository, &question).await?;
 
         // Should an id come round again, the generation has the kernel drop its old pages.
         let (generation, settings) = (unique / 2, SETTINGS.len() as u64);
@@ -369,8 +405,9 @@ impl GitHook {
     }
 }
 
-fn entry_of(settings: Settings) -> Answer {
-    entry(FIRST_INO + settings as u64, 0, &SETTINGS[settings as usize])
+fn entry_of(settings: Settings, shown: Shown) -> Answer {
+    let at = shown as usize * KINDS_OF_SETTINGS + settings as usize;
+    entry(FIRST_INO + at as u64, 0, &SETTINGS[at])
 }
 
 fn entry(ino: u64, generation: u64, contents: &[u8]) -> Answer {

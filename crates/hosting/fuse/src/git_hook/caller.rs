@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use forklog_git_hook::{Command, Git, IdMap, User};
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, Dev, Statx, StatxFlags, makedev, statx};
 
 use crate::attach::mount_table;
 use crate::procfs::{has_idle_cores, proc_number};
@@ -22,6 +22,15 @@ const START_TIME_FIELD: usize = 19;
 
 #[derive(Clone, Copy)]
 pub struct Caller(pub u32);
+
+/// The top directory of a work tree.
+#[derive(Clone, Copy)]
+pub struct Top {
+    /// Its inode number, as programs see it.
+    pub number: u64,
+    /// The device of the lease's overlay, if it is in that and not in the lease's own mount.
+    pub overlay: Option<Dev>,
+}
 
 /// Tells a caller from a later one that is given the same id.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,11 +49,10 @@ impl Caller {
         Some(name == b"git\n" || name.starts_with(b"git-"))
     }
 
-    /// It may use the hook only if it is [alone](Self::parent_if_alone_in) in the work tree that has
-    /// this inode number.
-    pub fn as_git_in(self, number: u64) -> Option<Git> {
+    /// It may use the hook only if it is [alone](Self::parent_if_alone_in) in this work tree.
+    pub fn as_git_in(self, top: Top) -> Option<Git> {
         let command = Command::of(&self.read("cmdline")?, &self.read("environ")?)
-            .filter(|_| self.parent_if_alone_in(number).is_some());
+            .filter(|_| self.parent_if_alone_in(top).is_some());
         let working_directory = self.working_directory()?.into_os_string().into_vec();
         let is_crowded = !has_idle_cores(Instant::now());
         Some(Git { pid: self.0, command, working_directory, is_crowded })
@@ -59,18 +67,31 @@ impl Caller {
         Some(User { uid, uids: map("uid_map")?, gids: map("gid_map")? })
     }
 
-    /// Its parent, if it works in the directory with this inode number and sees only a workspace
-    /// below that. The tree says nothing of a mount inside the work tree, or of an overlay above it.
-    pub fn parent_if_alone_in(self, number: u64) -> Option<u32> {
-        let wanted = StatxFlags::INO | StatxFlags::MNT_ID;
-        // The kernel then does not ask the directory's file system, which could be slow to answer.
-        let cwd = statx(CWD, self.path("cwd"), AtFlags::STATX_DONT_SYNC, wanted).ok()?;
-        (cwd.stx_ino == number).then_some(())?;
-        let top = self.working_directory()?;
-        let mounts = mount_table(self.path("")).ok()?;
-        let is_alone = mounts.iter().any(|it| it.id == cwd.stx_mnt_id && it.is_workspace)
-            && !mounts.iter().any(|it| it.parent == cwd.stx_mnt_id && it.path.starts_with(&top));
+    /// Its parent, if it works in this directory and sees only the lease's files below that. The tree
+    /// says nothing of a mount inside the work tree, or of a program's own overlay above it.
+    pub fn parent_if_alone_in(self, top: Top) -> Option<u32> {
+        let cwd = self.stat_of_working_directory()?;
+        (cwd.stx_ino == top.number).then_some(())?;
+        let (path, mounts) = (self.working_directory()?, mount_table(self.path("")).ok()?);
+        let is_leased = match top.overlay {
+            Some(device) => makedev(cwd.stx_dev_major, cwd.stx_dev_minor) == device,
+            None => mounts.iter().any(|it| it.id == cwd.stx_mnt_id && it.is_workspace),
+        };
+        let is_alone = is_leased
+            && !mounts.iter().any(|it| it.parent == cwd.stx_mnt_id && it.path.starts_with(&path));
         is_alone.then_some(self.stat_field(PARENT_FIELD)? as u32)
+    }
+
+    /// The inode number of its working directory, if that is on this device.
+    pub fn number_on(self, device: Dev) -> Option<u64> {
+        let cwd = self.stat_of_working_directory()?;
+        (makedev(cwd.stx_dev_major, cwd.stx_dev_minor) == device).then_some(cwd.stx_ino)
+    }
+
+    /// The kernel does not ask the directory's file system, which could be slow to answer.
+    fn stat_of_working_directory(self) -> Option<Statx> {
+        let wanted = StatxFlags::INO | StatxFlags::MNT_ID;
+        statx(CWD, self.path("cwd"), AtFlags::STATX_DONT_SYNC, wanted).ok()
     }
 
     fn stat_field(self, field: usize) -> Option<usize> {
@@ -78,7 +99,7 @@ impl Caller {
     }
 
     /// As the caller itself would name it.
-    fn working_directory(self) -> Option<PathBuf> {
+    pub fn working_directory(self) -> Option<PathBuf> {
         let link = |name| fs::read_link(self.path(name)).ok();
         Some(Path::new("/").join(link("cwd")?.strip_prefix(link("root")?).ok()?))
     }
