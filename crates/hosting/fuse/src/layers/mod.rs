@@ -10,6 +10,8 @@
 
 mod base;
 mod delta;
+mod fill;
+mod followers;
 mod mount;
 mod nodes;
 mod pins;
@@ -106,6 +108,7 @@ impl SharedLowers {
         start.files.report_damage_to(workspace);
         let waits = Mutex::new(SummedWaits::new(mount.connection.waiting.waits()));
         let user = mount.pins.add_user();
+        mount.start_filling(base);
         Ok(Ok(Layers { start, user, mount, waits, used }))
     }
 

@@ -65,6 +65,10 @@ impl Pins {
         state.newest
     }
 
+    pub fn has_users(&self) -> bool {
+        !self.state.lock().users.is_empty()
+    }
+
     /// Frees the pins that no other user can need.
     pub async fn remove_user(&self, user: User) {
         let mut keepers = self.keepers.clone().lock_owned().await;

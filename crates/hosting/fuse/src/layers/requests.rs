@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 
 use super::base::{Base, Start};
+use super::followers::{Followers, HOLD};
 use super::nodes::{Node, shown_number};
 use super::pins::Pins;
 use super::xattrs::{is_shown, shown_of};
@@ -35,6 +36,7 @@ pub struct LowerFiles {
     /// Set before any overlay is mounted.
     pub pins: OnceLock<Arc<Pins>>,
     cookies: Mutex<Cookies>,
+    followers: Mutex<Followers>,
 }
 
 /// The inode that a node shows, and the delta that it is in.
@@ -50,6 +52,7 @@ impl LowerFiles {
             serves_xattrs,
             pins: OnceLock::new(),
             cookies: Mutex::default(),
+            followers: Mutex::default(),
         })
     }
 
@@ -71,6 +74,11 @@ impl LowerFiles {
             opcode::READDIRPLUS if node == Node::Top => Ok(Vec::new()),
             opcode::READDIRPLUS => {
                 let request: abi::TransferIn = args.take()?;
+                if request.offset == 0
+                    && self.followers.lock().must_wait(header.node, header.thread)
+                {
+                    tokio::time::sleep(HOLD).await;
+                }
                 self.list(node, &place, request).await
             }
             opcode::READ => {
