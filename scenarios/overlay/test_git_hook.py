@@ -12,7 +12,7 @@ IMAGE = """
 cp /usr/bin/git bin; ldd /usr/bin/git | grep -o '/[^ ]*' | xargs cp --parents -t .
 printf '[user]\\nname = a\\nemail = a\\n' > etc/gitconfig
 mkdir -p work; cd work
-for dir in . a b a/a a/b b/a; do mkdir -p $dir; for name in x y z; do echo $dir > $dir/$name; done; done
+for dir in . a b a/a a/b b/a; do mkdir -p $dir; echo $dir | tee $dir/x $dir/y $dir/z; done
 ln b/x ../linked; echo '*.o' > .gitignore
 find . -exec touch -d @1000 {} +
 git init -q; git add .; git -c user.name=a -c user.email=a commit -qm a; cd ..
@@ -83,7 +83,7 @@ def test_git_agrees_with_plain_git_in_forks_of_forks(cluster: Cluster, seed: int
             script += f'step="{step}"; ({step}) > /dev/null 2>&1; compare {flag}\n'
         hooked += out(cluster, mount, script).count("hooked")
         mount = fork(cluster, mount)
-    assert hooked > 32
+    assert hooked > 48
 
 
 def test_git_is_spared_what_no_lease_has_changed_and_no_writer_is_frozen_for_it(
@@ -115,3 +115,12 @@ def test_the_hooks_files_are_in_no_listing_and_its_mount_shows_nothing_else(
             test ! -e $path || echo $path
         done"""
     assert out(cluster, start(cluster), script) == "[core]\n\tuntrackedCache = false\n"
+
+
+def test_a_programs_own_file_with_the_hooks_name_is_kept_and_stops_no_fork(
+    cluster: Cluster,
+) -> None:
+    mount, name = start(cluster), ".forklog-git-hook"
+    out(cluster, mount, f"echo 1 > {name}; rm .git/{name}; echo '# 2' > .git/{name}")
+    script = f"cat {name} .git/{name}; git status --porcelain"
+    assert out(cluster, fork(cluster, mount), script) == f"1\n# 2\n?? {name}\n"

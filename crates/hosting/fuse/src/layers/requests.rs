@@ -61,10 +61,14 @@ impl LowerFiles {
         let place = self.place_of(node)?;
         let (files, ino) = (self.files_of(&place), place.ino.0);
         match header.opcode {
-            opcode::LOOKUP => match self.look_up(node, &place, args.name()?).await? {
-                Some(attr) => answer_with(entry_out(attr)),
-                None => absent(),
-            },
+            opcode::LOOKUP => {
+                let name = args.name()?;
+                let found = match self.look_up(node, &place, name).await? {
+                    None if name == HOOK_FILE.as_bytes() => self.hook_link(&place).await?,
+                    found => found,
+                };
+                found.map_or_else(absent, |attr| answer_with(entry_out(attr)))
+            }
             opcode::GETATTR => attributes(self.attr(node).await?, FOREVER),
             opcode::STATX => extended_attributes(self.attr(node).await?, FOREVER),
             opcode::READLINK => match node {
@@ -145,12 +149,6 @@ impl LowerFiles {
 
     async fn look_up(&self, dir: Node, place: &Place, name: &[u8]) -> FsResult<Option<Attr>> {
         let found = match &place.start {
-            _ if name == HOOK_FILE.as_bytes() => {
-                let (files, ino) = (self.files_of(place), place.ino);
-                let top = files.inspect(|files| async move { work_tree(files.tree(), ino).await });
-                let Some(_) = top.await? else { return Ok(None) };
-                Node::HookLink(files.getattr(ino.0).await?.number as u32)
-            }
             Some(start) => match start.layer()?.delta.lookup(place.ino, name) {
                 Some(entry) => node_in(start, entry)?,
                 None => return Ok(None),
@@ -165,6 +163,17 @@ impl LowerFiles {
             }
         };
         self.attr(found).await.map(Some)
+    }
+
+    /// Only a `.git` has one. An overlay cannot keep a program from making a file of that name, and the
+    /// link hides no such file: git then includes that, as it would outside forklog.
+    async fn hook_link(&self, dir: &Place) -> FsResult<Option<Attr>> {
+        let (files, ino) = (self.files_of(dir), dir.ino);
+        let top = files.inspect(|files| async move { work_tree(files.tree(), ino).await }).await?;
+        if top.is_none() || files.lookup(ino.0, HOOK_FILE.as_bytes()).await?.is_some() {
+            return Ok(None);
+        }
+        self.attr(Node::HookLink(files.getattr(ino.0).await?.number as u32)).await.map(Some)
     }
 
     async fn list(&self, dir: Node, place: &Place, request: abi::TransferIn) -> Answer {

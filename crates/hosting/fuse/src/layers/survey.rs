@@ -5,7 +5,6 @@ use std::fmt;
 
 use bytes::Bytes;
 use forklog_core::Result;
-use forklog_git::HOOK_FILE;
 use forklog_tree::{Ino, Inode, Key, Kind, Map, Tree};
 
 use super::nodes::NUMBERS_END;
@@ -18,7 +17,6 @@ pub const FEW_INODES: usize = 64;
 pub enum Unfit {
     Whiteout,
     LargeNumber,
-    HookFile,
 }
 
 impl fmt::Display for Unfit {
@@ -30,7 +28,6 @@ impl fmt::Display for Unfit {
             Self::LargeNumber => {
                 write!(f, "it has an inode number that is too large for overlayfs")
             }
-            Self::HookFile => write!(f, "it has a file named {HOOK_FILE}, which git's hook needs"),
         }
     }
 }
@@ -66,7 +63,6 @@ impl Survey {
             Key::Xattr { ino, .. } if self.with_xattrs.len() <= FEW_INODES => {
                 self.with_xattrs.insert(*ino);
             }
-            Key::Entry { name, .. } if name == HOOK_FILE => self.unfit = Some(Unfit::HookFile),
             _ => {}
         }
         Ok(())
