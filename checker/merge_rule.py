@@ -1,4 +1,4 @@
-"""The merge that `docs/merging.md` describes, by path, on trees of the model."""
+"""The merge that `docs/merge-rules.md` describes, by path, on trees of the model."""
 
 from fnmatch import fnmatchcase
 from pathlib import PurePosixPath

@@ -1,4 +1,4 @@
-//! Three-way merges by path. `docs/merging.md` has the rules as users see them.
+//! Three-way merges by path. `docs/merge-rules.md` has the rules as users see them.
 //!
 //! A merge is a table with one row for each path that may change, and passes over that table:
 //!

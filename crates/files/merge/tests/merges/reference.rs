@@ -1,4 +1,4 @@
-//! The rules of `docs/merging.md` by brute force: every path of every tree, and whole sets of
+//! The rules of `docs/merge-rules.md` by brute force: every path of every tree, and whole sets of
 //! ancestors. It shares no code with the merge, and knows globs only of the form `/PATH`.
 
 use std::collections::{BTreeMap, BTreeSet};

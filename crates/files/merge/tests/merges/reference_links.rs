@@ -1,4 +1,4 @@
-//! The rules for hard links in `docs/merging.md` by brute force, for every pair of paths.
+//! The rules for hard links in `docs/merge-rules.md` by brute force, for every pair of paths.
 
 use std::collections::{BTreeMap, BTreeSet};
 
