@@ -1,12 +1,13 @@
 """A workspace moves between its turns by itself, unless a command could tell."""
 
 import asyncio
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import forklog
-from harness import PATIENCE, Cluster, Scene, eventually, promise
+from harness import PATIENCE, Cluster, Request, Scene, eventually, promise
 
 # It writes half of its work, saves that, and waits for good unless it runs under a later lease.
 HALVES = """echo half >> log; sync log; echo begun
@@ -189,3 +190,30 @@ def test_a_drain_moves_no_workspace_that_its_caller_has_paused(pair: Cluster) ->
         workspace.pause()
         promise(isinstance(run.exception(), forklog.Fenced), run.exception())
         promise(client.show(workspace.session).holder is None and not workspace.moves)
+
+
+def test_with_carry_on_a_put_outlives_a_death_just_before_its_save(
+    scene: Scene, pair: Cluster
+) -> None:
+    balancer, is_armed = scene.proxy(pair.url), threading.Event()
+
+    def kill_first(request: Request) -> None:
+        if request.path == "/v1/sync" and is_armed.is_set():
+            is_armed.clear()
+            pair.call("cluster", "kill", "host-0")
+
+    balancer.rule = kill_first
+    with pair.client(balancer.url, token=pair.admin_token) as client:
+        workspace = mount(pair, client, carry_on=True)
+        is_armed.set()
+        workspace.write_file("/work/note", "put")
+        promise(say(workspace, "cat note") == "put" and not workspace.moves[0].repeated_commands)
+
+
+def test_an_unread_command_holds_a_workspace(pair: Cluster) -> None:
+    with pair.client() as client, mount(pair, client, carry_on=True) as workspace:
+        process = workspace.start("echo", "kept")
+        pair.call("cluster", "drain", "host-0")
+        promise(all(workspace.exec("true").draining for _ in range(2)) and not workspace.moves)
+        promise(process.wait().stdout == b"kept\n")
+        eventually(lambda: workspace.moves)

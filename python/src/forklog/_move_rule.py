@@ -18,6 +18,10 @@ class Known:
     """It has every command and `put` that has returned."""
     left_behind: LeftBehind | None = None
 
+    def surveyed(self, found: LeftBehind) -> "Known":
+        """A process that has ended since the checkpoint may have written after it."""
+        return Known(self.checkpoint if found == self.left_behind else None, found)
+
 
 @dataclasses.dataclass(frozen=True)
 class Plan:

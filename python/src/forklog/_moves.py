@@ -62,17 +62,18 @@ class _Call:
     is_abandoned: bool = False
     """A move is replacing its lease, so whatever it now returns is void."""
     scope: asyncio.Timeout | None = None
+    checkpoint: Point | None = None
+    """That of a `put` with `carry_on`."""
 
 
 class Mover:
     def __init__(self, workspace: AsyncWorkspace, *, carry_on: bool, is_new: bool) -> None:
-        """A lease that is not `is_new` may have been used already, by an earlier copy of its
-        call."""
+        """A lease that is not `is_new` may have been used already, under the same key."""
         self.carry_on = carry_on
         self.moves: list[Move] = []
         self.on_move: Callable[[Move], Awaitable[None]] | None = None
         """Readies a new lease, before any waiting call goes on."""
-        self.handles: list[AsyncProcess] = []
+        self._handles: list[tuple[str, AsyncProcess]] = []
         self._workspace = workspace
         self._known = self._at_mount() if is_new else Known()
         self._calls: set[_Call] = set()
@@ -96,6 +97,10 @@ class Mover:
     def host(self) -> str:
         return self._workspace.host
 
+    @property
+    def is_moving(self) -> bool:
+        return self._moving is not None
+
     def activate(self) -> None:
         """Until a workspace has run a command, its lease may be meant for another process."""
         if not self._is_active and not self._is_stopped:
@@ -105,6 +110,10 @@ class Mover:
     def pin(self, reason: str) -> None:
         """The lease is used in a way that this cannot see, so it never moves."""
         self._pinned = self._pinned or reason
+
+    def note_handle(self, lease: str, process: AsyncProcess) -> None:
+        """Its output is on that lease's host until its caller has read it."""
+        self._handles = [*self._open_handles(), (lease, process)]
 
     def knows_of_services(self) -> bool:
         """Whether starting the lease's services would tell it nothing new."""
@@ -120,8 +129,7 @@ class Mover:
         await self._leave_queue()
 
     async def pause(self, send: Callable[[str], Awaitable[T]]) -> T:
-        """A lease that turns out to be lost is replaced first, so that its session ends up
-        saved."""
+        """A lease that turns out to be lost is replaced first, so its session ends up saved."""
         self._is_pausing = True
         try:
             await self._leave_queue()
@@ -149,10 +157,8 @@ class Mover:
         """Gives `send` the lease to use, and again if a move has voided its first try."""
         if _SETTLING.get():
             return await send(self._workspace.lease)
-        if key is not None and (lease := self._used_keys.get(key)) not in (
-            None,
-            self._workspace.lease,
-        ):
+        lease = self._used_keys.get(key or "", self._workspace.lease)
+        if lease != self._workspace.lease:
             raise Fenced(f"the key {key!r} was used under {lease}, and the session has moved since")
         try:
             result = await self._send_until_it_counts(_Call(kind), send, key)
@@ -163,8 +169,7 @@ class Mover:
         return result
 
     async def outlasts(self, lease: str, failure: ForklogError) -> bool:
-        """For a caller that has used `lease` by itself: whether the workspace goes on under
-        another."""
+        """Tells a caller that has used `lease` by itself whether another has taken its place."""
         with contextlib.suppress(ForklogError):
             if self._workspace.lease == lease and isinstance(failure, Fenced):
                 await self._replace_lost(lease)
@@ -267,7 +272,11 @@ class Mover:
     async def _try(self, call: _Call, send: Callable[[str], Awaitable[T]]) -> T:
         try:
             async with asyncio.timeout(None) as call.scope:
-                result = await send(self._workspace.lease)
+                lease, call.checkpoint = self._workspace.lease, None
+                result = await send(lease)
+                # A host that died between the two would leave a `put` that had returned unsaved.
+                if call.kind is Kind.PUT and self.carry_on:
+                    call.checkpoint = await self._workspace._client.sync(lease)
         except Exception:
             if not call.is_abandoned:
                 raise
@@ -284,7 +293,7 @@ class Mover:
             if isinstance(result, Point) and call.is_alone:
                 self._known = dataclasses.replace(known, checkpoint=result)
         elif call.kind is Kind.PUT:
-            self._known = Known(None, known.left_behind if call.is_alone else None)
+            self._known = Known(call.checkpoint, known.left_behind) if call.is_alone else Known()
         elif isinstance(result, Usage) and call.is_alone:
             self._known = Known(result.checkpoint, result.left_behind)
         else:
@@ -298,8 +307,7 @@ class Mover:
             self._used_keys[key] = self._workspace.lease
 
     async def _keep_checkpoint(self) -> None:
-        """With `carry_on`, makes one after a change that has left none. The next call meets any
-        failure."""
+        """With `carry_on`, makes one if a change has left none. The next call meets any failure."""
         workspace, known, begun = self._workspace, self._known, self._calls_begun
         is_whole = known.checkpoint is not None and known.left_behind is not None
         is_busy = self._moving or self._has(Kind.COMMAND) or self._has(Kind.PUT)
@@ -335,7 +343,7 @@ class Mover:
                     self._leave(left)
 
     def _leave(self, left: LeftBehind) -> None:
-        self._known = dataclasses.replace(self._known, left_behind=left)
+        self._known = self._known.surveyed(left)
         if reason := self._why_pinned() or _move_rule.obstacle(left, carry_on=self.carry_on):
             if not self._has_warned:
                 _log.warning(
@@ -368,12 +376,10 @@ class Mover:
         return False
 
     async def _replace_lost(self, lease: str, *, only_if_silent: bool = False) -> str | None:
-        """Begins a move if the lease is lost and the rule allows that. It returns any reason not
-        to."""
+        """Begins a move if the lease is lost and the rule allows it, or gives the reason not to."""
         found = await self._workspace._client.show_lease(lease)
-        if self._workspace.lease != lease or not (
-            found.silent or (found.ended and not only_if_silent)
-        ):
+        is_lost = found.silent or (found.ended and not only_if_silent)
+        if self._workspace.lease != lease or not is_lost:
             return None
         has_commands, has_puts = self._has(Kind.COMMAND), self._has(Kind.PUT)
         return self._begin(
@@ -399,6 +405,7 @@ class Mover:
             return reason
         for call in self._calls:
             call.is_abandoned, call.repeats = True, call.repeats + (call in cut)
+        self._given_up = asyncio.Event()
         self._moving = self._in_background(self._move(plan, len(cut), is_needed=is_needed))
         return None
 
@@ -408,7 +415,6 @@ class Mover:
         # A session that has nowhere to go is better off where it is.
         patience = workspace._client._servers.timeout if self._is_pausing else None
         wait = Wait(timeout=patience if is_needed else 0, for_running_trial=True)
-        self._given_up = asyncio.Event()
         GIVEN_UP.set(self._given_up)
         try:
             await workspace._move(plan.checkpoint or old, wait)
@@ -464,9 +470,12 @@ class Mover:
         left = self._known.left_behind
         return left is not None and _move_rule.obstacle(left, carry_on=self.carry_on) is not None
 
+    def _open_handles(self) -> list[tuple[str, AsyncProcess]]:
+        own = self._workspace.lease
+        return [(lease, it) for lease, it in self._handles if lease == own and not it.ended]
+
     def _why_pinned(self) -> str | None:
-        self.handles = [it for it in self.handles if not it.ended]
-        if self.handles or self._open_keys:
+        if self._open_handles() or self._open_keys:
             return self._pinned or "a command's outcome has yet to be read"
         return self._pinned
 

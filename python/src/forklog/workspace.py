@@ -274,11 +274,10 @@ class AsyncWorkspace(Mount, _Pausing):
             given = options | {"image": options.get("image") or self._image}
             process = await _exec.start(self._client._servers, lease, words, given)
             self._image = given["image"]
+            self._mover.note_handle(lease, process)
             return process
 
-        process = await self._mover.call(Kind.COMMAND, send, key=options.get("key"))
-        self._mover.handles.append(process)
-        return process
+        return await self._mover.call(Kind.COMMAND, send, key=options.get("key"))
 
     async def services(
         self, *, after: int | None = None, defer: bool = False, **changes: Unpack[StartupOptions]
