@@ -2,7 +2,7 @@
 //!
 //! | module | its job |
 //! |---|---|
-//! | `mounter`, `mount`, `blanks`, `handover` | making a mount, carrying it through an upgrade, and removing it |
+//! | `mounter`, `mount`, `blanks`, `stock`, `handover` | making a mount, carrying it through an upgrade, and removing it |
 //! | `lower` | the read-only mount of a lease's `--image` |
 //! | `layers` | the read-only mounts that overlays share: bases, and the deltas of forks |
 //! | `overlay` | the other data path, on which programs work in the kernel's overlayfs |
@@ -29,6 +29,7 @@ mod pages;
 mod priority;
 mod procfs;
 mod self_calls;
+mod stock;
 
 pub use attach::{
     DiskImage, LoopDevice, MOUNT_POINT, check, clear_dead_mounts, may_mount, mount_dir_of,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::{Error, LeaseId, Result};
-use forklog_workspace::{Health, Mounted, Mounter, Workspace};
+use forklog_workspace::{Health, Mounted, Mounter, Space, Workspace};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -118,7 +118,7 @@ impl Mounter for Fuse {
         if !workspace.is_on_overlay() {
             return show.await.map(|(mounted, _)| mounted);
         }
-        match tokio::join!(show, self.overlays.make_disk(&workspace)) {
+        match tokio::join!(show, self.overlays.disks.take(workspace.space().0)) {
             (Ok((control, connection)), Ok(disk)) => {
                 let overlay = self.overlays.open(lease, workspace, disk, connection);
                 Ok(Arc::new(OverlayMount { overlay, control }))
@@ -138,12 +138,16 @@ impl Mounter for Fuse {
         self.blanks.order(mounts);
     }
 
+    fn expect_overlays(&self, mounts: usize, quota: Space) {
+        self.overlays.disks.order(mounts, quota);
+    }
+
     async fn reserve(&self) -> Result<()> {
         self.blanks.reserve().await
     }
 
     async fn expect_none(&self) {
-        self.blanks.clear().await;
+        tokio::join!(self.blanks.clear(), self.overlays.disks.clear());
     }
 
     async fn prepare_exec(&self) {

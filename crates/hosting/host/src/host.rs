@@ -374,6 +374,9 @@ impl Host {
         let _call = self.0.admit()?;
         if !*self.0.draining.borrow() {
             self.0.mounter.expect(mounts as usize);
+            if files.given.is_on_overlay() {
+                self.0.mounter.expect_overlays(mounts as usize, self.0.config.limits.quota());
+            }
         }
         self.0.hints.prepared(&files);
         Ok(())

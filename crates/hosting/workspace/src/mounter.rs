@@ -8,7 +8,7 @@ use bytes::Bytes;
 use forklog_core::{Error, LeaseId, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::Workspace;
+use crate::{Space, Workspace};
 
 /// For how long programs have waited for answers that a mount could not give at once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +44,9 @@ pub trait Mounter: Send + Sync + 'static {
 
     /// This many calls to [`mount`](Self::mount) will probably come within a commit's time.
     fn expect(&self, _mounts: usize) {}
+
+    /// That many of the expected calls will be for leases on an overlay, which have this `quota`.
+    fn expect_overlays(&self, _mounts: usize, _quota: Space) {}
 
     /// Does for one expected call all that can be done without its lease, and fails as it would.
     async fn reserve(&self) -> Result<()> {

@@ -8,6 +8,7 @@ use forklog_tree::Chunks;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::Space;
 use crate::budget::Budget;
 
 /// What each workspace may hold of each budget, however full the host is.
@@ -34,6 +35,10 @@ pub struct Limits {
 }
 
 impl Limits {
+    pub fn quota(&self) -> Space {
+        Space { bytes: self.quota_bytes, inodes: self.quota_inodes }
+    }
+
     /// How much file data may grow before programs are kept from storing to mapped holes.
     pub(crate) fn overdraft_end(&self) -> u64 {
         self.quota_bytes + self.quota_bytes.min(OVERDRAFT_BYTES_MAX)

@@ -252,7 +252,7 @@ impl Workspace {
         let limits = self.saver.as_ref().map_or_else(Limits::default, |it| it.resources.limits);
         let growth = self.shared.view().growth;
         let left = |quota: u64, growth: i64| quota.saturating_sub(growth.max(0) as u64);
-        let quota = Space { bytes: limits.quota_bytes, inodes: limits.quota_inodes };
+        let quota = limits.quota();
         let (bytes, inodes) = (left(quota.bytes, growth.bytes), left(quota.inodes, growth.inodes));
         (quota, Space { bytes, inodes })
     }

@@ -10,6 +10,7 @@
 
 mod owner;
 mod reaper;
+mod workers;
 
 use std::collections::{BTreeSet, HashSet};
 use std::io;
@@ -24,6 +25,7 @@ use rustix::thread::gettid;
 
 pub use self::owner::open_as_owner;
 pub use self::reaper::Reaper;
+use self::workers::Workers;
 
 type Call = Box<dyn FnOnce() + Send>;
 
@@ -52,14 +54,9 @@ impl SelfCalls {
             let table = thread.ok().map(|it| Path::new("/proc").join(it).join("fd").into());
             let _ = report.send(helpers.map(|(reaper, _)| (reaper, table)));
             let Some(standing) = standing else { return };
+            let workers = Workers::default();
             for call in queue {
-                // A new thread shares this one's table. It gets its call only once it is there.
-                let (give, take) = mpsc::channel::<Call>();
-                let thread = std::thread::Builder::new().name("fuse-self-call".into());
-                let _ = match thread.spawn(move || take.recv().map(|call| call())) {
-                    Ok(_) => give.send(call),
-                    Err(_) => standing.send(call),
-                };
+                let _ = workers.find().as_ref().unwrap_or(&standing).send(call);
             }
         })?;
         let (reaper, table) = started.recv().map_err(io::Error::other)??;
