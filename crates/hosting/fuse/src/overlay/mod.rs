@@ -72,8 +72,14 @@ impl Overlays {
         disk: Disk,
         control: Arc<Connection>,
     ) -> Arc<Overlay> {
-        let overlay =
-            Overlay::start(lease, files, disk, self.lowers.clone(), self.disks.dir.clone(), control);
+        let overlay = Overlay::start(
+            lease,
+            files,
+            disk,
+            self.lowers.clone(),
+            self.disks.dir.clone(),
+            control,
+        );
         let leases = &mut *self.leases.lock();
         leases.retain(|_, it| it.strong_count() > 0);
         leases.insert(lease, Arc::downgrade(&overlay));
