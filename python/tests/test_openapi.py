@@ -13,6 +13,8 @@ from rig import REPOSITORY, kind_of, running, sh
 from forklog import _servers, errors, models
 
 DOCUMENT = json.loads((REPOSITORY / "docs/openapi.json").read_text())
+# The other paths are streams.
+CALLS = {path: item for path, item in DOCUMENT["paths"].items() if "post" in item}
 SCHEMAS = DOCUMENT["components"]["schemas"]
 
 
@@ -26,7 +28,7 @@ def test_the_server_has_exactly_the_calls_that_it_describes(cluster):
     assert cluster.get("/openapi.json").json() == DOCUMENT
     calls = [call for call in cluster.get("/calls").json() if call["wire"] == "json"]
     served = {f"/v1/{call['name']}": call["access"] for call in calls}
-    described = {path: item["post"]["x-access"] for path, item in DOCUMENT["paths"].items()}
+    described = {path: item["post"]["x-access"] for path, item in CALLS.items()}
     assert described == {**served, "/v1/import": "write", "/v1/export": "read"}
 
 
@@ -92,7 +94,7 @@ def test_every_call_answers_as_described(pulling, tree):
     call("forward", {**lease, "port": 80})
     call("put", {**lease, "key": "p", "files": [{"path": "new", "data_base64": "YQ=="}]})
     call("get", {**lease, "path": "new"})
-    call("walk", {**lease, "path": ""})
+    call("get", {**lease, "path": "", "archive": True})
     call("renew", lease)
     call("renew-many", {"leases": [lease["lease"]]})
     call("du", {"by": "base"})
@@ -133,7 +135,7 @@ def test_every_call_answers_as_described(pulling, tree):
     call("cluster/status", {})
     call("cluster/add-shards", {"total": 9})
     call("cluster/drain", {"host": "host-0", "draining": True})
-    assert made | {"/v1/import"} == set(DOCUMENT["paths"])
+    assert made | {"/v1/import"} == set(CALLS)
 
 
 def test_the_guide_runs_as_written(own_cluster, tree):

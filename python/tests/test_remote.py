@@ -197,7 +197,7 @@ def test_a_file_that_changes_while_it_is_read_is_one_version_or_an_error(workspa
     def read_across(change):
         async def change_after_first_piece(servers, name, body, **options):
             reply = await call(servers, name, body, **options)
-            if name == "get" and body["offset"] == 0:
+            if name == "get":
                 change()
             return reply
 

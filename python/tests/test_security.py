@@ -14,13 +14,15 @@ import forklog
 
 READS = """quota cluster/overview top
     list show log graph list-bases show-base ls cat diff check export hosts unsaved
-    cluster/status files/open files/chunks pack/read du get walk check/progress show-lease
-    build-cache cluster/strangers is-own-mount notices"""
+    cluster/status files/open files/chunks pack/read du get check/progress show-lease
+    build-cache cluster/strangers is-own-mount notices get/stream stream/check-reading"""
 WRITES = """label leave-queue create resume sync pause fork spawn merge delete delete-base trim gc
     import import/begin import/write import/touch import/finish import/finish-local import/files
     merge-many import/share import/index pull commit renew renew-many
     build build/plan roll-back
-    exec exec/read exec/write exec/control exec/kill services processes forward put"""
+    exec exec/read exec/write exec/control exec/kill services processes forward put
+    put/stream exec/output exec/input stream/check-writing"""
+STREAMS = ["/v1/put/stream", "/v1/get/stream", "/v1/exec/output", "/v1/exec/input"]
 BETWEEN_NODES = ("server/", "host/", "mount/", "cache/")
 
 
@@ -59,7 +61,7 @@ def endpoints(cluster, node):
     assert len(calls) > 5
     posts, gets = [call["name"] for call in calls], ["/metrics", "/calls"]
     if node.startswith("server"):
-        posts, gets = [*posts, "import", "export"], [*gets, "/openapi.json"]
+        posts, gets = [*posts, "import", "export"], [*gets, "/openapi.json", *STREAMS]
     found = [("POST", f"/v{n + 1}/{name}") for name in posts for n in range(version_of(name))]
     found += [("GET", path) for path in gets]
     return [(method, url + path, path) for method, path in found]
@@ -132,7 +134,6 @@ def calls_on(session, lease, base):
         "forward": {"lease": lease, "port": 80},
         "put": {"lease": lease, "key": "k", "files": [{"path": "file"}]},
         "get": {"lease": lease, "path": "file"},
-        "walk": {"lease": lease, "path": ""},
         "trim": {"session": session, "before": 1},
     }
 
@@ -163,6 +164,10 @@ def test_a_family_token_reaches_nothing_outside_its_family(cluster, client, sess
                 body = {"json": requests.get(name)}
                 if name == "is-own-mount":
                     body = {"content": in_binary(other.lease) + b"\x01h\x01a"}
+                if name.startswith("stream/"):
+                    body = {"content": in_binary(other.lease) + b"\x00"}
+                if path in STREAMS:
+                    query = {"lease": other.lease, "key": "k"}
                 reply = cluster.request(method, url, token, params=query, **body)
                 assert kind_of(reply) == "denied", f"{path}: {reply.text}"
 

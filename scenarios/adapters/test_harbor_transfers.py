@@ -217,6 +217,6 @@ def test_an_artifact_in_shared_memory_does_not_void_an_agents_zero(
 
 
 def test_an_image_that_cannot_take_an_upload_is_not_scored(cluster: Cluster) -> None:
-    # The shell of busybox has a `touch` of its own.
-    add_images(cluster, "false", "ln -sf bash bin/sh; rm bin/touch")
+    # The shell of busybox has a `mkdir` of its own.
+    add_images(cluster, "false", "ln -sf bash bin/sh; rm bin/mkdir")
     assert not harbor_trial(cluster, AGENT, "")["reward_valid"]

@@ -17,6 +17,20 @@ chmod 750 z a/7 empty; touch -d @77 z a/7 empty"""
 DESCRIBE = "find . -type f -printf '%p %n %m\\n' | sort; stat -c '%a %Y' z a/7 empty"
 
 
+def after_first_part(statement: str) -> str:
+    """Lines of an agent that run `statement` once, in the middle of the next large download."""
+    return f"""import forklog._transfers
+        download = forklog._transfers.download
+        async def interrupted(servers, query, offset, write):
+            async def write_and_change(part):
+                await write(part)
+                if part and forklog._transfers.download is interrupted:
+                    forklog._transfers.download = download
+                    {statement}
+            await download(servers, query, offset, write_and_change)
+        forklog._transfers.download = interrupted"""
+
+
 def test_a_live_directory_comes_whole_with_no_save(cluster: Cluster) -> None:
     add_task(cluster, "test -e /tmp/done")
     body = f"""
@@ -47,18 +61,11 @@ def test_a_directory_that_changes_comes_as_it_was_at_one_moment(
     cluster: Cluster, change: str
 ) -> None:
     add_task(cluster, "true")
-    # The small file comes with the listing, and the large one after the change.
-    before = "mkdir data; cd data; seq 9 > a; seq 99999 > b; touch -d @1 . a b"
+    # The change comes when the small file has been sent, and most of the large one has not.
+    before = "mkdir data; cd data; seq 9 > a; seq 4999999 > b; touch -d @1 . a b"
     body = f"""
         await environment.exec({before!r}, cwd="/work")
-        servers = environment.workspace._client._servers
-        call = servers.call
-        async def changing(name, *more, **options):
-            if name == "get":
-                del servers.call
-                await environment.exec({change!r}, cwd="/work/data")
-            return await call(name, *more, **options)
-        servers.call = changing
+        {after_first_part(f'await environment.exec({change!r}, cwd="/work/data")')}
         await environment.download_dir("/work/data", "copy")"""
     trial = harbor_trial(cluster, TASK, "", agent(body))
     assert not trial["exception_info"], trial
@@ -85,16 +92,10 @@ def test_the_save_for_a_large_directory_is_not_the_agents_time(cluster: Cluster)
 
 def test_a_link_that_appears_during_a_download_is_not_followed(cluster: Cluster) -> None:
     add_task(cluster, "true", "mkdir -m 700 secrets; seq 99999 > secrets/file")
-    body = """
-        await environment.exec("mkdir /work/part; seq 88888 > /work/part/file")
-        servers = environment.workspace._client._servers
-        call = servers.call
-        async def swapping(name, *more, **options):
-            if name == "get":
-                del servers.call
-                await environment.exec("rm -r /work/part; ln -s /secrets /work/part")
-            return await call(name, *more, **options)
-        servers.call = swapping
+    swap = 'await environment.exec("rm -r /work/large /work/part; ln -s /secrets /work/part")'
+    body = f"""
+        await environment.exec("cd /work; seq 4999999 > large; mkdir part; seq 88888 > part/file")
+        {after_first_part(swap)}
         await environment.download_dir("/work", "copy")"""
     trial = harbor_trial(cluster, TASK, "", agent(body))
     assert not trial["exception_info"], trial

@@ -1,11 +1,11 @@
 """A call that comes after a command's end, or a file's last piece, gets what the manual says."""
 
-import base64
 import os
 from pathlib import Path
 
 from harness import TRIGGER, Cluster, Scene, eventually, promise
 from harness.processes import Marked
+from harness.streams import rest_of_get
 
 
 def test_a_key_with_another_input_is_refused(cluster: Cluster) -> None:
@@ -41,12 +41,11 @@ def test_the_last_piece_of_a_replaced_file_can_be_asked_for_again(cluster: Clust
     source, data = Path("file").absolute(), os.urandom(600 << 10)
     source.write_bytes(data)
     lease = cluster.resume(cluster.create(cluster.base(f"cp {source} ."))).lease
-    call = {"lease": lease, "path": "file"}
-    call |= {"version": cluster.post("get", json=call).json()["version"], "offset": 512 << 10}
+    version = cluster.post("get", json={"lease": lease, "path": "file"}).json()["version"]
     source.write_text("new")
     cluster.call("put", lease, source, "file")
-    last = [cluster.post("get", json=call).json() for _ in range(1 + TRIGGER)][-1]
-    promise(base64.b64decode(last.get("data_base64", "")) == data[512 << 10 :], last.get("error"))
+    last = [rest_of_get(cluster, lease, version, 512 << 10) for _ in range(1 + TRIGGER)][-1]
+    promise(last == (data[512 << 10 :], "ok"), last[1])
 
 
 def test_an_outcome_that_cannot_be_printed_is_no_exit_code(cluster: Cluster) -> None:

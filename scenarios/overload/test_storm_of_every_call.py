@@ -75,7 +75,7 @@ def largest_calls(cluster: Cluster, registry: PacedRegistry) -> dict[str, dict |
         "forward": {"lease": container.lease, "port": 80},
         "put": {**lease, "key": key, "files": [{"path": "new", "data_base64": piece}]},
         "get": {**lease, "path": "large", "offset": PIECE_BYTES},
-        "walk": {**lease, "path": ""},
+        "get?archive": {**lease, "path": "", "archive": True},
         "renew": lease,
         "renew-many": {"leases": [mount.lease] * 1000},
         "sync": lease,
@@ -114,7 +114,8 @@ def test_nodes_survive_a_storm_of_every_call(scene: Scene) -> None:
     limits = {"server-0": 64 + 256 + 1024, "host-0": 3 * 128 * 3 // 2}
     groups = {node: scene.cap_memory(mib, cluster.pid(node)) for node, mib in limits.items()}
     calls = largest_calls(cluster, registry)
-    public = cluster.get("/openapi.json").json()["paths"]
+    paths = cluster.get("/openapi.json").json()["paths"]
+    public = [path for path, methods in paths.items() if "post" in methods]
     assert {f"/v1/{name.partition('?')[0]}" for name in calls} == set(public)
 
     def storm(name: str, body: bytes, count: int) -> None:

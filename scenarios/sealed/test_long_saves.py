@@ -9,6 +9,7 @@ from adapters.test_harbor_scores import TASK, add_task, agent
 from harness import PATIENCE, Request, Result, Scene, promise
 from harness.labs import harbor_trial, reward_of
 from harness.proxies import Proxy
+from harness.streams import rest_of_get
 
 TIMEOUT = 16
 # One upload at a time takes over half a minute in all, which is twice the callers' timeout.
@@ -67,3 +68,15 @@ def test_an_agent_whose_save_outlasts_its_timeout_gets_its_zero(scene: Scene) ->
     body = f'await environment.exec("{LONG_SAVE.format(42)}; sleep 999")'
     trial = harbor_trial(cluster, f"{TASK}[agent]\ntimeout_sec = 5\n", "", agent(body))
     promise(trial["reward_valid"] and reward_of(trial) == 0, trial["exception_info"])
+
+
+def test_a_stream_that_opens_during_a_long_save_waits_for_it(scene: Scene) -> None:
+    cluster, proxy = scene.up_behind_proxy("--runtime=runc")
+    lease = cluster.cli("resume", cluster.create(cluster.image(), "--sealed"))
+    cluster.cli("exec", lease, "--", "truncate", "-s", "1M", "/large")
+    version = cluster.post("get", json={"lease": lease, "path": "/large"}).json()["version"]
+    is_saving = narrow(proxy)
+    writer = cluster.start("exec", lease, "--", *LONG_SAVE.format(20).split())
+    assert is_saving.wait(PATIENCE)
+    promise(rest_of_get(cluster, lease, version, 0) == (bytes(1 << 20), "ok"))
+    Result.of(writer).ok()

@@ -15,6 +15,7 @@ from contextlib import suppress
 import pytest
 
 from harness import PATIENCE, Cluster, Mount, Scene, eventually, promise
+from harness.streams import Stream
 
 from .slow_saves import NEAR, SAVE, WRITE, SlowSaves
 
@@ -79,6 +80,20 @@ def refused_get(cluster: Cluster, mount: Mount) -> None:
     eventually(lambda: cluster.post("get", json=call).status_code == 404)
 
 
+def streamed_output(cluster: Cluster, mount: Mount) -> None:
+    """The command never stops printing, since a stream ends when it does."""
+    script = f"yes '' & head -c 9000000 /dev/zero; {SAVE}; yes told"
+    call = {"lease": mount.lease, "key": "printer", "command": ["sh", "-c", script]}
+    cluster.post("exec", json=call).raise_for_status()
+    offset, heard = 0, b""
+    while b"t" not in heard:
+        with Stream(cluster, "exec/output", mount.lease, "printer") as stream:
+            stream.send(offset.to_bytes(8) + bytes(8))
+            while (heard := stream.receive()) and b"t" not in heard:
+                offset += len(heard) - 1
+                stream.send(offset.to_bytes(8) + bytes(8))
+
+
 def service_log(cluster: Cluster, mount: Mount) -> None:
     services = {"teller": {"command": ["sh", "-c", f"{SAVE}; echo told; {STAY}"]}}
     call = {"lease": mount.lease, "startup": {"services": services}}
@@ -131,6 +146,7 @@ def udp(cluster: Cluster, mount: Mount) -> None:
 
 CALLS = [stdout, stdout_after_syncfs, exit_code, get, service_log]
 MORE_CALLS = [stdout_after_another_process, terminal, stderr, room_for_input, refused_get, show]
+MORE_CALLS += [streamed_output]
 TRAFFIC = [forwarded_bytes, tcp, udp]
 # No host can reach a port under gVisor, and its network needs a kernel that not every machine has.
 CASES = [

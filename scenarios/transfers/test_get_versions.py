@@ -9,6 +9,7 @@ import pytest
 
 import forklog
 from harness import TRIGGER, Cluster, Mount, Scene, eventually, promise
+from harness.streams import rest_of_get
 
 PIECE = 512 << 10
 
@@ -18,9 +19,7 @@ def is_given_across(cluster: Cluster, mount: Mount, change: Callable[[], object]
     body = {"lease": mount.lease, "path": "report"}
     first = cluster.post("get", json=body).json()
     change()
-    body["version"] = first["version"]
-    offsets = range(PIECE, first["size"], PIECE)
-    return all(cluster.post("get", json=body | {"offset": it}).is_success for it in offsets)
+    return rest_of_get(cluster, mount.lease, first["version"], PIECE)[1] == "ok"
 
 
 def append(mount: Mount) -> None:

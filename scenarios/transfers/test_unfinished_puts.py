@@ -1,14 +1,13 @@
 """A `put` that fails shows nobody more than a whole one would, and says whose doing that was."""
 
-import base64
 import contextlib
 from pathlib import Path
 
 import pytest
 
 import forklog
-from harness import TRIGGER, Cluster, promise, sh
-from rig import kind_of
+from harness import TRIGGER, Cluster, eventually, promise, sh
+from harness.streams import Stream
 
 
 def test_a_private_directory_is_private_before_it_has_files(cluster: Cluster) -> None:
@@ -35,13 +34,14 @@ def test_a_special_file_leaves_no_draft(cluster: Cluster) -> None:
 
 
 def test_a_draft_that_a_program_removes_is_no_missing_session(cluster: Cluster) -> None:
-    mount, data = cluster.resume(), base64.b64encode(b"x").decode()
-
-    def put(key: str, offset: int) -> str:
-        files = [{"path": "tests/file", "offset": offset, "data_base64": data}]
-        answer = cluster.post("put", json={"lease": mount.lease, "key": key, "files": files})
-        return "ok" if answer.is_success else kind_of(answer)
-
-    assert put("key/0+file-goes-on+", 0) == "ok"
-    sh("rm -r tests" if TRIGGER else ":", mount.path)
-    promise(put("key/1+last-call+", 1) == ("invalid" if TRIGGER else "ok"))
+    mount, files = cluster.resume(), [{"path": "tests/file"}]
+    call = {"lease": mount.lease, "key": "key", "files": files, "streamed": True}
+    cluster.post("put", json=call).raise_for_status()
+    with Stream(cluster, "put/stream", mount.lease, "key") as stream:
+        stream.receive()
+        stream.send(b"x")
+        eventually(lambda: list(mount.path.glob("tests/.forklog-put-*")))
+        sh("rm -r tests" if TRIGGER else ":", mount.path)
+        stream.send(b"x")
+        stream.send(b"")
+        promise(stream.rest()[1] == ("invalid" if TRIGGER else "ok"))

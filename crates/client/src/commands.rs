@@ -8,6 +8,7 @@ use forklog_protocol::api::{
 };
 
 use crate::Client;
+use crate::command_streams::{FLOW_BYTES, OutputStream};
 
 /// A command that has started. Dropping it leaves the command running.
 pub struct RemoteCommand<'a> {
@@ -16,6 +17,9 @@ pub struct RemoteCommand<'a> {
     read: ReadOutput,
     /// The answer to `exec`, until it has been handed out.
     first: Option<ExecProgress>,
+    stream: OutputStream,
+    /// Whether the last answer had so much output that a stream should take over.
+    is_flowing: bool,
     earlier_input: Option<EarlierInput>,
     /// The client's count of [`Client::silences`] before this command.
     silences: u64,
@@ -34,6 +38,7 @@ pub struct Output {
     pub earlier_input: Option<EarlierInput>,
 }
 
+#[derive(Default)]
 pub struct NewBytes {
     /// How many bytes before these the host no longer keeps.
     pub dropped: u64,
@@ -48,6 +53,8 @@ impl Client {
         let (lease, key) = (call.lease, call.key.clone());
         Ok(RemoteCommand {
             client: self,
+            stream: OutputStream::new(self, lease, &key),
+            is_flowing: false,
             read: ReadOutput { lease, key, stdout_offset: 0, stderr_offset: 0, peek: false },
             earlier_input: first.earlier_input.take(),
             first: Some(first),
@@ -71,12 +78,17 @@ impl RemoteCommand<'_> {
 
     /// Waits for more output or for the outcome, and lets the host free what was handed out before.
     pub async fn next(&mut self) -> Result<Output> {
+        if let Some(streamed) = self.next_streamed().await {
+            return Ok(streamed);
+        }
         let progress = match self.first.take() {
             Some(first) => first,
             None => self.client.call_long(&self.read).await?,
         };
         let stdout = NewBytes::of(&progress.stdout, &mut self.read.stdout_offset)?;
         let stderr = NewBytes::of(&progress.stderr, &mut self.read.stderr_offset)?;
+        self.is_flowing =
+            progress.outcome.is_none() && stdout.bytes.len().max(stderr.bytes.len()) >= FLOW_BYTES;
         // The answer that was held up may have left the host just before the output filled up.
         self.was_held_up |= self.client.silences() > self.silences
             && stdout.bytes.len().max(stderr.bytes.len()) >= PIECE_BYTES_MAX;
@@ -89,6 +101,20 @@ impl RemoteCommand<'_> {
             *outage_seconds = Some(failing);
         }
         Ok(Output { stdout, stderr, outcome, earlier_input })
+    }
+
+    async fn next_streamed(&mut self) -> Option<Output> {
+        let offsets = [&mut self.read.stdout_offset, &mut self.read.stderr_offset];
+        let handed_out = [*offsets[0], *offsets[1]];
+        if std::mem::take(&mut self.is_flowing) {
+            self.stream.open(handed_out).await;
+        }
+        let (index, bytes) = self.stream.next(handed_out).await?;
+        *offsets[index] += bytes.len() as u64;
+        let mut new = [NewBytes::default(), NewBytes::default()];
+        new[index].bytes = bytes.into();
+        let [stdout, stderr] = new;
+        Some(Output { stdout, stderr, outcome: None, earlier_input: None })
     }
 }
 

@@ -3,16 +3,21 @@
 //! [`Client::call`] makes any call of [`forklog_protocol::api`], and retries it with the same key.
 //! The other methods are the common calls with their defaults and a fresh key.
 
+mod command_streams;
 mod commands;
+mod download;
 mod endpoint;
 mod files;
 mod import;
 mod lifetimes;
 mod mount;
+mod packing;
 mod packs;
 mod patience;
 mod ports;
 mod queue;
+mod reconnects;
+mod upload;
 
 use std::time::Duration;
 
@@ -23,11 +28,14 @@ use forklog_protocol::api::{
 };
 use forklog_protocol::{Address, Call, Servers};
 
+pub use command_streams::InputStream;
 pub use commands::{NewBytes, Output, RemoteCommand};
+pub use download::Download;
 pub use endpoint::{ClusterDir, Endpoint, addresses};
 pub use import::Import;
 pub use lifetimes::{delete_each, stopped_after};
 pub use mount::{Found, LEASE_VARIABLE, WORKSPACE_VARIABLE, find_mount};
+pub use packing::Packed;
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 

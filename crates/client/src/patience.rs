@@ -80,7 +80,7 @@ impl Client {
     }
 
     /// A server waits for its store longer than a caller may want to. Any read needs the store too.
-    async fn stalled(&self) -> Error {
+    pub(crate) async fn stalled(&self) -> Error {
         loop {
             sleep(self.timeout / LOOKS_PER_TIMEOUT).await;
             match self.call(&ListBases { after: None, limit: Some(1) }).await {

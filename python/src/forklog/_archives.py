@@ -259,5 +259,6 @@ def _set_attributes(path: Path, member: tarfile.TarInfo) -> bool:
 
 
 def set_time(path: Path, member: tarfile.TarInfo) -> None:
-    mtime = int(member.pax_headers["mtime"].replace(".", ""))
+    exact = member.pax_headers.get("mtime")
+    mtime = int(exact.replace(".", "")) if exact else int(member.mtime) * 10**9
     os.utime(path, ns=(mtime, mtime), follow_symlinks=False)

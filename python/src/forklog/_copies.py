@@ -8,21 +8,19 @@ fill the disk, which would take the agent's score away.
 """
 
 import asyncio
-import base64
 import contextlib
 import errno
-import hashlib
 import os
-import shlex
+import posixpath
 import shutil
 import stat
 import tarfile
 import tempfile
-from collections import defaultdict, deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from collections import deque
+from collections.abc import AsyncIterator, Iterator, Sequence
 from decimal import Decimal
 from pathlib import Path, PurePosixPath
-from typing import IO, Any, cast
+from typing import IO, cast
 
 from . import _archives, _files
 from ._chores import do_chore
@@ -30,14 +28,11 @@ from ._disposable import DisposableSession
 from ._disturbance import SMALL_BYTES
 from ._exec import ExecOptions, Stream
 from ._output import CompletedCommand
+from ._transfers import Write
 from .client import READ_BYTES_MAX
 from .errors import Invalid, NotFound
 from .models import FileInfo, Point
 
-# Well within the kernel's limit on arguments, even if each path is as long as it can be.
-PATHS_PER_TOUCH = 100
-# An agent chooses its files' times, and not every `touch` takes one before 1970 or after this.
-SECONDS_MAX = (1 << 32) - 1
 # Linux takes 4,095. The rest is for Harbor, which moves files and puts them into other containers.
 PATH_BYTES_MAX = 3500
 # What this machine says of a file that it cannot hold, with nothing wrong with the machine.
@@ -54,9 +49,8 @@ RESERVE_BYTES = 2 * SMALL_BYTES
 # also leaves some for each that follows, however many the agent has made large.
 COPIES = 3
 BLOCK_BYTES = 4096
-# Each piece of a live file takes a trip to the store, so past these an export is quicker.
-LIVE_BYTES_MAX, LIVE_GETS_MAX = 64 << 20, 256
-GETS_AT_ONCE = 8
+# A live archive has no holes and is read twice, so past this size an export is surer.
+LIVE_BYTES_MAX = 64 << 20
 MEMBER_TYPES = {"file": tarfile.REGTYPE, "directory": tarfile.DIRTYPE, "symlink": tarfile.SYMTYPE}
 
 
@@ -160,12 +154,14 @@ async def upload(session: DisposableSession, source: Path, target: str) -> None:
     elif target.endswith("/") or await _real_directory(session, str(place)) is not None:
         place /= name
     owns = await asyncio.to_thread(_containers_own, source, place)
+    # The top of an archive replaces a file that has its name, which a file's parent must not.
+    top, name = (place, ".") if is_directory else (PurePosixPath("/"), posixpath.normpath(place))
+    archive = _files.archive_of(source, name, as_docker=True, skipped=owns.values())
     with session.watching():
         servers, own = session.client._servers, session.workspace
-        path, skipped = f"{place}/" if is_directory else place, owns.values()
         try:
             # The agent may have put something in the way, which would stop Docker too.
-            await _files.put_tree(servers, own.lease, source, path, None, None, skipped)
+            await _files.put_archive(servers, own.lease, source, archive, f"{top}/")
         except NotFound as cause:
             # This fails too if what has gone is the session, and not a directory of the agent's.
             await session.client.show(own.session)
@@ -174,9 +170,6 @@ async def upload(session: DisposableSession, source: Path, target: str) -> None:
         text = await asyncio.to_thread(file.read_bytes)
         if await do_chore(session, "/bin/sh", "-c", f"cat > /{name}", stdin=text) is None:
             raise OSError(f"the container's `cat` cannot write /{name}")
-    for scripting in (_linking, _touching):
-        if script := await asyncio.to_thread(scripting, source, place):
-            await do_chore(session, "/bin/sh", stdin=script)
 
 
 def _containers_own(source: Path, target: PurePosixPath) -> dict[str, Path]:
@@ -184,31 +177,6 @@ def _containers_own(source: Path, target: PurePosixPath) -> dict[str, Path]:
     places = ((it, PurePosixPath("/", it)) for it in CONTAINERS_OWN)
     files = {it: source / at.relative_to(target) for it, at in places if at.is_relative_to(target)}
     return {name: it for name, it in files.items() if it.is_file() and not it.is_symlink()}
-
-
-def _linking(source: Path, target: PurePosixPath) -> bytes:
-    """A script that joins the copies of one file's names again, since `put` sends each apart."""
-    firsts, lines = dict[tuple[int, int], str](), []
-    for path in _below(source) if source.is_dir() else ():
-        found, copy = path.lstat(), shlex.quote(str(target / path.relative_to(source)))
-        if stat.S_ISREG(found.st_mode) and found.st_nlink > 1:
-            first = firsts.setdefault((found.st_dev, found.st_ino), copy)
-            lines += [f"ln -f {first} {copy}\n"] * (first != copy)
-    return os.fsencode("".join(lines))
-
-
-def _touching(source: Path, target: PurePosixPath) -> bytes:
-    """A script that gives the copies their times, in whole seconds as under Docker."""
-    by_time = defaultdict[int, list[str]](list)
-    for path in _below(source) if source.is_dir() else [source]:
-        copy = target / path.relative_to(source)
-        by_time[min(max(int(path.lstat().st_mtime), 0), SECONDS_MAX)].append(shlex.quote(str(copy)))
-    lines = [
-        f"touch -c -h -d @{seconds} {' '.join(paths[at : at + PATHS_PER_TOUCH])}\n"
-        for seconds, paths in by_time.items()
-        for at in range(0, len(paths), PATHS_PER_TOUCH)
-    ]
-    return os.fsencode("".join(lines))
 
 
 def _below(top: Path) -> Iterator[Path]:
@@ -239,103 +207,20 @@ async def download_directory(session: DisposableSession, source: str, target: Pa
 async def _copy_live(session: DisposableSession, top: str, target: Path) -> list[Path]:
     """Raises `TooLarge` or `Invalid`, with nothing written, if a saved position must be read."""
     room = Room.with_best_staging(session, target)
+    room.size = min(room.size, LIVE_BYTES_MAX)
+    servers, lease = session.client._servers, session.workspace.lease
     with room.new_archive() as archive:
         try:
-            await _pack_live(session, PurePosixPath("/", top), archive, room)
+            await _files.get_archive(servers, lease, f"/{top}", room.size, _writer(archive))
         except NotFound as gone:
             # If it is the session that has gone, the save says so.
             raise Invalid(gone.message) from gone
+        await asyncio.to_thread(room.require_to_unpack, archive)
         return await asyncio.to_thread(_unpack, archive, target)
 
 
-async def _pack_live(
-    session: DisposableSession, top: PurePosixPath, archive: IO[bytes], room: Room
-) -> None:
-    """Raises `Invalid` unless a second reading finds all as the first did.
-
-    Files are read at different times, so a database and its log might not match. Two equal readings
-    show what the directory held between them. Sizes and times would not be enough to compare, since
-    a write to a mapped page moves neither.
-    """
-    digests, writing = set[bytes](), asyncio.Lock()
-
-    async def pack(header: bytes, data: bytes) -> None:
-        digests.add(await asyncio.to_thread(_digest, header, data))
-        parts = header, data, bytes(-len(data) % tarfile.BLOCKSIZE)
-        async with writing:
-            await asyncio.to_thread(archive.writelines, parts)
-
-    async def compare(header: bytes, data: bytes) -> None:
-        if (digest := await asyncio.to_thread(_digest, header, data)) not in digests:
-            raise Invalid(f"{top} changed while it was read")
-        digests.remove(digest)
-
-    await _read_live(session, top, room, pack)
-    await _read_live(session, top, room, compare)
-    if digests:
-        raise Invalid(f"{top} lost files while it was read")
-    archive.write(bytes(2 * tarfile.BLOCKSIZE))
-
-
-def _digest(header: bytes, data: bytes) -> bytes:
-    return hashlib.sha256(header).digest() + hashlib.sha256(data).digest()
-
-
-async def _read_live(
-    session: DisposableSession,
-    top: PurePosixPath,
-    room: Room,
-    take: Callable[[bytes, bytes], Awaitable[None]],
-) -> None:
-    """Gives `take` the tar header and the content of each file below `top`."""
-    servers, lease = session.client._servers, session.workspace.lease
-    size, large, links = 0, list[tuple[FileInfo, int]](), list[tarfile.TarInfo]()
-    firsts = dict[int, str]()
-
-    def reserve(more: int) -> None:
-        nonlocal size
-        if (size := size + more) > LIVE_BYTES_MAX or len(large) > LIVE_GETS_MAX:
-            raise TooLarge
-        room.require(size)
-
-    async def add(member: tarfile.TarInfo, data: bytes = b"") -> None:
-        member.size = len(data)
-        await take(member.tobuf(), data)
-
-    async def fetch(info: FileInfo, inode: int) -> None:
-        path = top / info.path
-        first = await servers.call("get", {"lease": lease, **_files.path_fields(path)})
-        # By now a link may lead to a file that only root can read.
-        if first.get("status", {}).get("inode") != inode:
-            raise Invalid(f"{path} has been replaced")
-        reserve(first["size"] - info.size)
-        pieces = _files.pieces(servers, lease, path, first["size"], first)
-        await add(_member(info.path, info), b"".join([it async for it in pieces]))
-
-    body: dict[str, Any] = {"lease": lease, **_files.path_fields(top)}
-    while body.get("after", True):
-        page = await servers.call("walk", body)
-        body["after"] = page["next"]
-        for file in page["files"]:
-            # What is left out counts too, since this is the only bound on the walk.
-            reserve(BLOCK_BYTES + _content_size(info := FileInfo(**file["info"])))
-            if info.kind not in MEMBER_TYPES:
-                continue
-            member, is_file = _member(info.path, info), info.kind == "file"
-            has_names = is_file and info.links > 1
-            if has_names and (first := firsts.setdefault(file["inode"], info.path)) != info.path:
-                member.type, member.linkname = tarfile.LNKTYPE, first
-                links.append(member)
-            elif is_file and "data_base64" not in file:
-                large.append((info, file["inode"]))
-            else:
-                await add(member, base64.b64decode(file.get("data_base64", "")))
-    for start in range(0, len(large), GETS_AT_ONCE):
-        fetches = (fetch(*it) for it in large[start : start + GETS_AT_ONCE])
-        for failure in filter(None, await asyncio.gather(*fetches, return_exceptions=True)):
-            raise failure
-    for member in links:
-        await add(member)
+def _writer(file: IO[bytes]) -> Write:
+    return lambda data: asyncio.to_thread(lambda: file.write(data))
 
 
 async def _copy_saved(session: DisposableSession, at: Point, top: str, target: Path) -> list[Path]:
@@ -492,10 +377,12 @@ async def download_file(session: DisposableSession, source: str, target: Path) -
     with session.watching():
         async for info in session.client.ls(at, parent):
             if PurePosixPath(info.path).name == wanted.name and info.kind == "file":
-                pieces = _pieces(session, at, path, info.size)
-                return await _store(
-                    session, pieces, target, info.size, info.mode, info.mtime.seconds
-                )
+                async with _storing(
+                    session, target, info.size, info.mode, info.mtime.seconds
+                ) as write:
+                    async for piece in _pieces(session, at, path, info.size):
+                        await write(piece)
+                return
     raise FileNotFoundError(errno.ENOENT, "No such regular file", source)
 
 
@@ -505,25 +392,21 @@ async def _fetch_live(session: DisposableSession, path: PurePosixPath, target: P
     with contextlib.suppress(Invalid, NotFound):
         first = await servers.call("get", {"lease": lease, **_files.path_fields(path)})
         if status := first.get("status"):
-            pieces = _files.pieces(servers, lease, path, first["size"], first)
-            await _store(session, pieces, target, first["size"], status["mode"], status["mtime"])
+            size = first["size"]
+            async with _storing(session, target, size, status["mode"], status["mtime"]) as write:
+                await _files.get(servers, lease, path, size, write, first)
             return True
     return False
 
 
-async def _store(
-    session: DisposableSession,
-    pieces: AsyncIterator[bytes],
-    target: Path,
-    size: int,
-    mode: int,
-    mtime: int,
-) -> None:
+@contextlib.asynccontextmanager
+async def _storing(
+    session: DisposableSession, target: Path, size: int, mode: int, mtime: int
+) -> AsyncIterator[Write]:
     Room(session, target).require(size)
     await asyncio.to_thread(target.parent.mkdir, parents=True, exist_ok=True)
     with _files.replacing(target) as file:
-        async for piece in pieces:
-            await asyncio.to_thread(file.write, piece)
+        yield _writer(file)
         file.flush()
         os.fchmod(file.fileno(), mode & 0o777 | stat.S_IRUSR)
         os.utime(file.fileno(), (mtime, mtime))

@@ -15,6 +15,7 @@ import time
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from typing import Any, Literal, NamedTuple, Self, TypedDict
 
+from ._command_streams import FLOW_BYTES, CommandStreams
 from ._config import StrPath, check_keywords, key_or_fresh
 from ._output import OUTPUT_BYTES_MAX, CompletedCommand, Output, check_limits, conclude, gap
 from ._servers import BACKOFF_MAX, PIECE_BYTES_MAX, Series, Servers, encoded, new_series
@@ -28,6 +29,8 @@ INLINE_INPUT_BYTES_MAX = 64 << 10
 # What a host takes the timeout to be. Leaving it out suits hosts that are not yet upgraded.
 HOSTS_TIMEOUT = 30
 DEFAULT_TERMINAL = (24, 80)
+# So much of the input is copied for one stream, which may end at once if the command stops reading.
+STREAMED_INPUT_BYTES_MAX = 16 << 20
 
 
 class StartOptions(TypedDict, total=False):
@@ -88,6 +91,7 @@ class AsyncProcess:
         """With it, `start` finds this command again, from any process."""
         self._servers, self._words = servers, words
         self._names = {"lease": lease, "key": self.key}
+        self._streams = CommandStreams(servers, self._names)
         self._outputs = {name: Output(limit) for name in STREAMS}
         self._outcome: Mapping[str, Any] | None = None
         # The answer to `exec`, until it is read, and then a read that its caller gave up on.
@@ -144,6 +148,8 @@ class AsyncProcess:
             self._is_closed |= close
             is_full = False
             while True:
+                while not is_full and await self._stream_input():
+                    pass
                 piece = b"" if is_full else bytes(self._unsent[:PIECE_BYTES_MAX])
                 is_last = self._is_closed and len(piece) == len(self._unsent)
                 body = {"offset": self._sent, "data_base64": encoded(piece), "close": is_last}
@@ -153,9 +159,7 @@ class AsyncProcess:
                 if self._silences == silences:
                     self._harmless_silences = harmless
                 is_full = written.get("full", False)
-                taken = min(written["offset"] - self._sent, len(self._unsent))
-                del self._unsent[:taken]
-                self._sent += taken
+                self._note_taken(written["offset"])
                 if earlier := self._compare_input(written):
                     is_last = earlier["closed"]
                 if not self._unsent and (is_last or not self._is_closed):
@@ -177,8 +181,8 @@ class AsyncProcess:
 
     async def wait(self) -> CompletedCommand:
         """Reads to the end, and returns or raises as `exec` does, with all of the output."""
-        while self._outcome is None:
-            await self.read()
+        await self._follow(None)
+        assert self._outcome is not None
         if self._outcome.get("killed") and not self._has_killed:
             killed = Interrupted("the command was killed by a caller")
             killed.code = "killed"
@@ -227,6 +231,34 @@ class AsyncProcess:
         except BaseException as error:
             await self.__aexit__(None, error, None)
             raise
+
+    async def _follow(self, on_output: Callable[[Stream, bytes], object] | None) -> None:
+        def take(index: int, data: bytes) -> None:
+            self._outputs[STREAMS[index]].add(data)
+            if on_output:
+                on_output(STREAMS[index], data)
+
+        async for printed in self:
+            for name, data in zip(STREAMS, printed, strict=True):
+                if data and on_output:
+                    on_output(name, data)
+            if max(map(len, printed)) >= FLOW_BYTES and self._streams.are_usable:
+                async with self._reading:
+                    if not self.ended and self._polling is None:
+                        await self._streams.read([len(it) for it in self._outputs.values()], take)
+
+    async def _stream_input(self) -> bool:
+        """Returns whether a stream has taken all that it was given."""
+        if len(self._unsent) < FLOW_BYTES or not self._streams.are_usable:
+            return False
+        start, data = self._sent, bytes(memoryview(self._unsent)[:STREAMED_INPUT_BYTES_MAX])
+        await self._streams.write(self._writer, start, data, self._note_taken)
+        return self._sent >= start + len(data)
+
+    def _note_taken(self, offset: int) -> None:
+        taken = min(offset - self._sent, len(self._unsent))
+        del self._unsent[:taken]
+        self._sent += taken
 
     async def _poll(self) -> Any:
         if (first := self._first) is not None:
@@ -347,7 +379,7 @@ async def execute(
     async with process._killed_if_abandoned():
         await process._start(options, stdin if is_inline else None)
         if is_inline:
-            await _follow(process, options)
+            await process._follow(options.get("on_output"))
         else:
             if options.get("key") is not None:
                 process._whole_input, process._writer = stdin, {"exact": True}
@@ -356,16 +388,8 @@ async def execute(
     return await process.wait()
 
 
-async def _follow(process: AsyncProcess, options: ExecOptions) -> None:
-    on_output = options.get("on_output")
-    async for printed in process:
-        for name, data in zip(STREAMS, printed, strict=True):
-            if data and on_output:
-                on_output(name, data)
-
-
 async def _follow_and_feed(process: AsyncProcess, options: ExecOptions) -> None:
-    reader = asyncio.create_task(_follow(process, options))
+    reader = asyncio.create_task(process._follow(options.get("on_output")))
     writer = asyncio.create_task(process.write(options["stdin"], close=True))
     try:
         await asyncio.wait([reader, writer], return_when=asyncio.FIRST_COMPLETED)

@@ -5,31 +5,22 @@ import base64
 import contextlib
 import errno
 import functools
-import itertools
 import os
 import stat
+import tarfile
 import uuid
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Collection, Iterator
 from pathlib import Path
 from typing import IO, Any
 
+from . import _transfers
 from ._config import StrPath, key_or_fresh
 from ._servers import PIECE_BYTES_MAX, Servers, encoded
-from .errors import Invalid, KeyReused, NotFound, Unavailable
+from ._transfers import PART_BYTES, Write
+from .errors import Invalid, NotFound, Unavailable
 
-Entry = dict[str, Any]
-Write = Callable[[bytes], Awaitable[object]]
 Owner = tuple[int, int]
 
-# In base64 a whole piece is 683 KiB, and a request may have 1 MiB.
-BATCH_BYTES_MAX = 900 << 10
-# JSON may spell one byte of a path in six, and the path is sent twice.
-JSON_BYTES_PER_PATH_BYTE = 8
-JSON_BYTES_PER_ENTRY = 128
-# It ends the key of a call whose last file the next call carries on with.
-GOES_ON = "+file-goes-on+"
-# It ends the last key, so that neither of two requests can pass for the start of the other.
-LAST_CALL = "+last-call+"
 # The kernel follows no more.
 LINKS_MAX = 40
 # Nothing tells a writer that a FIFO has got a reader.
@@ -46,84 +37,19 @@ def owner_field(owner: Owner | None) -> dict[str, int] | None:
     return None if owner is None else {"uid": owner[0], "gid": owner[1]}
 
 
-def entries_of_file(file: IO[bytes], path: StrPath, mode: int | None) -> Iterator[Entry]:
-    """The file stays writable until its last piece, since a host need not be root."""
-    offset, piece = 0, file.read(PIECE_BYTES_MAX)
-    while True:
-        following = file.read(PIECE_BYTES_MAX)
-        bits = mode | stat.S_IWUSR if following and mode is not None else mode
-        yield {**path_fields(path), "mode": bits, "offset": offset, "data_base64": encoded(piece)}
-        if not following:
-            return
-        offset, piece = offset + len(piece), following
+async def write_file(
+    servers: Servers,
+    lease: str,
+    path: StrPath,
+    data: bytes,
+    mode: int | None,
+    owner: Owner | None,
+    key: str | None,
+) -> None:
+    async def parts() -> AsyncGenerator[bytes]:
+        yield data
 
-
-def entries_of(
-    source: StrPath, path: StrPath, skipped: Collection[Path], *, keeps_top: bool
-) -> Iterator[Entry]:
-    """It follows `source` if that is a symlink, and none below it.
-
-    With `keeps_top`, the directory at `path` keeps its mode.
-    """
-    top = path_fields(path)
-    try:
-        for entry in _walk(Path(source).resolve(strict=True), os.fspath(path), skipped):
-            if keeps_top and entry["path_base64"] == top["path_base64"]:
-                entry["mode"] = None
-            yield entry
-    except OSError as cause:
-        kind = NotFound if isinstance(cause, FileNotFoundError) else Invalid
-        raise kind(f"cannot put {source}: {cause}") from None
-
-
-def _listing(top: Path, top_path: str, skipped: Collection[Path]) -> list[tuple[Path, str, int]]:
-    """It is whole before anything is sent, so that a special file leaves nothing half done."""
-    waiting, found = [(top, top_path)], []
-    while waiting:
-        source, path = waiting.pop()
-        if source in skipped:
-            continue
-        kind = source.lstat().st_mode
-        if stat.S_ISDIR(kind):
-            children = sorted(source.iterdir(), reverse=True)
-            waiting += [(child, str(Path(path, child.name))) for child in children]
-        elif not (stat.S_ISREG(kind) or stat.S_ISLNK(kind)):
-            raise Invalid(f"cannot put {source}: it is not a file, a directory or a symlink")
-        found.append((source, path, kind))
-    return found
-
-
-def _walk(top: Path, top_path: str, skipped: Collection[Path]) -> Iterator[Entry]:
-    read_only = []
-    for source, path, kind in _listing(top, top_path, skipped):
-        mode = stat.S_IMODE(kind)
-        if stat.S_ISLNK(kind):
-            target = encoded(os.readlink(bytes(source)))  # noqa: PTH115 (a Path drops a last slash)
-            yield {**path_fields(path), "kind": "symlink", "data_base64": target}
-        elif stat.S_ISREG(kind):
-            with os.fdopen(os.open(source, os.O_RDONLY | os.O_NOFOLLOW), "rb") as file:
-                yield from entries_of_file(file, path, mode)
-        else:
-            entry = {**path_fields(path), "kind": "directory"}
-            yield {**entry, "mode": mode | stat.S_IRWXU}
-            if mode | stat.S_IRWXU != mode:
-                read_only.append({**entry, "mode": mode})
-    yield from reversed(read_only)
-
-
-def _batches(entries: Iterable[Entry]) -> Iterator[tuple[list[Entry], str]]:
-    """With each comes the mark for its key."""
-    batch: list[Entry] = []
-    total = 0
-    for entry in entries:
-        size = JSON_BYTES_PER_ENTRY + len(entry.get("data_base64", ""))
-        size += JSON_BYTES_PER_PATH_BYTE * len(entry["path_base64"])
-        if batch and total + size > BATCH_BYTES_MAX:
-            yield batch, GOES_ON if entry.get("offset") else ""
-            batch, total = [], 0
-        batch.append(entry)
-        total += size
-    yield batch, LAST_CALL
+    await _put(servers, lease, {**path_fields(path), "mode": mode}, parts(), owner, key)
 
 
 async def put_tree(
@@ -133,79 +59,182 @@ async def put_tree(
     path: StrPath,
     owner: Owner | None,
     key: str | None,
-    skipped: Collection[Path] = (),
+    *,
+    tar: bool = False,
 ) -> None:
-    """A directory gives its mode only to one that it makes, and so not to such as `/tmp`."""
-    key, exists = key_or_fresh(key), False
+    """It follows `source` if that is a symlink, and none below it."""
+    with _putting(source):
+        top = await asyncio.to_thread(Path(source).resolve, strict=True)
+        mode = (await asyncio.to_thread(top.stat)).st_mode
+    file: dict[str, Any]
+    if tar:
+        file, parts = {"kind": "archive", "keeps_times": True}, _contents(top)
+    elif stat.S_ISDIR(mode):
+        file, parts = {"kind": "archive"}, archive_of(top, ".")
+    else:
+        _check_kind(top, mode)
+        file, parts = {"mode": stat.S_IMODE(mode)}, _contents(top)
+    await _put(servers, lease, {**path_fields(path), **file}, _read(source, parts), owner, key)
+
+
+async def put_archive(
+    servers: Servers, lease: str, source: Path, archive: Iterator[bytes], path: StrPath
+) -> None:
+    """Unpacks an archive of `source` in the directory `path`, with its times."""
+    file = {**path_fields(path), "kind": "archive", "keeps_times": True}
+    await _put(servers, lease, file, _read(source, archive), None, None)
+
+
+async def _put(
+    servers: Servers,
+    lease: str,
+    file: dict[str, Any],
+    parts: AsyncGenerator[bytes],
+    owner: Owner | None,
+    key: str | None,
+) -> None:
+    names = {"lease": lease, "key": key_or_fresh(key)}
+    body = {**names, "owner": owner_field(owner)}
     try:
-        if await asyncio.to_thread(Path(source).is_dir):
-            mode = stat.S_IMODE((await asyncio.to_thread(Path(source).stat)).st_mode)
-            exists = await _found_directory(servers, lease, path, mode | stat.S_IRWXU, owner, key)
+        async with contextlib.aclosing(parts):
+            upload = _transfers.Upload(parts)
+            if (whole := await upload.whole_within(PIECE_BYTES_MAX)) is not None:
+                await servers.call(
+                    "put", {**body, "files": [{**file, "data_base64": encoded(whole)}]}
+                )
+            else:
+                await servers.call("put", {**body, "files": [file], "streamed": True})
+                await upload.send(servers, names)
     except Unavailable as error:
-        error.key = key
+        error.key = names["key"]
         raise
-    await put(servers, lease, entries_of(source, path, skipped, keeps_top=exists), owner, key)
 
 
-async def _found_directory(
-    servers: Servers, lease: str, path: StrPath, mode: int, owner: Owner | None, key: str
-) -> bool:
-    """Whether `path` was a directory when this key was first used. If not, it is now."""
+@contextlib.contextmanager
+def _putting(source: StrPath) -> Iterator[None]:
     try:
-        await servers.call("get", {"lease": lease, **path_fields(path)})
-        exists = False
-    except NotFound:
-        exists = False
-    except Invalid as error:
-        exists = error.code != "link_or_special_file"  # A directory is no file to get.
-    # The host keeps the finding, as the request of a key.
-    made = [] if exists else [{**path_fields(path), "kind": "directory", "mode": mode}]
-    body = {"lease": lease, "owner": owner_field(owner), "files": made, "key": f"{key}/top"}
-    try:
-        await servers.call("put", body)
-    except KeyReused as error:
-        if error.code == "partly_put":
-            raise
-        return not exists
-    return exists
+        yield
+    except OSError as cause:
+        kind = NotFound if isinstance(cause, FileNotFoundError) else Invalid
+        raise kind(f"cannot put {source}: {cause}") from None
 
 
-async def put(
-    servers: Servers, lease: str, entries: Iterable[Entry], owner: Owner | None, key: str | None
-) -> None:
-    batches, key = _batches(entries), key_or_fresh(key)
-    for number in itertools.count():
-        files, mark = await asyncio.to_thread(lambda: next(batches, ([], "")))
-        if not files:
+async def _read(source: StrPath, pieces: Iterator[bytes]) -> AsyncGenerator[bytes]:
+    def gather() -> bytes:
+        gathered, size = list[bytes](), 0
+        with _putting(source):
+            while size < PART_BYTES and (piece := next(pieces, None)) is not None:
+                gathered.append(piece)
+                size += len(piece)
+        return b"".join(gathered)
+
+    while part := await asyncio.to_thread(gather):
+        yield part
+        if len(part) < PART_BYTES:
             return
-        body = {"lease": lease, "owner": owner_field(owner), "files": files}
-        try:
-            await servers.call("put", {**body, "key": f"{key}/{number}{mark}"})
-        except Unavailable as error:
-            error.key = key
-            raise
 
 
-async def pieces(
-    servers: Servers, lease: str, path: StrPath, limit: int, first: Any = None
-) -> AsyncIterator[bytes]:
-    """One version of a file, less what is appended meanwhile, or else `Invalid` at some piece.
+def _check_kind(source: Path, mode: int) -> None:
+    if not (stat.S_ISDIR(mode) or stat.S_ISREG(mode) or stat.S_ISLNK(mode)):
+        raise Invalid(f"cannot put {source}: it is not a file, a directory or a symlink")
 
-    `first` is the answer for its first piece, if the caller has that.
+
+def _opened_source(source: Path) -> IO[bytes]:
+    return os.fdopen(os.open(source, os.O_RDONLY | os.O_NOFOLLOW), "rb", buffering=0)
+
+
+def _contents(source: Path) -> Iterator[bytes]:
+    with _opened_source(source) as file:
+        yield from iter(functools.partial(file.read, PART_BYTES), b"")
+
+
+def archive_of(
+    top: Path, name: str, *, as_docker: bool = False, skipped: Collection[Path] = ()
+) -> Iterator[bytes]:
+    """A tar archive in which `top` has this name. `as_docker` keeps hard links and times."""
+    waiting, listed = [(top, name)], []
+    # The listing is whole before anything is sent, so that a special file leaves nothing half done.
+    while waiting:
+        source, name = waiting.pop()
+        if source in skipped:
+            continue
+        _check_kind(source, (found := source.lstat()).st_mode)
+        if stat.S_ISDIR(found.st_mode):
+            waiting += [(it, f"{name}/{it.name}") for it in sorted(source.iterdir(), reverse=True)]
+        listed.append((source, name, found))
+    firsts = dict[tuple[int, int], str]()
+    for source, name, found in listed:
+        member = tarfile.TarInfo(name)
+        member.mode, member.mtime = stat.S_IMODE(found.st_mode), int(found.st_mtime) * as_docker
+        if stat.S_ISDIR(found.st_mode):
+            member.type = tarfile.DIRTYPE
+        elif stat.S_ISLNK(found.st_mode):
+            # A `Path` would drop a last slash.
+            member.type, member.linkname = tarfile.SYMTYPE, os.readlink(source)  # noqa: PTH115
+        elif as_docker and (first := firsts.setdefault((found.st_dev, found.st_ino), name)) != name:
+            member.type, member.linkname = tarfile.LNKTYPE, first
+        else:
+            yield from _file_member(member, source)
+            continue
+        yield _header(member)
+    yield bytes(2 * tarfile.BLOCKSIZE)
+
+
+def _header(member: tarfile.TarInfo) -> bytes:
+    return member.tobuf(tarfile.PAX_FORMAT, "utf-8", "surrogateescape")
+
+
+def _file_member(member: tarfile.TarInfo, source: Path) -> Iterator[bytes]:
+    with _opened_source(source) as file:
+        left = member.size = os.fstat(file.fileno()).st_size
+        yield _header(member)
+        while left:
+            if not (piece := file.read(min(left, PART_BYTES))):
+                raise Invalid(f"cannot put {source}: it shrank while it was read")
+            left -= len(piece)
+            yield piece
+    yield bytes(-member.size % tarfile.BLOCKSIZE)
+
+
+async def get(
+    servers: Servers, lease: str, path: StrPath, limit: int, write: Write, first: Any = None
+) -> None:
+    """Writes one version of a file, less what is appended meanwhile, or else raises `Invalid`.
+
+    `first` is the answer to its `get`, if the caller has that.
     """
-    offset, size, body = 0, None, {"lease": lease, **path_fields(path)}
-    while size is None or offset < size:
-        reply, first = first or await servers.call("get", {**body, "offset": offset}), None
-        if version := reply.get("version"):
-            body["version"] = version
-        piece = base64.b64decode(reply["data_base64"])
-        size = reply["size"] if size is None else size
-        if size > limit:
-            raise Invalid(f"{path} has {size} bytes", f"pass a `limit` above {limit}")
-        if not piece and offset < size:
-            raise Invalid(f"{path} shrank while it was read")
-        yield piece[: size - offset]
-        offset += len(piece)
+    first = first or await servers.call("get", {"lease": lease, **path_fields(path)})
+    if first["size"] > limit:
+        raise Invalid(f"{path} has {first['size']} bytes", f"pass a `limit` above {limit}")
+    await write(start := base64.b64decode(first["data_base64"]))
+    if version := first.get("version"):
+        await _transfers.download(servers, {"lease": lease, "key": version}, len(start), write)
+
+
+async def read_file(servers: Servers, lease: str, path: StrPath, limit: int) -> bytes:
+    parts = list[bytes]()
+
+    async def keep(part: bytes) -> None:
+        parts.append(part)
+
+    await get(servers, lease, path, limit, keep)
+    return b"".join(parts)
+
+
+async def get_archive(
+    servers: Servers, lease: str, path: StrPath, limit: int, write: Write
+) -> None:
+    """As `get`, for a tar archive of a directory as it was at one moment."""
+    size = 0
+
+    async def write_within_limit(part: bytes) -> None:
+        nonlocal size
+        if (size := size + len(part)) > limit:
+            raise Invalid(f"the archive of {path} has over {limit} bytes", "pass a higher `limit`")
+        await write(part)
+
+    first = await servers.call("get", {"lease": lease, **path_fields(path), "archive": True})
+    await get(servers, lease, path, limit, write_within_limit, first)
 
 
 @contextlib.contextmanager

@@ -4,7 +4,6 @@ import asyncio
 import base64
 import contextlib
 import dataclasses
-import io
 import json
 import os
 import socket
@@ -384,8 +383,8 @@ class AsyncClient:
     ) -> None:
         """As `AsyncWorkspace.write_file`."""
         self._pin(lease)
-        file = io.BytesIO(data.encode() if isinstance(data, str) else data)
-        await _files.put(self._servers, lease, _files.entries_of_file(file, path, mode), owner, key)
+        data = data.encode() if isinstance(data, str) else data
+        await _files.write_file(self._servers, lease, path, data, mode, owner, key)
 
     async def put(
         self,
@@ -395,24 +394,31 @@ class AsyncClient:
         *,
         owner: Owner | None = None,
         key: str | None = None,
+        tar: bool = False,
     ) -> None:
         """As `AsyncWorkspace.put`."""
         self._pin(lease)
-        await _files.put_tree(self._servers, lease, source, path, owner, key)
+        await _files.put_tree(self._servers, lease, source, path, owner, key, tar=tar)
 
     async def read_file(self, lease: str, path: StrPath, *, limit: int | None = None) -> bytes:
         """As `AsyncWorkspace.read_file`."""
         limit = READ_WHOLE_BYTES_MAX if limit is None else limit
-        return b"".join([it async for it in _files.pieces(self._servers, lease, path, limit)])
+        return await _files.read_file(self._servers, lease, path, limit)
 
     async def get(
-        self, lease: str, path: StrPath, destination: StrPath, *, limit: int | None = None
+        self,
+        lease: str,
+        path: StrPath,
+        destination: StrPath,
+        *,
+        limit: int | None = None,
+        tar: bool = False,
     ) -> None:
         """As `AsyncWorkspace.get`."""
         limit = GET_BYTES_MAX if limit is None else limit
+        get = _files.get_archive if tar else _files.get
         async with _files.overwriting(Path(destination)) as write:
-            async for piece in _files.pieces(self._servers, lease, path, limit):
-                await write(piece)
+            await get(self._servers, lease, path, limit, write)
 
     async def unsaved(self, session: str) -> models.Unsaved:
         """How much the holder has yet to save."""

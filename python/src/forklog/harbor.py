@@ -39,8 +39,8 @@ __all__ = ["ForklogEnvironment", "ForklogOptions", "RuntimeRequestError", "Sandb
 
 CANNOT_RUN = 126
 RESTORE_TIME_LIMIT = 30
-# It runs the programs that an upload needs, and changes nothing.
-UPLOAD_TRIAL = "mkdir -p -- / && touch -c -h -d @0 /proc/none"
+# It runs the program that an upload needs, and changes nothing.
+UPLOAD_TRIAL = "mkdir -p -- /"
 # It makes each of its arguments a directory again, in order, and leaves directories as they are.
 # A link to a directory counts as one, unless it leads to where no file is saved.
 RESTORE_DIRECTORIES = """for it; do

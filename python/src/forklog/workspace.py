@@ -6,7 +6,6 @@ import asyncio
 import contextlib
 import copy
 import dataclasses
-import io
 import os
 import shutil
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
@@ -326,21 +325,28 @@ class AsyncWorkspace(Mount, _Pausing):
         replaced, as by `tar`. A replaced file gives the `mode` and `owner` that are left out,
         and what is new belongs by default to the owner of the root.
         """
-        content = data.encode() if isinstance(data, str) else data
-
-        async def send(lease: str) -> None:
-            entries = _files.entries_of_file(io.BytesIO(content), path, mode)
-            await _files.put(self._client._servers, lease, entries, owner, key)
-
-        await self._mover.call(Kind.PUT, send)
+        content, servers = data.encode() if isinstance(data, str) else data, self._client._servers
+        await self._mover.call(
+            Kind.PUT, lambda it: _files.write_file(servers, it, path, content, mode, owner, key)
+        )
 
     async def put(
-        self, source: StrPath, path: StrPath, *, owner: Owner | None = None, key: str | None = None
+        self,
+        source: StrPath,
+        path: StrPath,
+        *,
+        owner: Owner | None = None,
+        key: str | None = None,
+        tar: bool = False,
     ) -> None:
-        """As `write_file`, for a file or a directory of this machine, with its modes and links."""
+        """As `write_file`, for a file or a directory of this machine, with its modes and links.
+
+        With `tar`, `source` is an archive, to be unpacked at `path` with its times and hard links.
+        """
         servers = self._client._servers
         await self._mover.call(
-            Kind.PUT, lambda lease: _files.put_tree(servers, lease, source, path, owner, key)
+            Kind.PUT,
+            lambda lease: _files.put_tree(servers, lease, source, path, owner, key, tar=tar),
         )
 
     async def read_file(self, path: StrPath, *, limit: int | None = None) -> bytes:
@@ -349,10 +355,15 @@ class AsyncWorkspace(Mount, _Pausing):
             Kind.READ, lambda it: self._client.read_file(it, path, limit=limit)
         )
 
-    async def get(self, path: StrPath, destination: StrPath, *, limit: int | None = None) -> None:
-        """As `read_file`, into a file of this machine. The default `limit` is 4 GiB."""
+    async def get(
+        self, path: StrPath, destination: StrPath, *, limit: int | None = None, tar: bool = False
+    ) -> None:
+        """As `read_file`, into a file of this machine. The default `limit` is 4 GiB.
+
+        With `tar`, `path` is a directory, which comes as an archive of how it was at one moment.
+        """
         await self._mover.call(
-            Kind.READ, lambda it: self._client.get(it, path, destination, limit=limit)
+            Kind.READ, lambda it: self._client.get(it, path, destination, limit=limit, tar=tar)
         )
 
     async def sync(self) -> Point:

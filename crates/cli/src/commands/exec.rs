@@ -6,11 +6,11 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use forklog_client::{Client, NewBytes, fresh_key};
+use forklog_client::{Client, InputStream, NewBytes, fresh_key};
 use forklog_core::{Error, ErrorKind, LeaseId, Result};
 use forklog_protocol::api::{
-    Base64, ControlCommand, EXEC_TIMEOUT, EarlierInput, Exec, ExecOutcome, KillCommand,
-    PIECE_BYTES_MAX, WriteInput,
+    Base64, ControlCommand, EXEC_TIMEOUT, EarlierInput, Exec, ExecOutcome, InputSource,
+    KillCommand, PIECE_BYTES_MAX, WriteInput,
 };
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, read, write};
@@ -24,6 +24,10 @@ use crate::launch::{NO_GIT_HOOK, Reporter};
 use crate::report::{Report, exit_code, note};
 use crate::signals::{Signals, exit_once_signalled};
 use crate::terminal::{self, RawMode};
+
+/// A pipe gives 64 KiB at a time, so it takes many reads to fill a stream.
+const READ_AHEAD_PIECES: usize = 32;
+const GATHERED_BYTES_MAX: usize = 4 << 20;
 
 #[derive(clap::Args)]
 #[command(
@@ -258,8 +262,11 @@ impl Remote<'_> {
         let (mut pieces, mut sent, mut is_full) = (read_input(), Sent::default(), false);
         // A repeat sends a file again from its start, but what is typed is always new.
         let writer = io::stdin().is_terminal().then(fresh_key);
+        let exact = self.has_given_key && writer.is_none();
+        let source = InputSource { writer: writer.clone(), exact };
+        let mut stream = InputStream::new(&self.client, self.call.lease, &self.call.key, source);
         loop {
-            if let Some(earlier) = earlier.filter(|_| writer.is_none()) {
+            if let Some(earlier) = earlier.take().filter(|_| writer.is_none()) {
                 self.skip(&earlier, &mut sent, &mut pieces).await?;
                 if earlier.closed {
                     break;
@@ -268,15 +275,27 @@ impl Remote<'_> {
             compared.send_replace(if writer.is_some() { ALL } else { (sent.bytes, false) });
             if sent.rest.is_empty() {
                 sent.rest = next(&mut pieces).await?.unwrap_or_default();
+                while sent.rest.len() < GATHERED_BYTES_MAX
+                    && let Ok(piece) = pieces.try_recv()
+                {
+                    sent.rest.extend(piece.map_err(|cause| broken("read", &cause))?);
+                }
             }
+            if !is_full && !sent.rest.is_empty() {
+                sent.advance_to(stream.write(sent.bytes, &sent.rest).await);
+                if sent.rest.is_empty() {
+                    continue;
+                }
+            }
+            let piece = &sent.rest[..sent.rest.len().min(PIECE_BYTES_MAX)];
             let write = WriteInput {
                 lease: self.call.lease,
                 key: self.call.key.clone(),
                 offset: sent.bytes,
-                data_base64: Base64::new(if is_full { &[] } else { &sent.rest }),
+                data_base64: Base64::new(if is_full { &[] } else { piece }),
                 close: sent.rest.is_empty(),
                 writer: writer.clone(),
-                exact: self.has_given_key && writer.is_none(),
+                exact,
             };
             let silences = self.client.silences();
             let harmless = self.harmless_silences.fetch_min(silences, Ordering::Relaxed);
@@ -347,7 +366,7 @@ fn has_input() -> bool {
 }
 
 fn read_input() -> Pieces {
-    let (send, pieces) = mpsc::channel(1);
+    let (send, pieces) = mpsc::channel(READ_AHEAD_PIECES);
     std::thread::spawn(move || {
         let mut buffer = vec![0; PIECE_BYTES_MAX];
         loop {

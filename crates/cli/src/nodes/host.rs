@@ -292,7 +292,7 @@ impl HostArgs {
         tokio::spawn(watch_store(host.clone(), unmetered, same_store.clone()));
         tokio::spawn(probe_silences(host.outages(), store.clone(), self.store.first_hop()?));
 
-        let ports = super::ports::routes(host.clone(), mount_dir.clone(), credentials.clone());
+        let streams = super::streams::routes(host.clone(), mount_dir.clone(), credentials.clone());
         let mut router = Router::default();
         host.register(&mut router);
         let stalls = StallWatch::start(host.clone(), &mount_dir)
@@ -308,7 +308,7 @@ impl HostArgs {
         cache.serve(&mut router);
         same_store.register(&mut router);
         let routes = forklog_net::routes(router.into(), &credentials, &throttle);
-        let routes = same_store.guard(routes.merge(ports));
+        let routes = same_store.guard(routes.merge(streams));
         let routes = forklog_web::bound_replies_of_shims(routes);
         let vitals = Arc::new(HostVitals { host: host.clone(), cache, containers });
         tokio::spawn(listener.serve(monitored(routes, vitals, metrics, credentials)));

@@ -6,12 +6,12 @@ mod host;
 mod live_upgrade;
 mod metrics;
 mod monitor;
-mod ports;
 mod power;
 mod server;
 mod silence_probes;
 mod store_watch;
 mod strangers;
+mod streams;
 mod two_clients;
 
 use std::io::IsTerminal;

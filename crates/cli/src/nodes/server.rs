@@ -133,7 +133,7 @@ impl ServerArgs {
         let chunks = server.node().chunks.clone();
         let routes = routes.merge(forklog_web::routes(transfers, &credentials, chunks));
         let net = server.node().net.clone();
-        let routes = routes.merge(forklog_web::port_routes(server.router(), net, &credentials));
+        let routes = routes.merge(forklog_web::stream_routes(server.router(), net, &credentials));
         let routes = same_store.guard(routes);
         let standing = Standing { same_store, node: server.node().clone() };
         let node = server.node().clone();

@@ -17,7 +17,7 @@ use forklog_protocol::Call;
 use forklog_protocol::api::{
     Build, DiffFiles, Exec, Get, Graph, ListBases, ListBuildCache, ListFiles, ListProcesses,
     ListSessions, Log, PlanBuild, Put, ReadChunks, ReadFile, ReadOutput, ReadPack, RenewMany,
-    StartServices, Walk, WriteInput, WritePack,
+    StartServices, WriteInput, WritePack,
 };
 use forklog_protocol::node::ToShim;
 use futures::{StreamExt, stream};
@@ -45,7 +45,7 @@ const BYTES_PER_SECOND_MIN: u32 = 32 << 10;
 /// A reply is copied out in parts of this size, and one that is no larger is not counted.
 const PART_BYTES: usize = 64 << 10;
 
-const READS: [&str; 18] = [
+const READS: [&str; 17] = [
     Build::NAME,
     PlanBuild::NAME,
     ListBuildCache::NAME,
@@ -63,7 +63,6 @@ const READS: [&str; 18] = [
     Exec::NAME,
     ReadOutput::NAME,
     Get::NAME,
-    Walk::NAME,
 ];
 
 const FOR_HOSTS: [&str; 4] = [StartServices::NAME, Put::NAME, Exec::NAME, WriteInput::NAME];

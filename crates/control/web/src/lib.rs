@@ -6,8 +6,8 @@ mod buffers;
 mod flights;
 mod openapi;
 mod page;
-mod ports;
 mod pulls;
+mod streams;
 mod transfers;
 mod turns;
 
@@ -15,8 +15,8 @@ use forklog_net::Credentials;
 use forklog_tree::Chunks;
 
 pub use crate::buffers::{bound_buffers, bound_replies_of_shims};
-pub use crate::ports::port_routes;
 pub use crate::pulls::Pulls;
+pub use crate::streams::stream_routes;
 pub use crate::transfers::Transfers;
 
 /// `chunks` is the server's own.

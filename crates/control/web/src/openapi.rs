@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::archives::{Export, ImportQuery};
+use crate::streams::access_to;
 
 pub fn routes(credentials: &Credentials) -> axum::Router {
     let (credentials, text) = (credentials.clone(), Bytes::from(format!("{:#}\n", document())));
@@ -37,7 +38,7 @@ fn document() -> Value {
     api.call::<Exec>().call::<ReadOutput>().call::<WriteInput>().call::<KillCommand>();
     api.call::<ControlCommand>();
     api.call::<PlanBuild>().call::<Build>().call::<ListBuildCache>();
-    api.call::<Put>().call::<Get>().call::<Walk>();
+    api.call::<Put>().call::<Get>().channels();
     api.call::<StartServices>().call::<ListProcesses>().forward();
     api.call::<Label>().call::<ShowQuota>().call::<SetQuota>().call::<LeaveQueue>();
     api.call::<ShowOverview>().call::<ShowTop>();
@@ -96,6 +97,26 @@ impl Api {
                 "default": { "$ref": "#/components/responses/Failure" },
             },
         });
+    }
+
+    fn channels(&mut self) {
+        for channel in Channel::ALL {
+            let description = format!(
+                "{} It is a WebSocket, with messages as for `forward`. An offset has eight bytes, \
+                the highest first.",
+                channel.description()
+            );
+            self.paths.entry(format!("/v1/{}", channel.name())).or_default()["get"] = json!({
+                "operationId": channel.name().replace('/', "_"),
+                "description": description,
+                "x-access": access_to(channel),
+                "parameters": ChannelQuery::into_params(|| None),
+                "responses": {
+                    "101": { "description": "Connected." },
+                    "default": { "$ref": "#/components/responses/Failure" },
+                },
+            });
+        }
     }
 
     fn archives(&mut self) {

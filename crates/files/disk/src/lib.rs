@@ -30,6 +30,7 @@ use tokio::sync::Semaphore;
 
 pub use archive::{ArchiveOptions, ArchivePlan, digest_archive, import_archive};
 pub use archive::{Body, Listed, list_archive};
+pub use archive::{Member as TarMember, PlainMember, Reader as TarReader};
 pub use compare::have_same_files;
 pub use confined::open_confined;
 pub use digest::digests_of_directory;
@@ -40,6 +41,7 @@ pub use image::{Platform, Selection, digests_of_image, import_image, import_imag
 pub use import::{ImportOptions, import};
 pub use remove::remove_tree;
 pub use sharing::{Catalog, Digest};
+pub use tar::EntryType as TarKind;
 
 use forklog_tree::{ACCESS_ACL, DEFAULT_ACL, FixedPath, Inode, Kind, Quoted};
 

@@ -38,6 +38,7 @@ pub use clock::{Limits, StallWatch};
 pub use command::{Invocation, Running};
 pub use container::cgroups::CgroupSweeper;
 pub use container::runtime::{Runtime, RuntimeArgs};
+pub use forklog_workspace::Output;
 pub use given_limits::refusal_of_sealed;
 pub use init::is_inside;
 pub use mount::{LeaseMount, save};

@@ -1,10 +1,13 @@
 //! Files to and from a mounted workspace, from any machine.
+//!
+//! A small transfer is one call. A large one begins as a call, and its bytes follow in a
+//! [stream](super::Channel).
 
 use forklog_core::LeaseId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Base64, Done, FileInfo, FilePath, Owner};
+use super::{Base64, Done, FilePath, Owner};
 use crate::call;
 
 /// Writes files into a mounted workspace in order. Each replaces what has its name, as in `tar`, and
@@ -13,34 +16,19 @@ use crate::call;
 #[serde(deny_unknown_fields)]
 pub struct Put {
     pub lease: LeaseId,
-    /// It lasts as long as the lease. Give the calls that carry one file the keys `K/0`, `K/1` and so
-    /// on, and they fail if anything else takes its name between them. End a key with
-    /// `+file-goes-on+` if the next call carries on with its last file, which then gets its name only
-    /// once it is whole.
+    /// It lasts as long as the lease.
     pub key: String,
     /// Of what it makes. By default, that of the file that it replaces, or of the workspace's root.
     pub owner: Option<Owner>,
     pub files: Vec<PutFile>,
+    /// Whether the bytes of its one file or archive follow in `put/stream`. The call then only begins
+    /// the `put`, which is done once that stream has ended.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub streamed: bool,
 }
 call!(Put => Done, "put", Json, Write, |c| [c.lease.session.family]);
 
-/// See [`Put::key`]. Unlike a field, nodes of earlier releases accept it. Keys are free text, so it must
-/// be nothing that one could end with by chance.
-pub const GOES_ON: &str = "+file-goes-on+";
-
-/// Ends the key of the last call of a `put`, so that neither of two requests can pass for the start of
-/// the other.
-pub const LAST_CALL: &str = "+last-call+";
-
-/// A key of `put` without either of those marks.
-pub fn unmarked(key: &str) -> &str {
-    [GOES_ON, LAST_CALL].iter().find_map(|mark| key.strip_suffix(mark)).unwrap_or(key)
-}
-
-/// The part of a key for the call that makes a `put`'s top directory, which comes before `K/0`.
-pub const TOP_PART: &str = "top";
-
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PutFile {
     /// From the workspace's root, or absolute. Links in its parents lead where they do for a command,
@@ -52,10 +40,13 @@ pub struct PutFile {
     /// Permission bits. By default, those of the file that it replaces, or else 644 for a file and
     /// 755 for a directory, in octal.
     pub mode: Option<u32>,
-    /// At 0 the file is made anew. Any other offset carries on with it, if it has no other name.
+    /// Whether the members of an archive get the times that it has for them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_times: bool,
+    /// It can only be 0, since a file is written whole.
     #[serde(default)]
     pub offset: u64,
-    /// A file's bytes, or a symlink's target.
+    /// A file's bytes, a symlink's target, or an archive.
     #[serde(default)]
     pub data_base64: Base64,
 }
@@ -67,6 +58,9 @@ pub enum PutKind {
     File,
     Directory,
     Symlink,
+    /// An uncompressed tar archive of files, directories and links, which is unpacked at `path`. Its
+    /// member `.` gives a mode only to a directory that it makes, and its owners are ignored.
+    Archive,
 }
 
 /// Up to 512 KiB of a regular file of a mounted workspace, as it is now. Its path is taken as in `put`,
@@ -77,24 +71,27 @@ pub struct Get {
     pub lease: LeaseId,
     #[serde(flatten)]
     pub path: FilePath,
+    /// Past 0, it gives that one piece, which need not be of the same version as any other.
     #[serde(default)]
     pub offset: u64,
-    /// That of the first piece. The later ones are then of the same file, and the last is `invalid`
-    /// unless they all make up one version of it. Ask for them in order.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub version: Option<String>,
+    /// Gives a directory as a tar archive, as it was at one moment. No link below it is followed, and
+    /// sockets and devices are left out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub archive: bool,
 }
 call!(Get => Got, "get", Json, Read, |c| [c.lease.session.family]);
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Got {
-    /// Of the whole file. What is appended after the first piece is no part of its version.
+    /// Of the whole file. What is appended after this answer is no part of its version. Of an archive, it
+    /// counts only the bytes that come here.
     pub size: u64,
     pub data_base64: Base64,
-    /// It comes with a piece at offset 0 that is not the whole file.
+    /// It comes if there is more. Give it to `get/stream` as the `key`, and trust these bytes only once
+    /// that stream has ended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version: Option<String>,
-    /// It comes unless the call has a `version`, or the last name of its path is a symlink.
+    /// It comes with a file, unless the last name of its path is a symlink.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub status: Option<GotStatus>,
 }
@@ -107,35 +104,4 @@ pub struct GotStatus {
     pub mtime: i64,
     #[serde(default)]
     pub inode: u64,
-}
-
-/// A page of what is below a directory of a mounted workspace, as it is now. Its path is taken as in
-/// `get`, and no link below it is followed. A directory comes before its files. Programs run meanwhile,
-/// so what they move may be listed twice or not at all.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Walk {
-    pub lease: LeaseId,
-    #[serde(flatten)]
-    pub path: FilePath,
-    /// The `next` of the page before.
-    pub after: Option<Base64>,
-}
-call!(Walk => WalkPage, "walk", Json, Read, |c| [c.lease.session.family]);
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct WalkPage {
-    pub files: Vec<WalkedFile>,
-    /// Absent on the last page. An earlier page may be short, or even empty.
-    pub next: Option<Base64>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct WalkedFile {
-    /// Its path is from the directory that is walked.
-    pub info: FileInfo,
-    pub inode: u64,
-    /// One version of a regular file, unless it is changing or has over 64 KiB.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub data_base64: Option<Base64>,
 }

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{RefuseExec, RefusePut, SessionStart};
 use crate::api::{
-    ControlCommand, Exec, ExecProgress, ForwardPort, Get, KillCommand, Limits, ListProcesses, Put,
-    ReadOutput, StartServices, Walk, WriteInput,
+    Channel, ControlCommand, Done, Exec, ExecProgress, ForwardPort, Get, KillCommand, Limits,
+    ListProcesses, Put, ReadOutput, StartServices, WriteInput,
 };
 use crate::{Attempted, Call, Wire, call};
 
@@ -27,6 +27,39 @@ pub struct ToShim {
     pub start: SessionStart,
 }
 call!(ToShim => ShimReply, "mount/shim", Binary, Host);
+
+/// Checks that a stream's lease is current, and has its shim.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CheckStream {
+    pub lease: LeaseId,
+    /// Whether the stream has ended, so that the store must confirm the lease too.
+    pub is_last: bool,
+}
+call!(CheckStream => Done, "check-stream", Json, Admin);
+
+/// A server asks the leader this with the token of the stream's caller, and so checks its rights too.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CheckReadingStream(pub CheckStream);
+call!(CheckReadingStream => Done, "stream/check-reading", Binary, Read, |c| [c.0.lease.session.family]);
+
+/// As [`CheckReadingStream`], for a caller that needs the right to write.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CheckWritingStream(pub CheckStream);
+call!(CheckWritingStream => Done, "stream/check-writing", Binary, Write, |c| [c.0.lease.session.family]);
+
+/// What a server asks a host for, and the host its shim.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenChannel {
+    pub lease: LeaseId,
+    pub channel: Channel,
+    pub key: String,
+}
+
+impl OpenChannel {
+    pub fn query(&self) -> String {
+        serde_urlencoded::to_string(self).expect("all fields are text")
+    }
+}
 
 /// A call as JSON, which is what a shim reads. A host decodes it only if it needs to look inside.
 #[derive(Serialize, Deserialize)]
@@ -103,7 +136,7 @@ shim_calls! {
     Put(Attempted<Put>) => into_decoded,
     RefusePut(RefusePut) => into_decoded,
     Get(Get) => into_decoded,
-    Walk(Walk) => into_decoded,
+    CheckStream(CheckStream) => into_decoded,
     StartServices(StartServices) => into_decoded,
     ListProcesses(ListProcesses) => into_decoded,
     ForwardPort(ForwardPort) => into_decoded,

@@ -7,10 +7,11 @@ use forklog_core::{Error, ErrorKind, LeaseId, Result, Snapshot};
 use forklog_ledger::{finish, leases, limits, mirrors};
 use forklog_protocol::api::{
     ControlCommand, Done, Exec, ExecProgress, ForwardPort, Get, KillCommand, ListProcesses, Put,
-    ReadOutput, StartServices, Walk, WriteInput,
+    ReadOutput, StartServices, WriteInput,
 };
 use forklog_protocol::node::{
-    AfterFlush, FindHolder, ForShim, Refusal, RefuseExec, RefusePut, ShimCall, ShimReply, ToShim,
+    AfterFlush, CheckReadingStream, CheckWritingStream, FindHolder, ForShim, Refusal, RefuseExec,
+    RefusePut, ShimCall, ShimReply, ToShim,
 };
 use forklog_protocol::{Attempted, Call, namespace, while_wanted};
 use tokio::time::Instant;
@@ -37,7 +38,8 @@ pub fn register(routes: &mut Routes) {
     routes.on_leader(|leader, call: ControlCommand| pass_on(leader, call.lease, call));
     routes.on_leader(|leader, call: KillCommand| pass_on(leader, call.lease, call));
     routes.on_leader(|leader, call: Get| pass_on(leader, call.lease, call));
-    routes.on_leader(|leader, call: Walk| pass_on(leader, call.lease, call));
+    routes.on_leader(|leader, CheckReadingStream(call)| pass_on(leader, call.lease, call));
+    routes.on_leader(|leader, CheckWritingStream(call)| pass_on(leader, call.lease, call));
     routes.on_leader(|leader, call: StartServices| pass_on(leader, call.lease, call));
     routes.on_leader(|leader, call: ListProcesses| pass_on(leader, call.lease, call));
     routes.on_leader(|leader, call: ForwardPort| pass_on(leader, call.lease, call));
@@ -154,7 +156,7 @@ async fn pass_on_with<C: ForShim>(
     };
     let replies = &leader.node.host_links.replies;
     let answer = while_wanted(async {
-        let turn = match matches!(call.call, ShimCall::Get(_) | ShimCall::Walk(_)) {
+        let turn = match matches!(call.call, ShimCall::Get(_)) {
             true => Some(replies.turn_to_get(&holder.host.address).await),
             false => None,
         };
@@ -204,11 +206,12 @@ async fn refuse_ended<T>(leader: &ShardLeader, lease: LeaseId, error: Error) -> 
     leader.confirmed(Err(error)).await
 }
 
-/// Whether the answer only moves a running command's bytes. Confirming each piece would hold the command
+/// Whether the answer only moves the bytes of a transfer or a running command. Confirming each piece would hold the command
 /// to the store's pace while its clock runs. Its start and its outcome vouch for the lease.
 fn is_within_stream(call: &ShimCall, reply: &ShimReply) -> bool {
     match (call, reply.progress()) {
         (ShimCall::WriteInput(_), _) => true,
+        (ShimCall::CheckStream(check), _) => check.decode().is_ok_and(|it| !it.is_last),
         (ShimCall::ReadOutput(_), Some(it)) => it.outcome.is_none(),
         _ => false,
     }

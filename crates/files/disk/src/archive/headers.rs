@@ -11,7 +11,7 @@ use crate::walk::Name;
 use forklog_tree::{Acl, Kind};
 
 // The most that a ustar header can say.
-const USTAR_NUMBER_MAX: u64 = (1 << 33) - 1;
+pub(super) const USTAR_NUMBER_MAX: u64 = (1 << 33) - 1;
 const USTAR_ID_MAX: u32 = (1 << 21) - 1;
 
 /// What is stored of a member's contents.
@@ -91,7 +91,7 @@ pub(super) fn encode(name: &Name, layout: &Layout, owner: (u32, u32)) -> Vec<u8>
 }
 
 /// The name is cut to fit. The pax header has it whole.
-fn block(mut header: Header, kind: EntryType, path: &[u8]) -> Header {
+pub(super) fn block(mut header: Header, kind: EntryType, path: &[u8]) -> Header {
     header.set_entry_type(kind);
     header.set_mode(0o644);
     header.set_uid(0);

@@ -9,6 +9,7 @@ mod headers;
 mod layers;
 mod listing;
 mod pax;
+mod plain;
 mod read;
 mod unpacked;
 
@@ -19,7 +20,9 @@ pub(crate) use self::digest::FilesDigest;
 pub use self::export::{ArchiveOptions, ArchivePlan};
 pub use self::listing::{Body, Listed};
 pub(crate) use self::listing::{EXTENT_COST_BYTES, Lister};
-pub(crate) use self::read::{Reader, unreadable};
+pub use self::plain::PlainMember;
+pub(crate) use self::read::unreadable;
+pub use self::read::{Member, Reader};
 pub(crate) use self::unpacked::Unpacked;
 use super::image::decompressed;
 use super::sharing::{Digest, Shared};

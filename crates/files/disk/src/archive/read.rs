@@ -29,7 +29,7 @@ const CHECKSUM_FIELD: Range<usize> = 148..156;
 const DEVICE_FIELDS: Range<usize> = 329..345;
 
 /// What an archive says of one name.
-pub(crate) struct Member {
+pub struct Member {
     pub path: Bytes,
     pub kind: EntryType,
     pub mode: u16,
@@ -48,7 +48,7 @@ pub(crate) struct Member {
     pub records: BTreeMap<Bytes, Bytes>,
 }
 
-pub(crate) struct Reader<'a, R> {
+pub struct Reader<'a, R> {
     input: R,
     position: u64,
     job: &'a Reservation,
@@ -66,7 +66,7 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
         Self { input, position: 0, job, is_layer: false, files: None }
     }
 
-    pub fn digesting(input: R, job: &'a Reservation, files: &'a mut FilesDigest) -> Self {
+    pub(crate) fn digesting(input: R, job: &'a Reservation, files: &'a mut FilesDigest) -> Self {
         Self { files: Some(files), ..Self::new(input, job) }
     }
 

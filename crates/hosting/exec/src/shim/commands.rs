@@ -14,8 +14,8 @@ use forklog_core::retry::FOREVER;
 use forklog_core::{Error, ErrorCode, ErrorKind, Result};
 use forklog_init::Request;
 use forklog_protocol::api::{
-    ControlCommand, Done, EXEC_TIMEOUT, Exec, ExecOutcome, ExecProgress, InputWritten, KillCommand,
-    PIECE_BYTES_MAX, ReadOutput, TerminalSize, WriteInput,
+    ControlCommand, Done, EXEC_TIMEOUT, Exec, ExecOutcome, ExecProgress, InputSource, InputWritten,
+    KillCommand, PIECE_BYTES_MAX, ReadOutput, TerminalSize, WriteInput,
 };
 use forklog_protocol::node::{ListCommands, Refusal, RefuseExec};
 use forklog_protocol::{Attempt, Attempted, Call, Router, while_wanted};
@@ -82,7 +82,7 @@ impl Commands {
         Self { containers, services, table: Mutex::default(), image_turn: Arc::default() }
     }
 
-    pub fn register(self, router: &mut Router) {
+    pub fn register(self, router: &mut Router) -> Arc<Self> {
         let commands = Arc::new(self);
         let this = commands.clone();
         router.on(move |call| this.clone().exec(call));
@@ -107,7 +107,9 @@ impl Commands {
         });
         let this = commands.clone();
         router.on(move |DropImage {}| to_the_end(this.clone().drop_image()));
-        router.on(move |call| to_the_end(commands.clone().use_image(call)));
+        let this = commands.clone();
+        router.on(move |call| to_the_end(this.clone().use_image(call)));
+        commands
     }
 
     async fn exec(self: Arc<Self>, copy: Attempted<Exec>) -> Result<ExecProgress> {
@@ -176,15 +178,7 @@ impl Commands {
     async fn read(self: Arc<Self>, call: ReadOutput) -> Result<ExecProgress> {
         let (key, command) = self.find(&call.key)?;
         let offsets = [call.stdout_offset, call.stderr_offset];
-        if command.state.borrow().outputs.iter().zip(offsets).any(|(it, offset)| offset > it.end())
-        {
-            return Err(Error::invalid("the command has not written that much"));
-        }
-        command.state.send_modify(|state| {
-            for (output, offset) in state.outputs.iter_mut().zip(offsets) {
-                output.note_taken(offset);
-            }
-        });
+        command.note_taken(offsets)?;
         let progress = self.answer(key, &command, offsets, WAIT_MAX, call.peek).await?;
         let input = command.input.borrow();
         let is_to_compare = progress.outcome.is_some() && input.given.is_shared;
@@ -221,21 +215,9 @@ impl Commands {
             let _ = timeout(patience, command.input.subscribe().wait_for(|it| !it.is_full())).await;
         }
         let WriteInput { offset, close, writer, exact, .. } = call;
-        let (mut taken, mut earlier_input) = (Ok((false, 0)), None);
-        command.input.send_modify(|input| {
-            earlier_input = exact.then(|| input.unless_open_at(offset)).flatten();
-            taken = match writer {
-                _ if earlier_input.is_some() => Ok((true, input.offset)),
-                Some(name) => input.take_from(blake3::hash(name.as_bytes()), offset, &data, close),
-                None => input.take(offset, &data, close).map(|it| (it, input.offset)),
-            }
-        });
-        let (has_room, offset) = taken?;
-        Ok(InputWritten {
-            offset,
-            full: !has_room || only_waits && command.input.borrow().is_full(),
-            earlier_input,
-        })
+        let written = command.give_input(&InputSource { writer, exact }, offset, &data, close)?;
+        let full = written.full || only_waits && command.input.borrow().is_full();
+        Ok(InputWritten { full, ..written })
     }
 
     fn control(&self, call: &ControlCommand) -> Result<Done> {
@@ -280,7 +262,7 @@ impl Commands {
         }
     }
 
-    fn find(&self, key: &str) -> Result<(Hash, Arc<Command>)> {
+    pub fn find(&self, key: &str) -> Result<(Hash, Arc<Command>)> {
         let hash = blake3::hash(key.as_bytes());
         let found = self.table.lock().by_key.get(&hash).map(|command| (hash, command.clone()));
         found.ok_or_else(|| {

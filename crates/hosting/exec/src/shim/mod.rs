@@ -8,6 +8,8 @@
 //! A shim registers as an init does, and so ends with its lease or its host in the same way.
 
 mod activity;
+mod channels;
+mod command_streams;
 pub(crate) mod commands;
 pub(crate) mod files;
 mod history;

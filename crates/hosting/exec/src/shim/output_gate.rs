@@ -1,8 +1,8 @@
 //! The one way by which a host tells anybody what a lease's container has done.
 //!
 //! A sealed lease answers sync calls before their saves. So whatever its container does afterwards
-//! must stay on the host until those saves are committed: a call's answer, the bytes of a forwarded
-//! connection, and the frames of its network. Each of them goes through [`OutputGate::pass`]. An open
+//! must stay on the host until those saves are committed: a call's answer, the bytes of a
+//! stream, and the frames of its network. Each of them goes through [`OutputGate::pass`]. An open
 //! lease has no early answers, and its gate never shuts.
 
 use async_trait::async_trait;
@@ -31,12 +31,12 @@ impl OutputGate {
         self.0.release(kind).await.and(output)
     }
 
-    /// Gates a connection to a container's port. A refusal, an end, a reset and room for more input
+    /// Gates a stream to a port, a file or a command. A refusal, an end, a reset and room for more input
     /// all tell something, as bytes do.
-    pub async fn pass_stream(&self, connected: Result<Stream>) -> Result<Stream> {
-        let Stream { sender, receiver } = self.pass(Output::Traffic, connected).await?;
-        let sender = Box::new(Gated { inner: sender, gate: self.clone() });
-        let receiver = Box::new(Gated { inner: receiver, gate: self.clone() });
+    pub async fn pass_stream(&self, kind: Output, connected: Result<Stream>) -> Result<Stream> {
+        let Stream { sender, receiver } = self.pass(kind, connected).await?;
+        let sender = Box::new(Gated { inner: sender, gate: self.clone(), kind });
+        let receiver = Box::new(Gated { inner: receiver, gate: self.clone(), kind });
         Ok(Stream { sender, receiver })
     }
 }
@@ -44,18 +44,19 @@ impl OutputGate {
 struct Gated<T> {
     inner: T,
     gate: OutputGate,
+    kind: Output,
 }
 
 #[async_trait]
 impl Sender for Gated<Box<dyn Sender>> {
     async fn send(&mut self, data: Bytes) -> Result<()> {
         let sent = self.inner.send(data).await;
-        self.gate.pass(Output::Traffic, sent).await
+        self.gate.pass(self.kind, sent).await
     }
 
     async fn finish(&mut self) -> Result<()> {
         let finished = self.inner.finish().await;
-        self.gate.pass(Output::Traffic, finished).await
+        self.gate.pass(self.kind, finished).await
     }
 
     async fn close(&mut self, outcome: &Result<()>) {
@@ -67,12 +68,12 @@ impl Sender for Gated<Box<dyn Sender>> {
 impl Receiver for Gated<Box<dyn Receiver>> {
     async fn receive(&mut self) -> Result<Option<Bytes>> {
         let received = self.inner.receive().await;
-        self.gate.pass(Output::Traffic, received).await
+        self.gate.pass(self.kind, received).await
     }
 
     async fn failure(&mut self) -> Error {
         let failure = self.inner.failure().await;
-        self.gate.pass(Output::Traffic, Ok(failure)).await.unwrap_or_else(|cause| cause)
+        self.gate.pass(self.kind, Ok(failure)).await.unwrap_or_else(|cause| cause)
     }
 
     async fn linger(&mut self) {

@@ -13,18 +13,21 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use forklog_core::{LeaseId, Result};
-use forklog_protocol::api::{Base64, ForwardPort, Limits, ListProcesses};
-use forklog_protocol::node::SessionStart;
+use forklog_protocol::api::{Base64, Channel, Done, ForwardPort, Limits, ListProcesses};
+use forklog_protocol::node::{CheckStream, OpenChannel, SessionStart};
+use forklog_protocol::stream::Stream;
 use forklog_protocol::version::NODE_VERSION;
-use forklog_protocol::{Caller, Incoming, Router};
+use forklog_protocol::{Caller, Incoming, Router, Wire};
 use forklog_tree::ImageConfig;
 use nix::sys::signal::SigSet;
 use rustix::process::setsid;
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Interest};
 use tokio::net::UnixStream;
 
+use super::channels::framed;
+use super::command_streams;
 use super::commands::Commands;
 use super::files::Files;
 use super::ports::Ports;
@@ -159,12 +162,14 @@ impl Shim {
         let root = if settings.image.is_some() { Path::new("/") } else { &settings.fixed_path };
         let runtime = settings.runtime.as_ref().filter(|_| settings.image.is_some());
         let covered = runtime.map_or_else(Vec::new, |_| COVERED_PATHS.to_vec());
-        Files::new(workspace, root.to_owned(), covered).register(&mut router);
+        let files = Files::new(workspace, root.to_owned(), covered);
+        files.register(&mut router);
+        router.on(|_: CheckStream| std::future::ready(Ok(Done {})));
         let containers = Containers::new(settings, registry.try_clone()?, record.clone())?;
         // If this fails, the next call starts another shim.
         containers.recall_image().await.map_err(io::Error::other)?;
         let services = Services::new(containers.clone());
-        Commands::new(containers.clone(), services.clone()).register(&mut router);
+        let commands = Commands::new(containers.clone(), services.clone()).register(&mut router);
         let ports = Arc::new(Ports { containers: containers.clone(), services: services.clone() });
         let lister = services.clone();
         router.on(move |_: ListProcesses| lister.clone().list_processes());
@@ -179,7 +184,8 @@ impl Shim {
         let checker = ports.clone();
         router.on(move |call| std::future::ready(checker.check(call)));
 
-        let (router, own) = (Arc::new(router), greeting::own_pidfd()?);
+        let handlers = Arc::new(Handlers { router, record, ports, files, commands });
+        let own = greeting::own_pidfd()?;
         let answer_calls = async {
             while is_listed(&registry, lease) {
                 let Ok((caller, _)) = listener.accept().await else {
@@ -187,7 +193,7 @@ impl Shim {
                     continue;
                 };
                 let _ = greeting::send(&caller, &NODE_VERSION, &[own.as_fd()]);
-                tokio::spawn(answer(router.clone(), record.clone(), ports.clone(), caller));
+                tokio::spawn(answer(handlers.clone(), caller));
             }
         };
         tokio::select! {
@@ -199,21 +205,50 @@ impl Shim {
     }
 }
 
-/// A call is its name, a line break and its JSON. The host has checked the caller's rights.
-async fn answer(
-    router: Arc<Router>,
+struct Handlers {
+    router: Router,
     record: Arc<Record>,
     ports: Arc<Ports>,
-    mut host: UnixStream,
-) -> io::Result<()> {
+    files: Files,
+    commands: Arc<Commands>,
+}
+
+impl Handlers {
+    async fn serve_channel(&self, call: &str, stream: &mut Stream) -> Result<()> {
+        let OpenChannel { channel, key, .. } = Wire::Json.decode(call.as_bytes())?;
+        match channel {
+            Channel::Put => {
+                self.record.admit_put_stream(&key)?;
+                self.files.puts.receive(&key, stream).await
+            }
+            Channel::Get => self.files.gets.send(&key, stream).await,
+            Channel::Output => command_streams::send(&self.commands.find(&key)?.1, stream).await,
+            Channel::Input => command_streams::receive(&self.commands.find(&key)?.1, stream).await,
+        }
+    }
+}
+
+/// A call is its name, a line break and its JSON. The host has checked the caller's rights.
+async fn answer(handlers: Arc<Handlers>, host: UnixStream) -> io::Result<()> {
     if host.peer_cred()?.uid() != rustix::process::geteuid().as_raw() {
         return Ok(());
     }
-    let mut call = String::new();
-    host.read_to_string(&mut call).await?;
-    let Some((name, body)) = call.split_once('\n') else { return Ok(()) };
+    let Handlers { router, record, ports, .. } = &*handlers;
+    let (mut host, mut name, mut body) = (BufReader::new(host), String::new(), String::new());
+    host.read_line(&mut name).await?;
+    let Some(name) = name.strip_suffix('\n') else { return Ok(()) };
+    if name == Channel::TO_HOST {
+        host.read_line(&mut body).await?;
+        let read_ahead = host.buffer().to_vec();
+        let mut stream = framed(host.into_inner(), &read_ahead);
+        let outcome = handlers.serve_channel(&body, &mut stream).await;
+        stream.close(&outcome).await;
+        return Ok(());
+    }
+    host.read_to_string(&mut body).await?;
+    let (mut host, body) = (host.into_inner(), &*body);
     if name == ForwardPort::TO_HOST {
-        return ports.answer(body, host).await;
+        return ports.clone().answer(body, host).await;
     }
     let incoming = Incoming { caller: Caller::Admin, name, body: body.as_bytes() };
     let reply: Result<_> = tokio::select! {

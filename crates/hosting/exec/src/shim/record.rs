@@ -145,9 +145,7 @@ impl Record {
             return Ok(());
         }
         let Ok(Keyed { key, peek }) = serde_json::from_str(body) else { return Ok(()) };
-        // The calls of one `put` stand or fall together.
-        let key = key.rsplit_once('/').filter(|_| is_put).map_or(&*key, |(series, _)| series);
-        let hash = hash_of(key, is_put);
+        let hash = hash_of(&key, is_put);
         let count = self.inherited.get(&hash);
         state.has_acted |= name == Put::NAME;
         if spends && count.is_none() {
@@ -164,9 +162,18 @@ impl Record {
         // Whoever repeats a command that had ended need not be the one who relies on the container.
         // Nor does whoever kills one ask how it ended.
         state.is_death_untold &= count != Some(&RUNNING) || name == KillCommand::NAME || peek;
-        Err(Error::interrupted("the lease's shim was killed, and its commands with it")
-            .with_hint("do not score them; a new key gets a new container"))
+        Err(killed())
     }
+
+    /// Fails if the `put` was begun under an earlier shim.
+    pub fn admit_put_stream(&self, key: &str) -> Result<()> {
+        if self.inherited.contains_key(&hash_of(key, true)) { Err(killed()) } else { Ok(()) }
+    }
+}
+
+fn killed() -> Error {
+    Error::interrupted("the lease's shim was killed, and its commands with it")
+        .with_hint("do not score them; a new key gets a new container")
 }
 
 impl State {

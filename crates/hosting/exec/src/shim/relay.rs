@@ -374,7 +374,7 @@ pub async fn call_shim(mount: &LeaseMount, name: &str, body: &[u8]) -> io::Resul
     socket.shutdown().await.map(|()| socket)
 }
 
-async fn connect(mount: &LeaseMount) -> io::Result<UnixStream> {
+pub(super) async fn connect(mount: &LeaseMount) -> io::Result<UnixStream> {
     let registration = File::open(mount.registration())?;
     let socket = UnixStream::connect(address(&registration, shim::SOCKET)).await?;
     if socket.peer_cred()?.uid() != geteuid().as_raw() {

@@ -16,7 +16,8 @@ use forklog_core::{Error, ErrorKind, Result};
 use forklog_init::{Ids, Order, Request, Size};
 use forklog_protocol::Attempt;
 use forklog_protocol::api::{
-    ControlCommand, ExecOutcome, ExecProgress, LeftBehind, PIECE_BYTES_MAX, TerminalSize,
+    ControlCommand, ExecOutcome, ExecProgress, InputSource, InputWritten, LeftBehind,
+    PIECE_BYTES_MAX, TerminalSize,
 };
 use parking_lot::Mutex;
 use rustix::process::{Gid, Uid};
@@ -173,6 +174,39 @@ impl Command {
         for order in resize.into_iter().chain(call.signal.map(Order::Signal)) {
             supervisor.order(order);
         }
+    }
+
+    /// Takes whatever of `data` is new, if there is room for it.
+    pub fn give_input(
+        &self,
+        source: &InputSource,
+        offset: u64,
+        data: &[u8],
+        close: bool,
+    ) -> Result<InputWritten> {
+        let (mut taken, mut earlier_input) = (Ok((false, 0)), None);
+        self.input.send_modify(|input| {
+            earlier_input = source.exact.then(|| input.unless_open_at(offset)).flatten();
+            taken = match &source.writer {
+                _ if earlier_input.is_some() => Ok((true, input.offset)),
+                Some(name) => input.take_from(blake3::hash(name.as_bytes()), offset, data, close),
+                None => input.take(offset, data, close).map(|it| (it, input.offset)),
+            }
+        });
+        taken.map(|(has_room, offset)| InputWritten { offset, full: !has_room, earlier_input })
+    }
+
+    /// Lets it free its output before these offsets.
+    pub fn note_taken(&self, offsets: [u64; 2]) -> Result<()> {
+        if self.state.borrow().outputs.iter().zip(offsets).any(|(it, offset)| offset > it.end()) {
+            return Err(Error::invalid("the command has not written that much"));
+        }
+        self.state.send_modify(|state| {
+            for (output, offset) in state.outputs.iter_mut().zip(offsets) {
+                output.note_taken(offset);
+            }
+        });
+        Ok(())
     }
 
     /// The memory that its output takes.
@@ -384,7 +418,7 @@ impl Command {
         }
     }
 
-    async fn until(&self, is_so: impl Fn(&State) -> bool) {
+    pub async fn until(&self, is_so: impl Fn(&State) -> bool) {
         let _ = self.state.subscribe().wait_for(is_so).await;
     }
 

@@ -19,7 +19,7 @@ const WRITERS_MAX: usize = 1024;
 pub struct Output {
     /// The offset of `data`.
     start: u64,
-    pub data: Vec<u8>,
+    pub data: VecDeque<u8>,
     /// The caller has every byte before this offset.
     taken: u64,
 }
@@ -39,7 +39,7 @@ impl Output {
             self.data.drain(..(self.taken - self.start) as usize);
             self.start = self.taken;
         }
-        self.data.extend_from_slice(new);
+        self.data.extend(new);
     }
 
     pub fn note_taken(&mut self, offset: u64) {
@@ -47,12 +47,27 @@ impl Output {
     }
 
     pub fn clear(&mut self) {
-        *self = Self { start: self.end(), data: Vec::new(), taken: self.end() };
+        *self = Self { start: self.end(), data: VecDeque::new(), taken: self.end() };
     }
 
     pub fn piece_from(&self, offset: u64) -> Piece {
         let offset = offset.clamp(self.start, self.end());
-        Piece { offset, data_base64: Base64::new(&self.data[(offset - self.start) as usize..]) }
+        let mut data = Vec::new();
+        self.copy_from(offset, usize::MAX, &mut data);
+        Piece { offset, data_base64: Base64::new(&data) }
+    }
+
+    /// Appends up to `len` bytes to `copy`, and returns how many. There are none if the first is gone.
+    pub fn copy_from(&self, offset: u64, len: usize, copy: &mut Vec<u8>) -> usize {
+        let Some(skip) = offset.checked_sub(self.start) else { return 0 };
+        let ((front, back), before) = (self.data.as_slices(), copy.len());
+        let mut skip = skip as usize;
+        for part in [front, back] {
+            let rest = part.get(skip..).unwrap_or_default();
+            skip = skip.saturating_sub(part.len());
+            copy.extend_from_slice(&rest[..rest.len().min(len - (copy.len() - before))]);
+        }
+        copy.len() - before
     }
 }
 

@@ -1,8 +1,12 @@
-//! `put`, `get` and `walk`. They go through the mount, so the kernel's caches and watches stay right.
+//! `put` and `get`. They go through the mount, so the kernel's caches and watches stay right.
 
+mod gets;
+mod packing;
 pub(crate) mod paths;
+mod puts;
 mod reading;
-mod walking;
+mod unpacking;
+mod uploads;
 mod writing;
 
 use std::io;
@@ -14,25 +18,27 @@ use forklog_protocol::Router;
 use forklog_protocol::api::FilePath;
 use forklog_protocol::node::RefusePut;
 
+use self::gets::Gets;
 use self::paths::Paths;
-use self::reading::Gets;
-use self::writing::Puts;
+use self::puts::Puts;
 
-pub struct Files(Arc<Paths>);
+pub struct Files {
+    pub puts: Arc<Puts>,
+    pub gets: Arc<Gets>,
+}
 
 impl Files {
     /// Commands see `workspace` at `seen_at`, and the container's own files at the `covered` paths.
     pub fn new(workspace: PathBuf, seen_at: PathBuf, covered: Vec<&'static str>) -> Self {
-        Self(Arc::new(Paths { workspace, seen_at, covered }))
+        let paths = Arc::new(Paths { workspace, seen_at, covered });
+        Self { puts: Puts::new(paths.clone()), gets: Gets::new(paths) }
     }
 
-    pub fn register(self, router: &mut Router) {
-        let (puts, gets) = (Puts::new(self.0.clone()), Gets::new(self.0));
+    pub fn register(&self, router: &mut Router) {
+        let (puts, gets) = (self.puts.clone(), self.gets.clone());
         let this = puts.clone();
         router.on(move |RefusePut(refusal)| this.clone().refuse(refusal));
         router.on(move |call| puts.clone().put(call));
-        let this = gets.clone();
-        router.on(move |call| this.clone().walk(call));
         router.on(move |call| gets.clone().get(call));
     }
 }

@@ -38,7 +38,7 @@ pub enum LastLink {
 
 pub struct Root<'a> {
     pub dir: File,
-    seen_at: &'a Path,
+    pub seen_at: &'a Path,
     /// Both as they are named and where they lead, since the runtime follows links to mount them.
     covered: Vec<PathBuf>,
 }

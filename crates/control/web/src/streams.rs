@@ -1,27 +1,33 @@
-//! Passes a caller's connection on to a port of a lease's container.
+//! Passes a caller's stream on to a lease's host: to a port of its container, a file or a command.
 //!
-//! The server that gets the connection carries it straight to the host. The lease's leader only answers
-//! the call `forward`, which this server makes with the caller's token: before the first byte, every 2 s,
-//! and after the container's last. So a host that has not heard of its lease's end cannot go on serving.
+//! The server that gets the stream carries it straight to the host. The lease's leader only answers a
+//! check, which this server makes with the caller's token: before the first byte, every 2 s, and after the
+//! host's last. So a host that has not heard of its lease's end cannot go on serving.
+//!
+//! The store confirms each check of a port. Any other stream follows a call that it has confirmed, so only
+//! the check of its outcome waits for the store.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use axum::extract::{Query, Request, State};
+use axum::extract::{Query, Request};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use axum::routing::get;
 use bytes::Bytes;
 use forklog_core::retry::retry;
-use forklog_core::{Error, LeaseId, Namespace, Result};
+use forklog_core::{Error, ErrorCode, LeaseId, Namespace, Result};
 use forklog_net::{Credentials, Refusal, StreamRequest, authorize};
-use forklog_protocol::api::ForwardPort;
-use forklog_protocol::node::FindHolder;
+use forklog_protocol::api::{Channel, ChannelQuery, Done, ForwardPort};
+use forklog_protocol::node::{
+    CheckReadingStream, CheckStream, CheckWritingStream, FindHolder, OpenChannel,
+};
 use forklog_protocol::stream::{Receiver, Sender, Stream};
-use forklog_protocol::{Call, Caller, Incoming, Net, Router};
+use forklog_protocol::{Access, Call, Caller, Incoming, Net, Router};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -34,7 +40,7 @@ const CONNECTIONS_PER_LEASE_MAX: usize = 64;
 /// An outage of the leader or the store that lasts longer breaks the connection.
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(30);
 
-struct Ports {
+struct Streams {
     calls: Arc<Router>,
     net: Net,
     credentials: Credentials,
@@ -76,24 +82,69 @@ impl Counts {
 }
 
 /// `calls` are the server's own, and `net` reaches its hosts.
-pub fn port_routes(calls: Arc<Router>, net: Net, credentials: &Credentials) -> axum::Router {
-    let ports = Ports { calls, net, credentials: credentials.clone(), open: Mutex::default() };
-    axum::Router::new().route("/v1/forward", get(forward)).with_state(Arc::new(ports))
+pub fn stream_routes(calls: Arc<Router>, net: Net, credentials: &Credentials) -> axum::Router {
+    // Ports are counted apart, so that idle connections to them shut out no transfer.
+    let streams = || {
+        let (calls, net, credentials) = (calls.clone(), net.clone(), credentials.clone());
+        Arc::new(Streams { calls, net, credentials, open: Mutex::default() })
+    };
+    let (ports, channels) = (streams(), streams());
+    let forward = async move |request: Request| {
+        ports.authorize(request.headers(), ForwardPort::ACCESS, ForwardPort::NAME)?;
+        carry(ports, Target::Port(query_of(&request)?), request).await
+    };
+    let mut routes = axum::Router::new().route("/v1/forward", get(forward));
+    for channel in Channel::ALL {
+        let streams = channels.clone();
+        let open = async move |request: Request| {
+            streams.authorize(request.headers(), access_to(channel), channel.name())?;
+            let ChannelQuery { lease, key } = query_of(&request)?;
+            carry(streams, Target::Channel(OpenChannel { lease, channel, key }), request).await
+        };
+        routes = routes.route(&format!("/v1/{}", channel.name()), get(open));
+    }
+    routes
 }
 
-async fn forward(
-    State(ports): State<Arc<Ports>>,
+pub(crate) fn access_to(channel: Channel) -> Access {
+    if channel == Channel::Get { CheckReadingStream::ACCESS } else { CheckWritingStream::ACCESS }
+}
+
+fn query_of<T: DeserializeOwned>(request: &Request) -> Result<T> {
+    let query = Query::try_from_uri(request.uri());
+    query.map(|Query(it)| it).map_err(|cause| Error::invalid(format!("malformed query: {cause}")))
+}
+
+enum Target {
+    Port(ForwardPort),
+    Channel(OpenChannel),
+}
+
+impl Target {
+    fn lease(&self) -> LeaseId {
+        match self {
+            Self::Port(it) => it.lease,
+            Self::Channel(it) => it.lease,
+        }
+    }
+}
+
+async fn carry(
+    streams: Arc<Streams>,
+    target: Target,
     mut request: Request,
 ) -> Result<Response, Refusal> {
     let headers = request.headers().clone();
-    let caller = ports.authorize(&headers)?;
-    let Query(call) = Query::<ForwardPort>::try_from_uri(request.uri())
-        .map_err(|cause| Error::invalid(format!("malformed query: {cause}")))?;
+    streams.check(&target, &headers, false).await?;
     let asked = StreamRequest::of(&mut request)?;
-    ports.call(caller, &call).await?;
-    let connection = Arc::new(Connection::count(ports.clone(), call, headers)?);
-    let host = ports.call(Caller::Admin, &FindHolder { lease: call.lease }).await?;
-    let to_host = ports.net.0.open(&host, ForwardPort::TO_HOST, &call.query()).await?;
+    let (name, query) = match &target {
+        Target::Port(it) => (ForwardPort::TO_HOST, it.query()),
+        Target::Channel(it) => (Channel::TO_HOST, it.query()),
+    };
+    let holder = FindHolder { lease: target.lease() };
+    let connection = Arc::new(Connection::count(streams.clone(), target, headers)?);
+    let host = streams.call(Caller::Admin, &holder).await?;
+    let to_host = streams.net.0.open(&host, name, &query).await?;
     Ok(asked.accept(async move |to_caller| {
         let (tell, standing) = watch::channel(Standing::Confirmed);
         let _confirming = AbortOnDropHandle::new(tokio::spawn(connection.clone().watch(tell)));
@@ -106,9 +157,40 @@ async fn forward(
     }))
 }
 
-impl Ports {
-    fn authorize(&self, headers: &HeaderMap) -> Result<Caller, Refusal> {
-        authorize(&self.credentials, headers, ForwardPort::ACCESS, ForwardPort::NAME)
+impl Streams {
+    fn authorize(
+        &self,
+        headers: &HeaderMap,
+        access: Access,
+        name: &str,
+    ) -> Result<Caller, Refusal> {
+        authorize(&self.credentials, headers, access, name)
+    }
+
+    /// The token is checked each time too, since it may have expired or been retired.
+    async fn check(&self, target: &Target, headers: &HeaderMap, is_last: bool) -> Result<Done> {
+        let caller = |access, name| self.authorize(headers, access, name).map_err(|no| no.error);
+        match *target {
+            Target::Port(ref call) => {
+                self.call(caller(ForwardPort::ACCESS, ForwardPort::NAME)?, call).await
+            }
+            Target::Channel(OpenChannel { lease, channel, .. }) => {
+                let caller = caller(access_to(channel), channel.name())?;
+                let check = CheckStream { lease, is_last: is_last && channel.ends_with_outcome() };
+                loop {
+                    let answer = match access_to(channel) {
+                        Access::Read => self.call(caller, &CheckReadingStream(check)).await,
+                        _ => self.call(caller, &CheckWritingStream(check)).await,
+                    };
+                    match answer {
+                        // The lease is current, and the host's gate holds the stream's own bytes.
+                        Err(error) if error.is(ErrorCode::Saving) && check.is_last => {}
+                        Err(error) if error.is(ErrorCode::Saving) => return Ok(Done {}),
+                        answer => return answer,
+                    }
+                }
+            }
+        }
     }
 
     async fn call<C: Call>(&self, caller: Caller, call: &C) -> Result<C::Reply> {
@@ -119,8 +201,8 @@ impl Ports {
 
 /// It counts against the server's limits until it is dropped.
 struct Connection {
-    ports: Arc<Ports>,
-    call: ForwardPort,
+    streams: Arc<Streams>,
+    target: Target,
     headers: HeaderMap,
 }
 
@@ -133,28 +215,25 @@ enum Standing {
 }
 
 impl Connection {
-    fn count(ports: Arc<Ports>, call: ForwardPort, headers: HeaderMap) -> Result<Self> {
-        if !ports.open.lock().add(call.lease) {
+    fn count(streams: Arc<Streams>, target: Target, headers: HeaderMap) -> Result<Self> {
+        if !streams.open.lock().add(target.lease()) {
             return Err(Error::unavailable(format!(
                 "a server forwards at most {CONNECTIONS_MAX} connections, \
                  and {CONNECTIONS_PER_LEASE_MAX} to one lease"
             )));
         }
-        Ok(Self { ports, call, headers })
+        Ok(Self { streams, target, headers })
     }
 
-    /// The token is checked again too, since it may have expired or been retired.
-    async fn confirm(&self) -> Result<()> {
-        let Self { ports, call, headers } = self;
-        let attempt =
-            || async { ports.call(ports.authorize(headers).map_err(|no| no.error)?, call).await };
+    async fn confirm(&self, is_last: bool) -> Result<()> {
+        let attempt = || self.streams.check(&self.target, &self.headers, is_last);
         retry(CONFIRM_TIMEOUT, attempt).await.map(drop)
     }
 
     async fn watch(self: Arc<Self>, standing: watch::Sender<Standing>) {
         let error = loop {
             sleep(ForwardPort::CONFIRM_INTERVAL).await;
-            let mut confirming = std::pin::pin!(self.confirm());
+            let mut confirming = std::pin::pin!(self.confirm(false));
             let answer = match timeout(ForwardPort::CONFIRM_INTERVAL, &mut confirming).await {
                 Ok(answer) => answer,
                 Err(_) => {
@@ -175,7 +254,7 @@ impl Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.ports.open.lock().remove(self.call.lease);
+        self.streams.open.lock().remove(self.target.lease());
     }
 }
 
@@ -233,7 +312,7 @@ impl Receiver for Guarded<Box<dyn Receiver>> {
         guard.pass().await?;
         // The end of a lease can make a program close its connections in any way at all.
         if !matches!(received, Ok(Some(_))) {
-            guard.connection.confirm().await?;
+            guard.connection.confirm(true).await?;
         }
         received
     }
