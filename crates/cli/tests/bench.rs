@@ -112,3 +112,9 @@ fn a_neighbour_works_beside_sessions_that_never_pause() {
 fn everything_is_read_and_saved_under_each_of_the_stores_limits() {
     assert_eq!(bench("overload --profile none")["goals"].as_array().unwrap().len(), 12);
 }
+
+#[test]
+fn every_turn_is_saved_and_every_transfer_comes_back_whole() {
+    assert_eq!(bench("turn --profile none")["busy"]["count"], 19);
+    assert_eq!(bench("transfer --profile none")["goals"].as_array().unwrap().len(), 8);
+}

@@ -147,7 +147,7 @@ async fn enter(program: &Path, mount: &Resumed) -> Result<()> {
 }
 
 /// A directory with only the machine's static busybox, and an image of it.
-fn busybox(scratch: &Path) -> Result<(PathBuf, PathBuf)> {
+pub fn busybox(scratch: &Path) -> Result<(PathBuf, PathBuf)> {
     let script =
         r#"mkdir -m 755 root; cp "$(command -v busybox)" root; tar --zstd -cf layer -C root ."#;
     output(Command::new("sh").args(["-ec", script]).current_dir(scratch))?;

@@ -24,6 +24,8 @@ mod storm;
 mod sync;
 mod system;
 mod tools;
+mod transfer;
+mod turn;
 
 use std::path::PathBuf;
 
@@ -47,6 +49,10 @@ enum Benchmark {
     Rollout(rollout::Args),
     /// The CPU for a container or a sandbox with its first command, and for each later one
     Exec(exec::Args),
+    /// `exec --sync` of a small edit, on an idle shard and on a busy one
+    Turn(turn::Args),
+    /// `put`, `get` and a command's input and output, alone and on a busy shard
+    Transfer(turn::Args),
     /// 80,000 resumes beside 40,000 live sessions, on simulated hosts that mount nothing
     Scale(scale::Args),
     /// Every server killed and started again, under 3,000 simulated hosts with 120,000 sessions
@@ -130,6 +136,8 @@ pub async fn run(Args { benchmark, common }: Args) -> Result<Report> {
         Benchmark::Storm(args) => storm::run(&args, &common).await?,
         Benchmark::Rollout(args) => rollout::run(&args, &common).await?,
         Benchmark::Exec(args) => exec::run(&args, &common).await?,
+        Benchmark::Turn(args) => turn::run(&args, &common).await?,
+        Benchmark::Transfer(args) => transfer::run(&args, &common).await?,
         Benchmark::Scale(args) => scale::run(&args, &common).await?,
         Benchmark::Recovery(args) => scale::recovery::run(&args, &common).await?,
         Benchmark::Cpu(args) => scale::cpu::run(&args, &common).await?,
