@@ -170,7 +170,7 @@ async fn pass_on_with<C: ForShim>(
             leader.confirming_if(timed, |(_, _, since)| since.is_some()).await?;
         // A command that printed as it started has often ended by now. Asking again costs a call to the
         // host, and saves the caller one that would have to be confirmed in its turn.
-        if waits_since.is_some_and(|it| it.elapsed() > STALE_AFTER) && is_start_of_output(&reply) {
+        if waits_since.is_some_and(|it| it.elapsed() > STALE_AFTER) && is_worth_repeating(&call.call, &reply) {
             return ask().await;
         }
         Ok(reply)
@@ -217,9 +217,14 @@ fn is_within_stream(call: &ShimCall, reply: &ShimReply) -> bool {
     }
 }
 
-/// Whether the answer has a little output and no outcome. A repeat of the call then returns promptly,
-/// with that output and whatever has followed it.
-fn is_start_of_output(reply: &ShimReply) -> bool {
-    reply.progress().is_some_and(|it| it.outcome.is_none())
-        && (1..=REPEATED_BYTES_MAX).contains(&reply.bytes())
+/// Whether the answer has no outcome, and a repeat of the call would return promptly with whatever has
+/// followed. That is so once there is a little output, and for a command that has started with open input.
+fn is_worth_repeating(call: &ShimCall, reply: &ShimReply) -> bool {
+    let Some(progress) = reply.progress().filter(|it| it.outcome.is_none()) else { return false };
+    match (call, reply.bytes()) {
+        (ShimCall::Exec(exec), 0) => {
+            progress.started && exec.decode().is_ok_and(|it| it.call.stdin_open)
+        }
+        (_, bytes) => (1..=REPEATED_BYTES_MAX).contains(&bytes),
+    }
 }
