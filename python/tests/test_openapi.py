@@ -172,7 +172,7 @@ def test_the_sdk_knows_every_field_kind_and_call():
 
 
 def test_the_sdk_numbers_the_calls_that_take_an_attempt():
-    requests = {path: item["post"]["requestBody"] for path, item in DOCUMENT["paths"].items()}
+    requests = {path: item["post"]["requestBody"] for path, item in CALLS.items()}
     del requests["/v1/import"]
     schemas = {path: it["content"]["application/json"]["schema"] for path, it in requests.items()}
     numbered = {path for path, schema in schemas.items() if "attempt" in fields_of(schema)}

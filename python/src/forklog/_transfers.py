@@ -25,7 +25,7 @@ PART_BYTES = 2 << 20
 class _Reconnects:
     """Opens the streams of one transfer. The timeout counts from the first failure in a row."""
 
-    def __init__(self, servers: Servers, name: str, query: Mapping[str, str]) -> None:
+    def __init__(self, name: str, servers: Servers, query: Mapping[str, str]) -> None:
         self._servers, self._name, self._query = servers, name, query
         self.patience, self._has_moved = FIRST_PATIENCE, False
 
@@ -66,7 +66,7 @@ class _Reconnects:
 
 async def download(servers: Servers, query: Mapping[str, str], offset: int, write: Write) -> None:
     """Only its return shows that what was written is all of one version."""
-    reconnects, gathered, size = _Reconnects(servers, "get/stream", query), list[bytes](), 0
+    reconnects, gathered, size = _Reconnects("get/stream", servers, query), list[bytes](), 0
     # A write outlasts the stream that brought its bytes, and the next ones arrive meanwhile.
     writing: asyncio.Future[object] = asyncio.ensure_future(asyncio.sleep(0))
 
@@ -113,7 +113,7 @@ class Upload:
         return None
 
     async def send(self, servers: Servers, query: Mapping[str, str]) -> None:
-        reconnects = _Reconnects(servers, "put/stream", query)
+        reconnects = _Reconnects("put/stream", servers, query)
 
         async def carry(stream: Stream) -> None:
             if not await self._skip(json.loads(await stream.receive(reconnects.patience))):
