@@ -9,6 +9,7 @@ import pytest
 from rig import BINARY, PATIENCE, running
 
 import forklog
+from forklog import _servers
 
 
 @contextmanager
@@ -88,6 +89,36 @@ def test_calls_move_to_another_server(own_cluster, tree, fault):
         assert client.status().server != in_use
         with client.spawn(session, 2) as forks:
             assert (forks[1].path / "file").read_text() == "first\n"
+
+
+@pytest.mark.parametrize("fault", ["kill", "freeze"])
+def test_calls_about_a_lease_go_to_its_leader_until_that_fails(
+    own_cluster, tree, monkeypatch, fault
+):
+    send, urls = _servers.Servers._send, []
+
+    async def noting(servers, url, name, body):
+        urls.append(url)
+        return await send(servers, url, name, body)
+
+    with own_cluster.client() as client:
+        lease = client.resume(client.create(client.import_dir(tree))).lease
+        shard, nodes = int(lease.split("-")[1], 16), own_cluster.nodes()
+        leader = own_cluster.post("cluster/status", json={}).json()["shards"][shard]["leader"]
+        address = nodes[leader]["address"]
+        # The leader is the last server that it would choose by itself.
+        monkeypatch.setattr(
+            _servers._chance, "sample", lambda it, _: sorted(it, key=address.__eq__)
+        )
+        with own_cluster.client() as caller:
+            caller.read_file(lease, "file")
+            monkeypatch.setattr(_servers.Servers, "_send", noting)
+            caller.read_file(lease, "file")
+            assert urls == [address]
+            own_cluster.cli("cluster", fault, leader)
+            for _ in range(3):
+                assert caller.read_file(lease, "file") == b"first\n"
+            assert urls.count(address) == 2
 
 
 def test_a_child_of_a_killed_host_carries_on_elsewhere(own_cluster, tree):

@@ -89,7 +89,8 @@ class CommandStreams:
                 with self._noting_failure():
                     async with asyncio.timeout(PATIENCE):
                         # The call that follows goes to the same server, and meets the same fault.
-                        opening = connect(self._servers, self._servers._urls[0], name, self._names)
+                        url = self._servers.url_for(self._names["lease"])
+                        opening = connect(self._servers, url, name, self._names)
                         stream = await stack.enter_async_context(opening)
                 yield stream
             finally:

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 import aiohttp
 
+from . import _leaders
 from ._config import Endpoint
 from ._loop_clock import LoopClock
 from ._stalls import HEADER, ON_DELAY, STALL_MIN, Delay, OnDelay, Span, overlap, spans_of
@@ -89,6 +90,7 @@ class Servers:
         self._endpoint = endpoint
         # The one in use comes first. Any server passes a call on to the right leader.
         self._urls = _chance.sample(endpoint.urls, len(endpoint.urls))
+        self._leaders = _leaders.Leaders(endpoint.urls)
         self._pool: _Pool | None = None
         self._turns = asyncio.Semaphore(CALLS_AT_ONCE)
         self._urgent_turns = {
@@ -104,6 +106,10 @@ class Servers:
         self._clock = LoopClock()
         self._stalls: list[Span] = []
         self._cancelled = deque[tuple[OnDelay, Span]](maxlen=CANCELLED_CALLS_MAX)
+
+    def url_for(self, lease: object) -> str:
+        """The server to try first for a call about this lease, if it is one."""
+        return self._leaders.of(lease) or self._urls[0]
 
     def stalled_since(self, began: float) -> float:
         """For how long the cluster has stalled since then, as its latest answer said."""
@@ -175,7 +181,8 @@ class Servers:
             return await self.persist_open_ended(lambda url, _: attempt(url))
         # A call that waits for news of services is always open, and holds nothing up.
         is_awaited = name != "services" or body["after"] is None
-        return await self.persist(attempt, key=body.get("key"), long=long, is_awaited=is_awaited)
+        key, lease = body.get("key"), body.get("lease")
+        return await self.persist(attempt, key=key, lease=lease, long=long, is_awaited=is_awaited)
 
     async def call_unnoticed(self, name: str, body: Mapping[str, Any]) -> Any:
         """As `call`, for one that nobody waits for, so that `ON_DELAY` is not told of it."""
@@ -234,6 +241,7 @@ class Servers:
                 self._note_stalls(response.headers.get(HEADER))
                 if response.status != 200:
                     raise _error_of(url, response.status, await response.read())
+                self._leaders.learn(response.headers.get(_leaders.HEADER))
                 yield response
         except aiohttp.ClientError as failure:
             # A request's body may fail by itself, as an archive of an unreadable directory does.
@@ -271,6 +279,7 @@ class Servers:
         attempt: Callable[[str], Awaitable[T]],
         *,
         key: str | None = None,
+        lease: object = None,
         long: bool = False,
         is_awaited: bool = True,
     ) -> T:
@@ -282,13 +291,18 @@ class Servers:
         with self._clock.running():
             while True:
                 try:
-                    return await self._take_turns(attempt, key, long, is_awaited)
+                    return await self._take_turns(attempt, key, lease, long, is_awaited)
                 except Unavailable as error:
                     if error.code != SAVING:
                         raise
 
     async def _take_turns(
-        self, attempt: Callable[[str], Awaitable[T]], key: str | None, long: bool, is_awaited: bool
+        self,
+        attempt: Callable[[str], Awaitable[T]],
+        key: str | None,
+        lease: object,
+        long: bool,
+        is_awaited: bool,
     ) -> T:
         clock = self._clock
         deadline = None if long else clock.read() + self.timeout
@@ -296,7 +310,7 @@ class Servers:
         on_delay = ON_DELAY.get() if is_awaited else None
         first_failure = ""
         while True:
-            url, began, listened = self._urls[0], time.monotonic(), clock.read()
+            url, began, listened = self.url_for(lease), time.monotonic(), clock.read()
             try:
                 end = None if long else deadline
                 return await self._while_alive(url, attempt(url), end, first_failure)
@@ -308,6 +322,7 @@ class Servers:
                 if error._queued is not None or error.code == SAVING:
                     raise
                 first_failure = first_failure or str(error)
+                self._leaders.forget(url, has_answered=error._is_answer)
                 # Many calls fail together, and only the first may move on.
                 if self._urls[0] == url:
                     self._urls.append(self._urls.pop(0))

@@ -16,6 +16,7 @@ class ForklogError(Exception):
     _last_refusal: int | None = None
     _queued: Mapping[str, int] | None = None
     _has_queued = False
+    _is_answer = False
 
     def __init__(self, message: str, hint: str | None = None) -> None:
         super().__init__(message, hint)
@@ -151,6 +152,7 @@ def from_json(error: Mapping[str, Any]) -> ForklogError:
     failure.code = error.get("code")
     failure._last_refusal = error.get("last_refusal")
     failure._queued = error.get("queued")
+    failure._is_answer = True
     if isinstance(failure, Fenced):
         failure.position = error.get("position")
         failure.cause = error.get("cause")

@@ -1,0 +1,38 @@
+"""Remembers which server leads each shard, so that calls about a lease need not be passed on.
+
+A server that has passed a call on names the leader in its answer. That is only a hint: any server
+still takes any call, and only an address that the caller has given is ever used.
+"""
+
+import time
+from collections.abc import Collection
+
+HEADER = "forklog-leader"
+# Other servers may go on naming a leader that this machine cannot reach, and each try to would
+# cost its callers the time that it takes to find a server silent.
+PASS_OVER_FOR = 300.0
+
+
+class Leaders:
+    def __init__(self, urls: Collection[str]) -> None:
+        self._urls = urls
+        # A shard is in hexadecimal, as in the id of a lease.
+        self._by_shard = dict[str, str]()
+        self._passed_over_until = dict[str, float]()
+
+    def of(self, lease: object) -> str | None:
+        if not self._by_shard or not isinstance(lease, str):
+            return None
+        return self._by_shard.get(lease.partition("-")[2].partition("-")[0])
+
+    def learn(self, header: str | None) -> None:
+        shard, _, url = (header or "").partition(" ")
+        is_usable = url in self._urls and time.monotonic() >= self._passed_over_until.get(url, 0)
+        if is_usable and shard.isdecimal():
+            self._by_shard[f"{int(shard):x}"] = url
+
+    def forget(self, url: str, *, has_answered: bool) -> None:
+        """Call it when a call to `url` has failed."""
+        self._by_shard = {shard: it for shard, it in self._by_shard.items() if it != url}
+        if not has_answered:
+            self._passed_over_until[url] = time.monotonic() + PASS_OVER_FOR
