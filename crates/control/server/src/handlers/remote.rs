@@ -170,7 +170,9 @@ async fn pass_on_with<C: ForShim>(
             leader.confirming_if(timed, |(_, _, since)| since.is_some()).await?;
         // A command that printed as it started has often ended by now. Asking again costs a call to the
         // host, and saves the caller one that would have to be confirmed in its turn.
-        if waits_since.is_some_and(|it| it.elapsed() > STALE_AFTER) && is_worth_repeating(&call.call, &reply) {
+        if waits_since.is_some_and(|it| it.elapsed() > STALE_AFTER)
+            && is_worth_repeating(&call.call, &reply)
+        {
             return ask().await;
         }
         Ok(reply)
