@@ -64,8 +64,8 @@ class Sealed:
         self._file_system = self._client.ok("show", root)["limits"].get("file_system") or "fuse"
         self._counts = [_Count(self._fork(root)) for _ in range(2)]
 
-    def play(self, way: str, blow: str) -> bool:
-        """Says whether `way` told of a step that was lost."""
+    def play(self, way: str, blow: str) -> bool | None:
+        """Says whether `way` told of a step that was lost, or `None` if it told of none at all."""
         host, first, is_over = self._sessions.host, self._counts[0], Event()
         for count, name in zip(self._counts, [way, self._random.choice(list(WAYS))], strict=True):
             count.way, count.heard = name, []
@@ -99,7 +99,7 @@ class Sealed:
             list(pool.map(lambda *it: self._read(sdk, *it), self._counts, mounts))
         for count in (count for count in self._counts if count.heard):
             self._record(Told(count.lease, count.way, count.heard[-1]))
-        return first.saved < max(first.heard, default=0)
+        return first.saved < first.heard[-1] if first.heard else None
 
     def _fork(self, session: str) -> str:
         return str(self._sessions.fork(session)["children"][0])

@@ -33,7 +33,7 @@ REQUIRED = (
 _CALM = "host-0"
 _LATENCY = ["--latency-ms", "150"]
 """A save then takes far longer than the news of it would, so an open gate loses a step."""
-_TRIES_TO_CATCH = 8
+_ROUNDS_MAX = 8
 
 
 def prepare(options: argparse.Namespace) -> list[str]:
@@ -70,8 +70,11 @@ def play(options: argparse.Namespace, client: Client, faults: Faults) -> None:
 
     def each_way(scene: Sealed) -> None:
         for way in _taken(ways):
-            tries = _TRIES_TO_CATCH if options.plant_open_gate else 1
-            any(scene.play(way, KILL) for _ in range(tries))
+            # A round in which nothing was heard has tested nothing.
+            for _ in range(_ROUNDS_MAX):
+                is_lost = scene.play(way, KILL)
+                if is_lost or (is_lost is not None and not options.plant_open_gate):
+                    break
 
     def at_random(scene: Sealed) -> None:
         random = Random(f"{options.seed} {scenes.index(scene)}")
