@@ -29,7 +29,8 @@ _POLL_SECONDS = 0.01
 _GLANCE_SECONDS = 0.2
 _INPUT_BYTES = 3 << 20
 """More than a host holds, so that it has room for all of this only once the command reads."""
-_MARK = "echo $n > /told.new; mv /told.new /told"
+_LONG_BYTES = 700_000
+"""More than one call carries."""
 
 
 @dataclass
@@ -95,6 +96,11 @@ def errors(teller: Teller) -> Iterator[int]:
     return _numbers(it.stderr for it in teller.start(teller.counting("echo $n >&2")))
 
 
+def long_output(teller: Teller) -> Iterator[int]:
+    process = teller.start(teller.counting(f"echo $n; head -c {_LONG_BYTES} /dev/zero"))
+    return _numbers(it.stdout.replace(b"\0", b"") for it in process)
+
+
 def terminal(teller: Teller) -> Iterator[int]:
     return _numbers(it.stdout for it in teller.start(teller.counting("echo $n"), tty=True))
 
@@ -146,12 +152,17 @@ def room_for_input(teller: Teller) -> Iterator[int]:
         yield step
 
 
-def get(teller: Teller) -> Iterator[int]:
-    teller.start(teller.counting(_MARK))
+def get(teller: Teller, padding: int = 0) -> Iterator[int]:
+    mark = f"{{ echo $n; head -c {padding} /dev/zero; }} > /told.new; mv /told.new /told"
+    teller.start(teller.counting(mark))
     for _ in teller.until_over():
         # `get` may refuse a file that changes under it.
         with suppress(forklog.NotFound, forklog.Unavailable):
-            yield int(teller.sdk.read_file(teller.lease, "/told"))
+            yield int(teller.sdk.read_file(teller.lease, "/told").rstrip(b"\0"))
+
+
+def long_get(teller: Teller) -> Iterator[int]:
+    return get(teller, _LONG_BYTES)
 
 
 def refused_get(teller: Teller) -> Iterator[int]:
@@ -235,8 +246,8 @@ def _named(*ways: Way) -> dict[str, Way]:
 
 
 GATED = _named(
-    *(output, errors, terminal, command_line, outcome, shown_outcome, room_for_input),
-    *(get, refused_get, service_log, process_names, forwarded_port, tcp, udp),
+    *(output, long_output, errors, terminal, command_line, outcome, shown_outcome, room_for_input),
+    *(get, long_get, refused_get, service_log, process_names, forwarded_port, tcp, udp),
 )
 """Only the output gate stands between these and a loss."""
 WAYS = GATED | _named(exec_sync, sync_call)
