@@ -166,3 +166,11 @@ def key_or_fresh(key: str | None) -> str:
 def check_keywords(given: Mapping[str, object], known: type) -> None:
     if unknown := given.keys() - known.__annotations__.keys():
         raise TypeError(f"unexpected keyword argument {min(unknown)!r}")
+
+
+def is_switched_on(variable: str, *, default: bool) -> bool:
+    """Anything but `1`, `0` or nothing is refused, since a guess could repeat turns unasked."""
+    value = os.environ.get(variable, "")
+    if value not in ("", "0", "1"):
+        raise Invalid(f"{variable} must be 1 or 0, and is {value!r}")
+    return value == "1" if value else default

@@ -7,6 +7,7 @@ import re
 from collections.abc import Mapping
 from pathlib import Path
 
+from ._config import is_switched_on
 from .client import AsyncClient, LimitOptions
 from .errors import Denied, Invalid, NotFound
 
@@ -37,12 +38,18 @@ class _Build:
 _under_way: dict[tuple[AsyncClient, str], _Build] = {}
 
 
+def refreshes_git_index() -> bool:
+    """Without that, the first `git status` of each trial reads every file of its repository."""
+    return is_switched_on("FORKLOG_REFRESH_GIT_INDEX", default=True)
+
+
 async def build(
     client: AsyncClient, recipe: Recipe, architecture: str | None, limits: LimitOptions
 ) -> str:
     """Gives the base. The build is cancelled once no trial waits for it."""
     recipe = dataclasses.replace(recipe, context=recipe.context.resolve())
-    digest = hashlib.sha256(ascii((recipe, architecture, limits)).encode()).hexdigest()
+    refreshes = refreshes_git_index()
+    digest = hashlib.sha256(ascii((recipe, architecture, limits, refreshes)).encode()).hexdigest()
     place = re.sub(r"[^\w./-]", "-", "/".join(recipe.context.parts[1:][-2:]), flags=re.ASCII)
     name = f"built/{place[-NAME_CHARACTERS_MAX:]}:{digest[:12]}"
 
@@ -55,6 +62,7 @@ async def build(
                 build_args=recipe.args,
                 target=recipe.target,
                 platform=architecture and f"linux/{architecture}",
+                refresh_git_index=refreshes,
                 **limits,
             )
         except (Denied, Invalid, NotFound) as cause:
