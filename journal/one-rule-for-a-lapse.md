@@ -59,6 +59,6 @@ The earlier figures are from the entries that set them. A host that goes silent 
 
 A host that is silent for its whole timeout looks dead, whatever the reason. That includes a cut-off host whose very first sign takes longer to store, as [the slow writer's entry](bugs/slow-writer-is-taken-for-dead.md) proves. And if [every server keeps restarting](bugs/restarting-server-keeps-dead-hosts-leases.md), none has listened for a timeout.
 
-The detector takes a timeout for each lease, but callers cannot set one yet, so every lease has 8 s. [host-timeout.patch](experiments/host-timeout.patch) adds `--host-timeout` to the command line, HTTP and Python, with its tests and its pages. It passes clippy, but its tests have never been run, and `docs/cli.md` and `docs/openapi.json` must be regenerated after it.
+The detector takes a timeout for each lease, which `--host-timeout` sets. [carrying-on](carrying-on.md) says how the adapters use it.
 
 The 12 s leave about one second for the last check of the store, the listing and the commit, which follow each other. With 800 ms added to every request, an independent test heard `fenced` after 12.2 to 14.9 s. That is open. Making the listing beside the last check would save one of the three.

@@ -42,7 +42,7 @@ Two things pass ungated on purpose. When a dead container's helper is ended, its
 
 ## `exec --sync`
 
-An earlier form (`experiments/carrying-on.patch`) had the host hold the outcome, save, and then tell the shim the position, with a table of saves under way. Now the shim saves before it sets the outcome, so the position is kept under the key with no further state.
+An earlier form had the host hold the outcome, save, and then tell the shim the position, with a table of saves under way. Now the shim saves before it sets the outcome, so the position is kept under the key with no further state.
 
 The leader needed no change for the save's commit to confirm the lease. Its confirmation runs beside the call, and is satisfied by the first of a read of the store or any later slot, of which the command's own record is one. An empty save and a repeat are confirmed by the read.
 

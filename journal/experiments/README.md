@@ -24,4 +24,3 @@ These try [other ways to a file's pages](../other-data-paths.md). They are throw
 | `passthrough.patch` | `3345043` | Passthrough to shared files, and direct I/O for searches. `NATIVE_MODE_FILE` names a file that holds the mode, and `NATIVE_CONTENT` a directory for the shared files. `passthrough-trials.py` stands alone, and tries a writer beside a reader. |
 | `pinned-callers.patch` | `3345043` | A mount's thread and its callers on one core during a burst. Programs can see it. |
 | `recycled-mounts.patch` | `06c1d01` | Used mounts kept for the next lease. |
-| `host-timeout.patch` | `08d76047` | `--host-timeout` for `resume` and `fork --resume`, over HTTP and in Python too. Apply it with `--3way`. It compiles, and has never been run. |

@@ -16,6 +16,7 @@ SLEEP_MIN = 0.02
 class Clock:
     def __init__(self) -> None:
         self._stops, self._stopped_at, self._stood = 0, 0.0, 0.0
+        self._runs_since = time.monotonic()
 
     def read(self) -> float:
         return (self._stopped_at if self._stops else time.monotonic()) - self._stood
@@ -30,7 +31,15 @@ class Clock:
         finally:
             self._stops -= 1
             if not self._stops:
-                self._stood += time.monotonic() - self._stopped_at
+                self._runs_since = time.monotonic()
+                self._stood += self._runs_since - self._stopped_at
+
+    def excuse(self, seconds: float) -> None:
+        """Takes the last so many seconds back, unless they have been excused already."""
+        if not self._stops:
+            now = time.monotonic()
+            self._stood += min(seconds, now - self._runs_since)
+            self._runs_since = now
 
     @contextlib.asynccontextmanager
     async def limit(self, seconds: float | None) -> AsyncIterator[asyncio.Timeout]:

@@ -156,15 +156,18 @@ async def upload(session: DisposableSession, source: Path, target: str) -> None:
     owns = await asyncio.to_thread(_containers_own, source, place)
     # The top of an archive replaces a file that has its name, which a file's parent must not.
     top, name = (place, ".") if is_directory else (PurePosixPath("/"), posixpath.normpath(place))
-    archive = _files.archive_of(source, name, as_docker=True, skipped=owns.values())
+
+    async def send(lease: str) -> None:
+        archive = _files.archive_of(source, name, as_docker=True, skipped=owns.values())
+        await _files.put_archive(session.client._servers, lease, source, archive, f"{top}/")
+
     with session.watching():
-        servers, own = session.client._servers, session.workspace
         try:
             # The agent may have put something in the way, which would stop Docker too.
-            await _files.put_archive(servers, own.lease, source, archive, f"{top}/")
+            await session.put(send)
         except NotFound as cause:
             # This fails too if what has gone is the session, and not a directory of the agent's.
-            await session.client.show(own.session)
+            await session.client.show(session.workspace.session)
             raise FileNotFoundError(errno.ENOENT, cause.message) from cause
     for name, file in owns.items():
         text = await asyncio.to_thread(file.read_bytes)
@@ -208,10 +211,16 @@ async def _copy_live(session: DisposableSession, top: str, target: Path) -> list
     """Raises `TooLarge` or `Invalid`, with nothing written, if a saved position must be read."""
     room = Room.with_best_staging(session, target)
     room.size = min(room.size, LIVE_BYTES_MAX)
-    servers, lease = session.client._servers, session.workspace.lease
+    servers = session.client._servers
     with room.new_archive() as archive:
-        try:
+
+        async def fetch(lease: str) -> None:
+            archive.seek(0)
+            archive.truncate()
             await _files.get_archive(servers, lease, f"/{top}", room.size, _writer(archive))
+
+        try:
+            await session.get(fetch)
         except NotFound as gone:
             # If it is the session that has gone, the save says so.
             raise Invalid(gone.message) from gone
@@ -388,14 +397,18 @@ async def download_file(session: DisposableSession, source: str, target: Path) -
 
 async def _fetch_live(session: DisposableSession, path: PurePosixPath, target: Path) -> bool:
     """Copies a regular file that holds still, and so spares the agent's time a save of the rest."""
-    servers, lease = session.client._servers, session.workspace.lease
-    with contextlib.suppress(Invalid, NotFound):
+    servers = session.client._servers
+
+    async def fetch(lease: str) -> bool:
         first = await servers.call("get", {"lease": lease, **_files.path_fields(path)})
         if status := first.get("status"):
             size = first["size"]
             async with _storing(session, target, size, status["mode"], status["mtime"]) as write:
                 await _files.get(servers, lease, path, size, write, first)
-            return True
+        return bool(status)
+
+    with contextlib.suppress(Invalid, NotFound):
+        return await session.get(fetch)
     return False
 
 

@@ -10,29 +10,52 @@ import dataclasses
 import math
 import os
 import time
-from collections.abc import Coroutine, Iterator, Mapping, Sequence
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Coroutine,
+    Iterator,
+    Mapping,
+    Sequence,
+)
 from pathlib import PurePosixPath
 from signal import SIGKILL
-from typing import Any, Self, Unpack, cast
+from typing import Any, Self, TypeVar, Unpack, cast
 
 import anyio
 
 from . import _recipes, _shared_client
-from ._config import key_or_fresh
+from ._config import is_switched_on, key_or_fresh
 from ._disturbance import Disturbance, EntrypointEnded
 from ._exec import ExecOptions
+from ._moves import Kind
 from ._output import CompletedCommand
 from ._queue import GIVEN_UP, trial_wait
 from ._stalls import ON_DELAY
 from ._startup import StartupOptions, start_services
 from ._task_startup import ENTRYPOINT, recordable
 from .client import AsyncClient, LimitOptions
-from .errors import Fenced, ForklogError, Interrupted, Invalid, NotFound, TimedOut, Usage
-from .models import BaseInfo, Healthcheck, ImageInfo, Point, ProcessInfo, Service, ServiceList
+from .errors import (
+    Fenced,
+    ForklogError,
+    Interrupted,
+    Invalid,
+    NotFound,
+    TimedOut,
+    Unavailable,
+    Usage,
+)
+from .models import BaseInfo, Healthcheck, ImageInfo, Move, Point, ProcessInfo, Service, ServiceList
 from .workspace import AsyncWorkspace, Fsync
+
+T = TypeVar("T")
 
 # Both frameworks may block their event loop for a while, and with it the renewals.
 TTL = 600.0
+# A trial that can move leaves a silent host after 8 s all the same. Any other loses least by
+# waiting.
+HOST_TIMEOUT = 60.0
 LABEL_BYTES_MAX = 128
 READY = "forklog-entrypoint-has-finished"
 # A script that begins so shows that the entrypoint has reached its idle command. That then ignores
@@ -133,6 +156,11 @@ class DisposableSession:
         self._is_fork = False
         self._is_scored = True
         self._entrypoints_end: EntrypointEnded | None = None
+        self.on_move: Callable[[Move], object] | None = None
+        """It is told of each move of this session, and of its later forks."""
+        self._patiences: dict[asyncio.Timeout, float] = {}
+        workspace._mover.on_move = self._go_on
+        workspace._mover.activate()
 
     @classmethod
     async def start(
@@ -144,10 +172,14 @@ class DisposableSession:
         fsync: Fsync | None = None,
         *,
         is_verifier: bool = False,
+        carry_on: bool | None = None,
+        on_move: Callable[[Move], object] | None = None,
     ) -> Self:
         """Starts a new session on any host of the cluster that `FORKLOG_URL` names."""
         fsync, wait = fsync or _default_fsync(), trial_wait(for_running_trial=is_verifier)
         disturbance = disturbance or Disturbance()
+        if carry_on is None:
+            carry_on = is_switched_on("FORKLOG_CARRY_ON", default=False)
         fitted = {
             name: value.encode()[:LABEL_BYTES_MAX].decode(errors="ignore")
             for name, value in labels.items()
@@ -157,6 +189,7 @@ class DisposableSession:
 
         async def undo() -> None:
             if started is not None:
+                await started.workspace._mover.stop()
                 await started._stop_tasks()
                 client._renewals.stop(started.workspace.lease)
             # Only the answer tells which session there is to delete.
@@ -180,9 +213,16 @@ class DisposableSession:
             session = await asyncio.shield(creating)
             with disturbance.clock.stopped():
                 workspace = await client.resume(
-                    session, host="any", wait=wait, ttl=ttl, fsync=fsync or "wait"
+                    session,
+                    host="any",
+                    wait=wait,
+                    ttl=ttl,
+                    fsync=fsync or "wait",
+                    host_timeout=HOST_TIMEOUT,
+                    carry_on=carry_on,
                 )
             started = cls(client, workspace, found.image, wanted, disturbance)
+            started.on_move = on_move
             await started._boot(wanted)
         except BaseException:
             await clean_up(client, undo())
@@ -202,11 +242,11 @@ class DisposableSession:
 
         async def mount() -> None:
             GIVEN_UP.set(given_up)
-            for child in await self.client.spawn(
-                at, count, wait=wait, fsync=own.fsync, ttl=own.ttl, **changes
-            ):
+            terms = dataclasses.asdict(own._terms)
+            for child in await self.client.spawn(at, count, wait=wait, **terms, **changes):
                 client = _shared_client.acquire()
                 fork = DisposableSession(client, child, self.image, self._wanted, self.disturbance)
+                fork.on_move = self.on_move
                 forks.append(fork)
 
         async def undo(mounting: asyncio.Task[None], boots: list[asyncio.Task[None]]) -> None:
@@ -261,10 +301,12 @@ class DisposableSession:
         self.disturbance.forks.discard(self._hear_of_fork)
 
         async def finish() -> None:
+            self.workspace._mover.on_move = None
             await self._stop_tasks()
             if keep:
                 await self.workspace.pause()
             else:
+                await self.workspace._mover.stop()
                 # If this fails, the shared client must not keep the mount for the rest of the job.
                 self.client._renewals.stop(self.workspace.lease)
                 await self.client.delete(self.workspace.session, force=True)
@@ -291,6 +333,14 @@ class DisposableSession:
                     raise
         finally:
             ON_DELAY.reset(outer)
+
+    async def put(self, send: Callable[[str], Awaitable[T]]) -> T:
+        """Gives the lease to a call that writes files. After a move it may be called again."""
+        return await self.workspace._mover.call(Kind.PUT, send)
+
+    async def get(self, send: Callable[[str], Awaitable[T]]) -> T:
+        """As `put`, for a call that only reads."""
+        return await self.workspace._mover.call(Kind.READ, send)
 
     async def exec(
         self,
@@ -319,7 +369,7 @@ class DisposableSession:
             running = asyncio.create_task(self._exec(words, options))
             held_up = self.disturbance.held_up
             try:
-                async with asyncio.timeout(patience):
+                async with self._patient_for(patience):
                     await asyncio.wait([running])
             except asyncio.CancelledError:
                 with anyio.CancelScope(shield=True):
@@ -331,6 +381,42 @@ class DisposableSession:
                 if running.cancelled() or running.result().signal == SIGKILL:
                     raise TimedOut(f"the command was killed after {patience} s") from None
             return running.result()
+
+    @contextlib.asynccontextmanager
+    async def _patient_for(self, seconds: float | None) -> AsyncIterator[None]:
+        """As `asyncio.timeout`, but a move starts it again, as it does the command."""
+        async with asyncio.timeout(seconds) as limit:
+            self._patiences |= {} if seconds is None else {limit: seconds}
+            try:
+                yield
+            finally:
+                self._patiences.pop(limit, None)
+
+    async def _go_on(self, move: Move) -> None:
+        """Starts in a new lease what the old one had, before any waiting call goes on."""
+        if self.on_move is not None:
+            self.on_move(move)
+        self._stalled, self._stalled_before = (
+            0.0,
+            0.0 if self._stalled_before < math.inf else math.inf,
+        )
+        for limit in self._patiences:
+            if not limit.expired():
+                limit.reschedule(None)
+        try:
+            if self._main is not None and self._entrypoint is not None:
+                await self._stop_tasks()
+                if move.restarted_services:
+                    await self._start_services(self._wanted)
+                else:
+                    await self._start_main(self._entrypoint, awaits_readiness=False)
+        except Exception as failure:
+            self._record(failure)
+            raise
+        finally:
+            for limit, seconds in self._patiences.items():
+                if not limit.expired():
+                    limit.reschedule(asyncio.get_running_loop().time() + seconds)
 
     async def require(self, *words: str, **options: Unpack[ExecOptions]) -> bytes:
         """Runs a command without which the task cannot start, and returns its output."""
@@ -358,7 +444,7 @@ class DisposableSession:
         if self._is_scored:
             await asyncio.gather(*(it() for it in self.disturbance.forks - {self._hear_of_fork}))
         if self._main is not None and self.disturbance.failure is None:
-            self._note_services(await self.workspace.services())
+            self._note_services(await self.workspace.services(defer=True))
         elif self.disturbance.failure is None:
             await self.hear_of_stalls()
 
@@ -385,6 +471,7 @@ class DisposableSession:
 
     async def _note_outcome(self, usage: Usage, limit_ends: float) -> None:
         self.save_seconds += usage.save_seconds or 0
+        self.disturbance.clock.excuse(usage.sync_seconds)
         self._note_stalls(usage.lease_outage_seconds)
         # A stall may have decided the limit, whether the command was killed or was given the time.
         if usage.outage_seconds and time.monotonic() >= limit_ends:
@@ -418,16 +505,21 @@ class DisposableSession:
         The outcome then tells for how long outages had held it up. It may wait for the agent's own
         save, so no length of this wait shows an outage. Only a failed call or the host's word does.
         """
-        order = {"lease": self.workspace.lease, "key": key, "signal": int(signal)}
+        order = {"key": key, "signal": int(signal)}
         deadline = time.monotonic() + WRAPPER_WAIT
         try:
             while not running.done():
-                # The host may not have heard of the command yet.
-                with contextlib.suppress(Invalid, NotFound):
-                    await self.client._call("exec/control", {**order, "id": key_or_fresh(None)})
+                order |= {"lease": self.workspace.lease, "id": key_or_fresh(None)}
+                # The host may not have heard of the command yet, and its own call tells of a loss.
+                with contextlib.suppress(Invalid, NotFound, Fenced):
+                    await self.client._call("exec/control", order)
                 await asyncio.wait([running], timeout=SIGNAL_INTERVAL)
                 if time.monotonic() > deadline and not running.done():
                     order["signal"] = int(SIGKILL)
+                    if self.workspace._mover.is_moving:
+                        raise Interrupted(
+                            "a command was cancelled while its session waited to move"
+                        )
                     await self.hear_of_stalls()
                     self.disturbance.check()
         except Exception as failure:
@@ -478,12 +570,14 @@ class DisposableSession:
         check = inherited.model_copy(update=wanted.healthcheck)
         await self._wait_until_healthy(check, wanted.options)
 
-    async def _start_main(self, service: Service) -> None:
+    async def _start_main(self, service: Service, *, awaits_readiness: bool = True) -> None:
         begun, ready = asyncio.Event(), asyncio.Event()
         self._main = asyncio.create_task(self._run_main(service, begun, ready))
         self._main.add_done_callback(lambda _: begun.set())
         self._main.add_done_callback(lambda _: ready.set())
         await begun.wait()
+        if not awaits_readiness:
+            return
         is_idle = READY in service.command[-1]
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(ENTRYPOINT_WAIT if is_idle else COMMAND_WAIT):
@@ -491,21 +585,28 @@ class DisposableSession:
 
     async def _run_main(self, service: Service, begun: asyncio.Event, ready: asyncio.Event) -> None:
         """Starts the entrypoint, and follows it until it has ended."""
-        wanted, revision = self._wanted, None
-        servers, lease = self.client._servers, self.workspace.lease
+        wanted, servers, mover = self._wanted, self.client._servers, self.workspace._mover
+        lease = self.workspace.lease
         # These add what the session does not record.
         whole = StartupOptions(env=wanted.env, user=wanted.user, services={ENTRYPOINT: service})
         whole["first"] = None if wanted.has_init else ENTRYPOINT
         try:
-            while self._entrypoints_end is None and self.disturbance.failure is None:
-                found = await start_services(servers, lease, revision, whole)
+            found = await mover.call(
+                Kind.COMMAND, lambda it: start_services(servers, it, None, whole)
+            )
+            lease = self.workspace.lease
+            while True:
                 self._note_services(found)
                 begun.set()
                 # A script that traces its commands prints the word too, but no line break.
                 if any(f"{READY}\n" in it.output.replace("\r", "") for it in found.services):
                     ready.set()
-                revision = found.revision
+                if self._entrypoints_end is not None or self.disturbance.failure is not None:
+                    return
+                found = await start_services(servers, lease, found.revision, whole)
         except Exception as failure:
+            if isinstance(failure, Fenced | Unavailable) and await mover.outlasts(lease, failure):
+                return
             if self._is_fork and isinstance(failure, Invalid):
                 self._note_entrypoints_end(f"it cannot start: {failure}")
             else:
@@ -627,7 +728,10 @@ async def _find_or_make(client: AsyncClient, wanted: Container) -> BaseInfo:
             return await client.show_base(wanted.base)
 
     async def pull() -> BaseInfo:
-        pulled = await client.pull(wanted.base, platform=wanted.architecture)
+        refreshes = _recipes.refreshes_git_index()
+        pulled = await client.pull(
+            wanted.base, platform=wanted.architecture, refresh_git_index=refreshes
+        )
         return await client.show_base(pulled.base)
 
     if wanted.recipe is None:

@@ -107,5 +107,6 @@ def _measured(ending: U, outcome: Mapping[str, Any]) -> U:
     ending.processes = outcome.get("processes")
     if left_behind := outcome.get("left_behind"):
         ending.left_behind = LeftBehind(**left_behind)
+    ending.sync_seconds = outcome.get("sync_seconds", 0.0)
     ending.draining = outcome.get("draining", False)
     return ending

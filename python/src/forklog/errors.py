@@ -121,6 +121,8 @@ class Usage:
     """With `sync=True`, a saved point that has all its writes."""
     processes: int | None = None
     """With `sync=True`, how many processes were still running. No checkpoint has them."""
+    sync_seconds: float = 0.0
+    """With `sync=True`, for how long its outcome waited for the save."""
     left_behind: "LeftBehind | None" = None
     """With `sync=True`, all that the lease has and the checkpoint lacks."""
     draining: bool = False

@@ -11,7 +11,7 @@ import math
 import tarfile
 from collections.abc import AsyncIterator, Generator, Iterator, Sequence
 from pathlib import Path, PurePath, PurePosixPath
-from typing import IO, Any, Self
+from typing import IO, Any, Self, Unpack
 
 from harbor.environments.base import BaseEnvironment, ExecResult, transfer_tar_filter
 from harbor.environments.capabilities import (
@@ -32,12 +32,14 @@ from ._disturbance import Disturbance
 from ._harbor_trials import Oversight, RuntimeRequestError, SandboxBuildFailedError, raise_if_void
 from .client import LimitOptions
 from .errors import ForklogError, Invalid, TimedOut
-from .search import Branch, Checkpoint
+from .models import MergedMany, Move
+from .search import Branch, Checkpoint, MergeOptions
 from .workspace import AsyncWorkspace, Fsync
 
 __all__ = ["ForklogEnvironment", "ForklogOptions", "RuntimeRequestError", "SandboxBuildFailedError"]
 
 CANNOT_RUN = 126
+MOVES_FILE = "forklog-moves.jsonl"
 RESTORE_TIME_LIMIT = 30
 # It runs the program that an upload needs, and changes nothing.
 UPLOAD_TRIAL = "mkdir -p -- /"
@@ -65,6 +67,10 @@ class ForklogOptions(EnvironmentOptions):
     fsync: Fsync | None = Field(
         default=None,
         description="Leaves the session open, with this kind of fsync. By default it is sealed.",
+    )
+    carry_on: bool | None = Field(
+        default=None,
+        description="Repeat a command that a lost host cut short, and let services restart.",
     )
     offline: bool = Field(
         default=False, description="Give no network even to tasks that ask for one."
@@ -173,6 +179,30 @@ class ForklogEnvironment(BaseEnvironment):
         with self._reporting():
             await self._branch.restore(checkpoint, entrypoint, drop_processes=drop_processes)
 
+    async def merge(
+        self,
+        forks: Sequence[Self | Checkpoint],
+        *,
+        entrypoint: bool | None = None,
+        drop_processes: bool = False,
+        **policy: Unpack[MergeOptions],
+    ) -> MergedMany:
+        """Merges forks or checkpoints in order, and goes on in the result with no processes.
+
+        One that conflicts is left out whole, as the answer says. If all do, nothing changes.
+        `entrypoint` and `drop_processes` are as for `restore`, and `MergeOptions` has the rest.
+        """
+        winners = [it if isinstance(it, Checkpoint) else it._started for it in forks]
+        with self._reporting():
+            return await self._branch.merge(
+                [it for it in winners if it], entrypoint, drop_processes=drop_processes, **policy
+            )
+
+    def _note_move(self, move: Move) -> None:
+        self.logger.info(f"forklog has moved a session of this trial: {move}")
+        with (self.trial_paths.trial_dir / MOVES_FILE).open("a") as file:
+            print(move.model_dump_json(), file=file)
+
     def _container(self, *, force_build: bool) -> Container:
         # Harbor gives every environment of a trial the same options. It turns this upload off only
         # for a verifier whose tests come in an image of its own.
@@ -230,7 +260,14 @@ class ForklogEnvironment(BaseEnvironment):
         labels = {"framework": "harbor", "task": self.environment_name, "trial": self.session_id}
         ttl, fsync = self.options.ttl, self.options.fsync
         session = await DisposableSession.start(
-            self._wanted, labels, ttl, self._disturbance, fsync, is_verifier=is_verifier
+            self._wanted,
+            labels,
+            ttl,
+            self._disturbance,
+            fsync,
+            is_verifier=is_verifier,
+            carry_on=self.options.carry_on,
+            on_move=self._note_move,
         )
         self._started = Branch(session)
         self._is_running = True

@@ -14,7 +14,7 @@ import os
 import re
 import shlex
 import traceback
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path, PurePosixPath
 from signal import SIGALRM, SIGKILL
 from typing import Any, Literal, Self, Unpack, overload
@@ -53,7 +53,8 @@ from ._disturbance import Disturbance
 from ._exec import ExecOptions
 from ._output import CompletedCommand
 from .errors import ForklogError, Invalid, TimedOut
-from .search import Branch, Checkpoint
+from .models import MergedMany, Move
+from .search import Branch, Checkpoint, MergeOptions
 from .workspace import AsyncWorkspace
 
 # An image's PATH may name a directory in which the agent can put programs for root to run.
@@ -130,6 +131,31 @@ class ForklogSandbox(SandboxEnvironment):
         If the agent has live processes, or had any then, it needs `drop_processes`.
         """
         await self._branch.restore(checkpoint, entrypoint, drop_processes=drop_processes)
+        self._forget_processes()
+
+    async def merge(
+        self,
+        forks: Sequence[Self | Checkpoint],
+        *,
+        entrypoint: bool | None = None,
+        drop_processes: bool = False,
+        **policy: Unpack[MergeOptions],
+    ) -> MergedMany:
+        """Merges forks or checkpoints in order, and goes on in the result with no processes.
+
+        One that conflicts is left out whole, as the answer says. If all do, nothing changes.
+        `entrypoint` and `drop_processes` are as for `restore`, and `MergeOptions` has the rest.
+        """
+        winners = [it if isinstance(it, Checkpoint) else it._branch for it in forks]
+        before = self._session
+        merged = await self._branch.merge(
+            winners, entrypoint, drop_processes=drop_processes, **policy
+        )
+        if self._session is not before:
+            self._forget_processes()
+        return merged
+
+    def _forget_processes(self) -> None:
         # The checkpoint may be older than Inspect's tools.
         self._tools_injected = False
         if self._branch.is_first:
@@ -160,7 +186,12 @@ class ForklogSandbox(SandboxEnvironment):
         """A sandbox that can run nothing fails here, and so is not taken for a failing model."""
         name, container = _container(config, metadata)
         labels = {"framework": "inspect", "task": task_name}
-        session = await DisposableSession.start(container, labels)
+        events = transcript()
+
+        def note(move: Move) -> None:
+            events.info({"move": move.model_dump(mode="json")}, source="forklog")
+
+        session = await DisposableSession.start(container, labels, on_move=note)
         if (sample := sample_active()) is not None:
             # This ends the sample with the error, even if its solver catches that.
             session.disturbance.on_failure = sample.sentinel_failed

@@ -17,6 +17,7 @@ from ._disposable import NO_HEALTHCHECK, CannotStart, Container, DisposableSessi
 from .blocking import CLEAN_UP_WAIT, _Facade
 from .client import LimitOptions
 from .errors import Invalid, TimedOut
+from .models import Move
 
 CANNOT_RUN = 126
 # The model reads both streams as one, so they must share a pipe to stay in order.
@@ -29,6 +30,7 @@ class ForklogEnvironmentConfig(DockerEnvironmentConfig):
     cpus: float | None = None
     memory: str | None = None
     network: str = "out"
+    carry_on: bool | None = None
 
 
 class ForklogEnvironment(DockerEnvironment):
@@ -36,7 +38,7 @@ class ForklogEnvironment(DockerEnvironment):
     _session: DisposableSession | None = None
 
     def __init__(self, **settings: Any) -> None:
-        self._runner = _Facade(None)
+        self._runner, self._moves = _Facade(None), list[Move]()
         super().__init__(config_class=ForklogEnvironmentConfig, **settings)
 
     def _start_container(self) -> None:
@@ -47,7 +49,12 @@ class ForklogEnvironment(DockerEnvironment):
         wanted = Container(
             config.image, limits, workdir=config.cwd, written=config.cwd, healthcheck=NO_HEALTHCHECK
         )
-        starting = DisposableSession.start(wanted, {"framework": "mini-swe-agent"})
+        starting = DisposableSession.start(
+            wanted,
+            {"framework": "mini-swe-agent"},
+            carry_on=config.carry_on,
+            on_move=self._moves.append,
+        )
         self._session = self._runner._run(starting)
         _at_exit.note(self._session)
 
@@ -82,6 +89,12 @@ class ForklogEnvironment(DockerEnvironment):
             result["extra"] = {"exception_type": "TimeoutExpired", "exception": said}
         self._check_finished(result)
         return result
+
+    def serialize(self) -> dict[str, Any]:
+        """This goes into the run's trajectory."""
+        data: dict[str, Any] = super().serialize()
+        data["info"]["forklog_moves"] = [it.model_dump(mode="json") for it in self._moves]
+        return data
 
     def cleanup(self) -> None:
         session, self._session = self._session, None

@@ -1,14 +1,16 @@
-"""Checkpoints and forks inside one trial of Harbor or one sample of Inspect."""
+"""Checkpoints, forks and merges inside one trial of Harbor or one sample of Inspect."""
 
 import asyncio
 import collections
 import dataclasses
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from typing import Literal, TypedDict, Unpack
 
 from . import _shared_client
+from ._config import check_keywords
 from ._disposable import DisposableSession, clean_up
 from .errors import Invalid
-from .models import Point, ProcessInfo
+from .models import MergedMany, Point, ProcessInfo
 
 NAMES_MAX = 10
 
@@ -24,6 +26,16 @@ class Checkpoint:
     """Its `/etc/hosts`, which no session saves."""
     agents_processes: tuple[str, ...] = ()
     """The names of the processes that commands had started, and not the entrypoint."""
+
+
+class MergeOptions(TypedDict, total=False):
+    """As for `AsyncClient.merge`. Without any, a merge is strict."""
+
+    exclude: Sequence[str]
+    keep_target: Sequence[str]
+    take_source: Sequence[str]
+    lines: bool
+    preset: Literal["code"] | None
 
 
 class Branch:
@@ -66,7 +78,51 @@ class Branch:
         if not drop_processes:
             _refuse_to_drop(_of_agent(await self.session.list_processes()), "a restore would end")
             _refuse_to_drop(checkpoint.agents_processes, "the checkpoint has not saved")
-        (new,) = await self._spawn(checkpoint, 1, runs_entrypoint)
+        await self._go_on_in(checkpoint, runs_entrypoint)
+
+    async def merge(
+        self,
+        winners: "Sequence[Branch | Checkpoint]",
+        entrypoint: bool | None,
+        *,
+        drop_processes: bool,
+        **policy: Unpack[MergeOptions],
+    ) -> MergedMany:
+        """A mounted session takes no merge, so a fork of its files does, and then takes its
+        place."""
+        check_keywords(policy, MergeOptions)
+        runs_entrypoint, session = self._decide(entrypoint), self.session
+        if not winners or not all(map(self._is_own, winners)):
+            raise Invalid("a merge takes one or more forks or checkpoints of this trial")
+        own = await self.checkpoint()
+        if not drop_processes:
+            _refuse_to_drop(own.agents_processes, "a merge would end")
+        sources = await asyncio.gather(*map(_files_of, winners))
+        forking = asyncio.create_task(session.client.fork(own.at))
+
+        async def delete_target() -> None:
+            await asyncio.wait([forking])
+            if forking.exception() is None:
+                await session.client.delete(forking.result().children[0])
+
+        try:
+            with session.watching():
+                (target,) = (await asyncio.shield(forking)).children
+                merged = await session.client.merge_many(sources, into=target, **policy)
+            if any(it.applied for it in merged.merges):
+                at = Point(session=target, position=merged.position)
+                await self._go_on_in(dataclasses.replace(own, at=at), runs_entrypoint)
+        finally:
+            await clean_up(_shared_client.acquire(), delete_target())
+        return merged
+
+    def _is_own(self, winner: object) -> bool:
+        if isinstance(winner, Branch):
+            return winner._first is self._first
+        return isinstance(winner, Checkpoint) and winner in self._checkpoints
+
+    async def _go_on_in(self, checkpoint: Checkpoint, entrypoint: bool) -> None:
+        (new,) = await self._spawn(checkpoint, 1, entrypoint)
         old, self.session = self.session, new
         if self.is_first:
             new.become_scored()
@@ -107,6 +163,18 @@ class Branch:
             raise Invalid("the trial has ended")
         self._sessions += sessions
         return sessions
+
+
+async def _files_of(winner: Branch | Checkpoint) -> Point | str:
+    if isinstance(winner, Checkpoint):
+        return winner.at
+    session = winner.session
+    if session.has_ended:
+        # Its pause may be under way. A merge that names its lease is refused if that lost a write.
+        await session.end(keep=True)
+        return session.workspace.lease
+    with session.watching():
+        return await session.workspace.sync()
 
 
 def _of_agent(processes: Iterable[ProcessInfo]) -> tuple[str, ...]:
