@@ -35,9 +35,11 @@ A limit runs by the wall clock until the command exits, less stalls. A stall is 
 
 - **The host counts, once for each lease.** One thread looks ten times a second, and touches no lease while every service answers. A command's clock only subtracts two readings. Each outcome carries the lease's total, so the adapters learn of a daemon's stall from the next reply, and need no probe.
 - **A young silence is in doubt.** Its waits are left out for now, and count again if the service answers. So a limit never runs out in the first moments of a stall, and a loop of saves overruns by one request at most. A command that exits in that time is still `timed_out`.
-- **A second is enough only if the link is known to be clear,** or a request was refused. Otherwise it takes 2 s, because [the signs of a full link](silence-and-errors.md) need that long to come back through its queue.
+- **A second is enough only if the link is known to [delay and drop nothing](bugs/waits-that-the-rule-of-stalls-misjudges.md),** or a request was refused. Otherwise it takes 2 s, because [the signs of a full link](silence-and-errors.md) need that long to come back through its queue.
 - **A request that is given up no longer outweighs those signs.** A program can starve a connection, but cannot make a store refuse.
 - **Servers list their recent stalls in a header.** A `get` or an outcome that waits at a server for a frozen store fails nowhere, and the host has long since answered. Each server already pings its peers and reads the roster, so it knows.
+- **A server tells a host of [the cuts that only it can see](bugs/a-short-cut-before-a-host-is-scored.md),** and the host counts them unless its own load may explain them.
+- **No timeout runs during a wait that a program can cause.** A call behind [the lease's own save](bugs/a-long-save-voids-a-cancelled-command.md) is told to ask again, and the client's timeouts stop while its event loop is blocked.
 - **The client reports what it knows:** when its attempts were failing, and which listed stalls overlapped its calls.
 
 ## Options

@@ -27,4 +27,4 @@ Each run read for 45 s through a queue of 2 s each way, on a busy machine.
 
 **Cost.** Two bare connections a second to the store, for as long as a link has traffic and a round trip of over 250 ms. If only new connections to the store hang, a dead server can pass for a queue for up to 42 s.
 
-**How it ended.** Under [one rule](../one-rule-for-time-limits.md), a request that is given up no longer outweighs the signs of a full link. The test is a plain one at 8 Mbit/s, with queues of 0.8 s and 2 s. A queue so long that nothing gets through in time is [a limit](../one-rule-for-time-limits.md#no-exact-rule-exists), which `test_a_link_that_carries_nothing_in_time_is_a_stall` shows.
+**How it ended.** Under [one rule](../one-rule-for-time-limits.md), a request that is given up no longer outweighs the signs of a full link. The test is a plain one at 8 Mbit/s, with queues of 0.8 s and 2 s. A queue so long that nothing gets through in time is [still open](waits-that-the-rule-of-stalls-misjudges.md#own-reads-on-a-narrow-link).

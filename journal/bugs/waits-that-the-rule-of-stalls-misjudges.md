@@ -1,10 +1,48 @@
-# Four waits that the rule for time limits misjudges
+# Four waits that the rule for time limits misjudged
 
-**Found by** the independent test of [the rule](../one-rule-for-time-limits.md). All are open, and none has a test yet.
+**Found by** the independent test of [the rule](../one-rule-for-time-limits.md). One was [a lease's own save](a-long-save-voids-a-cancelled-command.md).
 
-| story | result | cause, by reading |
+## A brief freeze beside transfers
+
+**How it showed.** A cold read of 100 MB needed 4.2 s of its 6, and the store froze three times for 1.7 s. It was `timed_out`, with no outage.
+
+**Cause.** A second was enough only if no transfer had advanced for 2 s, in case a full link was starving the request.
+
+**Fix.** A link can keep a packet back in only two ways, by a queue or by a drop, and both can be seen. A new connection's round trip shows a queue. The kernel's counts of segments that were sent again or arrived out of order show drops, which are looked at only while a transfer is advancing. If neither shows, the link explains nothing, however much it carries.
+
+**Test.** `test_a_brief_freeze_of_the_store_in_a_cold_read_is_a_stall`, and `test_full_links.py` for links that delay and links that drop.
+
+**What is left.** If the store's machine answers no connection either, the host cannot call its link clear, and the silence still needs 2 s.
+
+## A blocked event loop
+
+**How it showed.** A trainer blocked its loop for 27 s under a command, and the trial had no score. Its test had been shortened to 7 s.
+
+**Cause.** The client's timeouts ran by the wall clock, and fired before it had read answers that had long arrived.
+
+**Fix.** They run by a clock to which one turn of the loop adds 0.25 s at most, in `_loop_clock.py`. Servers count a peer's silence in their own ticks for the same reason. Time between two failures still counts by the wall clock, so a slow loop hides no outage.
+
+**Test.** `test_an_agent_that_holds_up_the_event_loop_causes_no_stall`, with 27 s again.
+
+## Own reads on a narrow link
+
+**How it showed.** Sixteen cold reads filled a link of 1 Mbit/s, and the command had `outage_seconds` of 44.
+
+**What we found.** We had blamed the host's rule. But the host counted no stall, and timed the command out at 20 s. The seconds were the caller's, whose calls really failed. That test puts the caller, the servers and the store behind the one link, and both ways share its queue, so a round trip takes up to 6 s. The host had 13 connections open, and the two servers about 200. So we gave only the host a narrow link, with a queue for each way. Each case ran once here.
+
+| the host's link | queue | result |
 |---|---|---|
-| A cold read of 100 MB needs 4.2 s of its 6, and the store freezes three times for 1.7 s. | `timed_out`, with no outage. One freeze of 3 s is excused. | A silence that a full link might explain needs 2 s to count, where the rule says one. |
-| A command's own reads fill a link of 1 Mbit/s. | `outage_seconds` of 44, seen once. | Nothing gets through the link's queue in time. |
-| A sealed lease saves 200 MB at 5 MB/s, and its caller reads a file or lists its services. | `unavailable` after 30 s. An open session answers in 0.2 s. | The answer waits at the gate for longer than the call's timeout. |
-| A trainer blocks its event loop for 27 s under a command. | The trial has no score. At 20 s it has one. | The client takes its own silence for failing calls. |
+| 8 Mbit/s | 20 ms | timed out, no outage |
+| 1 Mbit/s | 50 ms | the same |
+| 1 Mbit/s | 2 s | the same |
+| 256 kbit/s | 3 s | `outage_seconds` of 16, all of failed calls |
+| 64 kbit/s | 30 s | the lease was lost |
+
+So the line is at a round trip of 3 s, after which nodes give a connection up. It is open past that, and `test_own_reads_into_a_queue_of_many_seconds_are_no_outage` is its expected failure.
+
+**Why no rule removes it.** Suppose that the link narrows to a rate *r* while *b* bytes are on their way to the host, and that its queue holds them. For *b*/*r* seconds nothing else arrives, so a server sees just what it would see of a cut that long.
+
+1. To judge it otherwise, a server would have to wait *b*/*r* seconds before it fails a call or ends a lease. No bound on *r* is known, so a dead host would hold its sessions for ever. Once the lease is lost there is no result to score, whoever is blamed.
+2. To prevent it, *b* must stay under 3 s of *r* at all times, since the host learns of *r* only from the bytes that it has already asked for. For 64 kbit/s that is 24 KB in flight, which at S3's 30 ms caps a healthy host at 0.8 MB/s.
+
+That proves it only for a link that narrows without notice, as the tests' do. On one that is always narrow, a host could remember its rate, and never ask for more than a second of it. Today it forgets its limit after a few seconds of rest, and a transfer that is retried keeps its place whatever the limit is. That was not built.

@@ -18,6 +18,7 @@ from harness import (
     Result,
     Scene,
     eventually,
+    known_issue,
     promise,
     within,
 )
@@ -38,6 +39,11 @@ def start(cluster: Cluster, mount: Mount, limit: int, *words: str, **options) ->
 
 def is_timed_out(done: Result) -> bool:
     return bool(done.json.get("timed_out"))
+
+
+def is_only_timed_out(done: Result) -> bool:
+    """Neither its host nor its caller has told of an outage, which would take its score away."""
+    return is_timed_out(done) and not {"outage_seconds", "lease_outage_seconds"} & done.json.keys()
 
 
 def test_an_outage_that_holds_input_times_no_command_out(cluster: Cluster) -> None:
@@ -273,14 +279,19 @@ def test_a_commands_own_reads_do_not_pass_for_an_outage(
     """The queue keeps some requests silent for seconds."""
     settings = f"rate 8mbit latency {queue}", rest, "--time-limit=20", "--timeout=120"
     done = read_through_a_queue(scene, *settings)
-    promise(is_timed_out(done) and "lease_outage_seconds" not in done.json, done)
+    promise(is_only_timed_out(done), done)
 
 
-def test_a_link_that_carries_nothing_in_time_is_a_stall(scene: Scene) -> None:
-    """Its own reads fill the queue, but the host sees what it would see of a cut."""
-    settings = "rate 64kbit latency 30s", "sleep 999", "--time-limit=20", "--timeout=120"
-    done = read_through_a_queue(scene, *settings, lasts=40)
-    promise(done.kind == "interrupted" or done.json.get("outage_seconds"), done)
+@known_issue(
+    harm="wrong answer",
+    text="If a command's own reads fill a queue that stretches a round trip to over 3 s, calls"
+    " really fail, so it gets `outage_seconds` or loses its lease, and has no score.",
+)
+@pytest.mark.parametrize("queue", ["rate 1mbit latency 2s", "rate 64kbit latency 30s"])
+def test_own_reads_into_a_queue_of_many_seconds_are_no_outage(scene: Scene, queue: str) -> None:
+    """The servers, the store and the caller share the link, and both ways share its queue."""
+    settings = queue, "sleep 999", "--time-limit=20", "--timeout=120"
+    promise(is_only_timed_out(done := read_through_a_queue(scene, *settings, lasts=40)), done)
 
 
 def test_reads_that_advance_between_silences_are_timed_out(scene: Scene) -> None:

@@ -297,6 +297,7 @@ impl HostArgs {
         host.register(&mut router);
         let stalls = StallWatch::start(host.clone(), &mount_dir)
             .map_err(|cause| Error::unavailable(format!("cannot count stalls: {cause}")))?;
+        stalls.register(&mut router);
         // Commands may finish during the notice. A container's init tells if it has been signalled too.
         let is_stopping = match self.drain_on_sigterm {
             Some(_) => || IS_PAST_NOTICE.load(SeqCst),

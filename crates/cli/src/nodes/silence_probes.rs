@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::retry::retry;
-use forklog_core::{Condition, Env, Outages, Service, Store};
+use forklog_core::{Condition, Env, Outages, QUEUE_MIN, Service, Store};
 use futures::{StreamExt, stream};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -26,8 +26,10 @@ const DELETE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A request fails by itself in a longer queue than this.
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(5);
 const CONNECTIONS_MAX: usize = (ROUND_TRIP_MAX.as_millis() / PAUSE.as_millis()) as usize;
-/// No store is this far away, so a longer round trip has waited in a queue.
-const QUEUE_MIN: Duration = Duration::from_millis(250);
+/// A link is watched for this long to see whether it loses packets.
+const LOSS_WINDOW: Duration = Duration::from_millis(200);
+/// A connection starves for a second only if it loses several packets in a row, so fewer explain nothing.
+const SEGMENTS_PER_LOSS_MAX: u64 = 100;
 /// A full queue drops packets, and TCP then waits for several round trips before it sends them again.
 const SILENT_ROUND_TRIPS_MAX: u32 = 8;
 
@@ -96,11 +98,50 @@ async fn probe_link<F: Future<Output = Option<Duration>>>(
             queue.send_replace(Some(measured).filter(|it| *it > QUEUE_MIN));
             if measured > QUEUE_MIN {
                 outages.allow_for_queue(measured * SILENT_ROUND_TRIPS_MAX);
-            } else {
-                outages.note_clear_link();
+            } else if !may_starve_others(outages, began).await {
+                outages.note_clear_link(began);
             }
         })
         .await;
+}
+
+/// A full link with a short queue delays nothing, but drops packets, and so can starve one connection
+/// while others advance. A link that carries no transfer is not full.
+async fn may_starve_others(outages: &Outages, began: Instant) -> bool {
+    if !outages.has_traffic_since(began - LOSS_WINDOW) {
+        return false;
+    }
+    let before = Segments::now();
+    sleep(LOSS_WINDOW).await;
+    before.zip(Segments::now()).is_none_or(|(before, after)| {
+        after.lost.wrapping_sub(before.lost)
+            > after.all.wrapping_sub(before.all) / SEGMENTS_PER_LOSS_MAX
+    })
+}
+
+/// The kernel's counts for all of TCP.
+struct Segments {
+    all: u64,
+    /// Those that were sent again, and those that arrived behind a gap.
+    lost: u64,
+}
+
+impl Segments {
+    fn now() -> Option<Self> {
+        let read = |name| std::fs::read_to_string(format!("/proc/self/net/{name}")).ok();
+        Self::parse(&(read("snmp")? + &read("netstat")?))
+    }
+
+    /// Each line of names is followed by one of values.
+    fn parse(tables: &str) -> Option<Self> {
+        let lines = || tables.lines().filter(|it| it.starts_with("Tcp"));
+        let words = |skipped| lines().skip(skipped).step_by(2).flat_map(str::split_whitespace);
+        let count = |name| words(0).zip(words(1)).find(|it| it.0 == name)?.1.parse::<u64>().ok();
+        Some(Self {
+            all: count("InSegs")? + count("OutSegs")?,
+            lost: count("RetransSegs")? + count("TCPOFOQueue")?,
+        })
+    }
 }
 
 /// The time that a connection takes, unless that is over `patience`. It is the kernel's figure, which a
@@ -143,6 +184,14 @@ mod tests {
             _ = async { tokio::join!(read, call(0), call(7)) } => outages.total(),
             () = probe_link(outages, || sleep(ROUND_TRIP_MAX).map(|()| None)) => unreachable!(),
         }
+    }
+
+    #[test]
+    fn it_reads_the_kernels_counts_of_segments() {
+        let tables = "Ip: InSegs\nIp: 9\nTcp: MaxConn InSegs OutSegs RetransSegs\nTcp: -1 10 20 3\n\
+            TcpExt: TW TCPOFOQueue\nTcpExt: 7 4\n";
+        assert_eq!(Segments::parse(tables).map(|it| (it.all, it.lost)), Some((30, 7)));
+        assert!(Segments::now().is_some());
     }
 
     #[tokio::test(start_paused = true)]

@@ -12,6 +12,7 @@
 //! request that fails late is only silent, if its service is answering others or a queue explains it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::flow::Progress;
+use crate::link_load::LinkLoad;
 use crate::{ErrorKind, Result, ShardId};
 
 /// The least time without an answer that stops the clock of a time limit.
@@ -74,8 +76,9 @@ struct State {
     lost_to_store_errors: Duration,
     /// When a transfer was last seen halfway.
     last_traffic: Option<Instant>,
-    /// When the node's link was last found to have no queue.
+    /// When the latest probe began that found the node's link to delay and lose nothing.
     link_was_clear: Option<Instant>,
+    load: LinkLoad,
 }
 
 struct Health {
@@ -121,6 +124,7 @@ impl Outages {
             lost_to_store_errors: Duration::ZERO,
             last_traffic: None,
             link_was_clear: None,
+            load: LinkLoad::default(),
         });
         let (total, doubts) = (watch::Sender::default(), Notify::new());
         Self(Arc::new(Inner { silence_max, state, total, doubts }))
@@ -158,7 +162,7 @@ impl Outages {
     /// The signs of a full link can take until [`SILENCE_MAX`] to arrive. So a shorter silence is a stall
     /// only if the link has been found clear meanwhile, or a request has been refused.
     pub fn silence(&self, is_chosen: impl Fn(Service) -> bool) -> Silence {
-        let (has_traffic, now) = (self.has_traffic(), Instant::now());
+        let now = Instant::now();
         let State { services, link_was_clear, .. } = &*self.0.state.lock();
         let of = |it: &Health| {
             let awaits_retry = it.is_failing && now - it.last_ended < RETRY_GAP_MAX;
@@ -167,7 +171,7 @@ impl Outages {
                 _ => now,
             };
             let age = now - it.quiet_since;
-            let is_link_clear = !has_traffic && *link_was_clear > Some(it.quiet_since);
+            let is_link_clear = *link_was_clear > Some(it.quiet_since);
             let needed = if it.was_refused || is_link_clear { STALL_MIN } else { SILENCE_MAX };
             Some(Silence { is_stall: until - it.quiet_since >= needed, age })
         };
@@ -175,9 +179,21 @@ impl Outages {
         chosen.filter_map(|(_, health)| of(health)).max().unwrap_or_default()
     }
 
-    /// Says that the node's link has just been found to have no queue.
-    pub fn note_clear_link(&self) {
-        self.0.state.lock().link_was_clear = Some(Instant::now());
+    /// Says that the node's link has had no queue and lost no packets, from `since` until now.
+    pub fn note_clear_link(&self, since: Instant) {
+        let state = &mut *self.0.state.lock();
+        state.link_was_clear = state.link_was_clear.max(Some(since));
+        state.load.note_round_trip(Instant::now());
+    }
+
+    /// Says that the node's link is carrying traffic that is no request of its own.
+    pub fn note_busy_link(&self) {
+        self.0.state.lock().load.note_busy();
+    }
+
+    /// Whether a queue on the node's link may have kept packets from it for all of this time.
+    pub fn link_may_explain(&self, delay: Range<Instant>) -> bool {
+        self.0.state.lock().load.may_explain(delay)
     }
 
     /// Returns once one of the chosen services has been silent for a while, with no request refused.
@@ -196,6 +212,7 @@ impl Outages {
 
     /// Says that the node's link now has a queue, which can add this much to any service's silence.
     pub fn allow_for_queue(&self, delay: Duration) {
+        self.note_busy_link();
         let services: Vec<_> = self.0.state.lock().services.keys().copied().collect();
         for service in services {
             self.0.note(service, Event::SignOfLife { explains: self.0.silence_max + delay });
@@ -205,6 +222,11 @@ impl Outages {
     /// Whether a lasting transfer has advanced within the time that a service may be silent.
     pub fn has_traffic(&self) -> bool {
         self.0.state.lock().last_traffic.is_some_and(|it| it.elapsed() < self.0.silence_max)
+    }
+
+    /// Whether a lasting transfer has advanced since then.
+    pub fn has_traffic_since(&self, moment: Instant) -> bool {
+        self.0.state.lock().last_traffic > Some(moment)
     }
 
     /// Also returns for how long the store was failing requests meanwhile. A node that works for
@@ -253,6 +275,7 @@ impl Outages {
                 Ok(outcome) => break outcome,
                 Err(_) if Progress::current().last().is_some_and(|it| it.elapsed() <= TICK) => {
                     self.0.state.lock().last_traffic = Some(Instant::now());
+                    self.note_busy_link();
                     request.note(Event::Answered);
                 }
                 Err(_) => request.note(Event::Waiting),
@@ -261,6 +284,10 @@ impl Outages {
         // Saves wait for an expired token or key to be replaced.
         let has_failed =
             outcome.as_ref().is_err_and(|it| it.is_retryable() || it.kind == ErrorKind::Denied);
+        // A peer may be reached by another link than the store and the servers are.
+        if !has_failed && service != Service::ReadsThroughPeers {
+            self.0.state.lock().load.note_round_trip(began);
+        }
         request.note(match has_failed {
             true if began.elapsed() >= SILENCE_MAX => Event::FailedLate,
             true => Event::Failed,

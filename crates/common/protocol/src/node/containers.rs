@@ -1,5 +1,9 @@
 //! What a server tells a host about its containers.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
 use forklog_core::{Error, LeaseId};
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +73,15 @@ pub struct CallBack {
     pub lease: LeaseId,
 }
 call!(CallBack => bool, "host/call-back", Binary, Host, |c| [c.lease.session.family]);
+
+/// Says that the host answered nothing while these calls were on their way to or from its shims. The
+/// reply has each lease's new total of stalls, if the host takes that for one. A repeat adds nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeldCalls {
+    /// How long ago each ceased to be held, and how long ago that began.
+    pub calls: Vec<(LeaseId, Range<Duration>)>,
+}
+call!(HeldCalls => BTreeMap<LeaseId, Duration>, "mount/held-calls", Binary, Host);
 
 /// Has a lease's shim stop every copy of a call that its caller is about to be refused. It travels in a
 /// [`ToShim`](super::ToShim).

@@ -150,7 +150,7 @@ async fn pass_on_with<C: ForShim>(
     let ask = || async {
         tokio::select! {
             biased;
-            answer = leader.node.call_host(&holder.host.address, &call) => answer,
+            answer = leader.node.call_shim(&holder.host.address, &call) => answer,
             () = leader.lapse_of(lease, &holder.host) => Err(leases::fenced(lease)),
         }
     };

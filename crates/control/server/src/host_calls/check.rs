@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Dialer;
+use super::cuts::{Cuts, settle};
 use super::patience::Patience;
 
 /// A caller that is the first to ask about a frozen host waits this long for the verdict.
@@ -29,7 +30,8 @@ pub enum Finding {
 }
 
 pub struct Link {
-    host: Address,
+    pub(super) host: Address,
+    pub(super) cuts: Cuts,
     patience: Arc<Patience>,
     /// The server that passes calls on, if they do not go directly.
     route: watch::Sender<Option<Address>>,
@@ -47,15 +49,18 @@ struct State {
 impl Link {
     pub fn new(host: Address, patience: Arc<Patience>) -> Arc<Self> {
         let (route, checked, state) = Default::default();
-        Arc::new(Self { host, patience, route, checked, state })
+        Arc::new(Self { host, cuts: Cuts::default(), patience, route, checked, state })
     }
 
     pub fn route(&self) -> watch::Receiver<Option<Address>> {
         self.route.subscribe()
     }
 
-    pub fn note_answer(&self) {
+    pub(super) fn note_answer(self: &Arc<Self>, dialer: &Dialer) {
         self.state.lock().answered = Some(Instant::now());
+        if let Some(silence) = self.cuts.note_answer() {
+            tokio::spawn(settle(self.clone(), dialer.clone(), silence));
+        }
     }
 
     /// When a call was last answered, or a check ended.
@@ -123,9 +128,10 @@ impl Link {
     async fn probe(self: Arc<Self>, dialer: Dialer, via: Option<Address>) -> Result<Heartbeat> {
         let (body, sent) = (Probe::WIRE.encode(&Probe {}), Instant::now());
         let reply = dialer.send(via.as_ref(), &self.host, Probe::NAME, body);
-        let reply =
-            timeout(LEASE_TERM, reply).await.map_err(|_| Error::unavailable("no answer"))??;
-        self.note_answer();
+        let reply = timeout(LEASE_TERM, self.cuts.time_probe(reply)).await;
+        let reply = reply.map_err(|_| Error::unavailable("no answer"))??;
+        self.note_answer(&dialer);
+        self.cuts.note_round_trip(sent.elapsed());
         if via.is_none() {
             self.patience.note_round_trip(sent.elapsed());
         }

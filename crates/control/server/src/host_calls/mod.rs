@@ -7,6 +7,7 @@
 //! repeated. Every answer names its host's run, and is reported to the failure detector.
 
 mod check;
+mod cuts;
 mod patience;
 mod replies;
 
@@ -95,7 +96,7 @@ impl Node {
                 never = self.check_while_quiet(&link) => never,
             };
             if !reply.as_ref().is_err_and(Error::is_retryable) {
-                link.note_answer();
+                link.note_answer(&dialer);
                 return C::WIRE.decode(&reply?);
             }
             self.check(&link, Duration::ZERO).await;

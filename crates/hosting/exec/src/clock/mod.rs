@@ -3,6 +3,7 @@
 //! [`stalls`] has the rule, and the host counts by it. The clock reads the lease's counts soon
 //! after the command's start, a few times a second from then on, and at its end.
 
+mod held_calls;
 mod stall_watch;
 mod stalls;
 
@@ -52,6 +53,8 @@ struct Reading {
     stalls: Stalls,
     /// For how long stalls have held back its frames or forwarded bytes.
     traffic_stalled: Duration,
+    /// For how long cuts have held up its callers, which stops no clock of its own.
+    calls_held: Duration,
     /// Whether it would be stalled if it waited now.
     is_in_stall: bool,
     waits: Waits,
@@ -168,7 +171,7 @@ impl Clock {
 
     /// For how long the lease had been stalled in all, at the last reading.
     pub fn lease_stalled(&self) -> Duration {
-        self.readings.map(|(_, last)| last.stalls.total).unwrap_or_default()
+        self.readings.map(|(_, last)| last.stalls.total + last.calls_held).unwrap_or_default()
     }
 
     /// Adds its measurements to an outcome.

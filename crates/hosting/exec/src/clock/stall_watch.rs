@@ -4,6 +4,7 @@
 //! a stall. It looks from a thread of its own, so that a host that its leases keep busy does not pass for
 //! a frozen one. While every service answers, a look touches no lease.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -12,6 +13,8 @@ use std::time::Duration;
 
 use forklog_core::{LeaseId, Service, ShardId, Silence};
 use forklog_host::Host;
+use forklog_protocol::Router;
+use forklog_protocol::node::HeldCalls;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -20,6 +23,7 @@ use tokio::net::UnixStream;
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
+use super::held_calls::Responsiveness;
 use super::stalls::{Stalls, standstill};
 use super::{ANSWER_TIMEOUT, Question, READ_INTERVAL, Reading, SOCKET, receive, send};
 use crate::registry::{ACCEPT_PAUSE, bind_patiently, listen_async, registry_of};
@@ -52,6 +56,10 @@ struct LeaseCounts {
     all: Stalls,
     /// Those in which a sealed lease's frames or forwarded bytes were held back.
     traffic: Stalls,
+    /// The time for which cuts have held up its callers, while it was not otherwise stalled.
+    calls_held: Duration,
+    /// Until when its stalls of either kind have been counted.
+    counted_until: Duration,
     /// Until when a command's full output is taken to be waiting for the servers.
     output_waits_until: Duration,
 }
@@ -90,6 +98,29 @@ impl StallWatch {
             }
         });
         Ok(watch)
+    }
+
+    /// Has the host hear of the cuts that only a server can see.
+    pub fn register(&self, router: &mut Router) {
+        let (watch, runtime) = (self.clone(), Responsiveness::watch());
+        router.on(move |call| std::future::ready(Ok(watch.note_held(call, &runtime))));
+    }
+
+    fn note_held(&self, held: HeldCalls, runtime: &Responsiveness) -> BTreeMap<LeaseId, Duration> {
+        let (outages, mut calls, mut totals) = (self.host.outages(), held.calls, BTreeMap::new());
+        calls.retain(|(lease, ago)| {
+            self.host.waits_of(*lease, false).is_ok() && runtime.was_cut_off(&outages, ago)
+        });
+        calls.sort_by_key(|(_, ago)| Reverse(ago.end));
+        let (counts, at) = (&mut *self.counts.lock(), now());
+        for (lease, ago) in calls {
+            let counts = counts.leases.entry(lease).or_default();
+            let [start, end] = [ago.end, ago.start].map(|it| at.saturating_sub(it));
+            counts.calls_held += end.saturating_sub(start.max(counts.counted_until));
+            counts.counted_until = counts.counted_until.max(end);
+            totals.insert(lease, counts.all.total + counts.calls_held);
+        }
+        totals
     }
 
     /// Leaves the counts for a successor, which takes the time until it starts for a standstill.
@@ -157,6 +188,9 @@ impl StallWatch {
                 _ => (is_waiting || is_sync_waiting, silence),
             };
             counts.all.note(interval * u32::from(is_held), silence);
+            if is_held && silence.is_stall {
+                counts.counted_until = at;
+            }
             counts.traffic.note(interval * u32::from(gate.traffic), silence);
             if is_waiting {
                 probed.entry(shard).or_insert(lease);
@@ -192,7 +226,7 @@ impl StallWatch {
         if streams.is_output_full {
             counts.leases.entry(lease).or_default().output_waits_until = now() + 2 * READ_INTERVAL;
         }
-        let LeaseCounts { all, traffic, .. } =
+        let LeaseCounts { all, traffic, calls_held, .. } =
             counts.leases.get(&lease).copied().unwrap_or_default();
         // Looks pass leases over once the silence has ended, so this is where the doubt ends.
         let in_doubt =
@@ -200,6 +234,7 @@ impl StallWatch {
         Reading {
             stalls: Stalls { in_doubt, ..all },
             traffic_stalled: traffic.total,
+            calls_held,
             is_in_stall: silence.is_stall,
             waits,
         }

@@ -145,7 +145,7 @@ mod tests {
             let silent = async |it: &Outages| {
                 let probe = twice_a_second(|| {
                     if is_clear {
-                        it.note_clear_link();
+                        it.note_clear_link(Instant::now());
                     }
                 });
                 tokio::join!(request(it, 15 * TICK, Ok(())), probe);

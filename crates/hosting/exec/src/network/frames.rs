@@ -62,8 +62,10 @@ async fn answer(host: Host, shim: tokio::net::UnixStream) -> io::Result<()> {
     // It is taken once, so that the last frames of a lease that is being paused still leave.
     let gate = OutputGate::of(&host, lease.trim_end().parse().map_err(io::Error::other)?).await;
     let Ok(gate) = gate else { return shim.write_u8(NEVER).await };
+    let outages = host.outages();
     loop {
         shim.read_u8().await?;
+        outages.note_busy_link();
         let passed = gate.pass(Output::Traffic, Ok(PASS)).await;
         shim.write_u8(passed.unwrap_or(NEVER)).await?;
     }

@@ -1,0 +1,62 @@
+"""A command's own reads fill its host's link, and nothing has failed."""
+
+import json
+import subprocess
+
+import pytest
+
+from harness import BINARY, TRIGGER, Cluster, Result, Scene, promise, within
+from outcomes.test_command_clocks import is_only_timed_out
+
+OTHER_GROUP = ["setpriv", "--regid=4242", "--keep-groups"]
+# Only the host is in root's group. Its packets get the class 1:1, and the answers to them 1:2.
+RULES = """table ip host {
+    chain out {
+        type filter hook output priority 0
+        meta skgid 0 ct mark set 1 meta priority set 1:1 accept
+        ct mark 1 meta priority set 1:2
+    }
+}"""
+
+
+def up_with_host_apart(scene: Scene) -> Cluster:
+    """The cluster has a network of its own, in which its host's packets can be told from others."""
+    script = "ip link set lo up mtu 1500 gso_max_segs 1; echo; exec sleep 999"
+    words = ["unshare", "--net", "sh", "-ec", script]
+    keeper = scene.spawn(*words, is_service=True, stdout=subprocess.PIPE)
+    assert keeper.stdout and keeper.stdout.readline()
+    inside = ["nsenter", "--net", f"--target={keeper.pid}"]
+    subprocess.run([*inside, "nft", "--file", "-"], input=RULES, text=True, check=True)
+    cluster = scene.cluster("cluster", inside + OTHER_GROUP)
+    cluster.call("cluster", "up", "--hosts=1")
+    cluster.call("cluster", "kill", "host-0")
+    up = BINARY, "cluster", "up", "--runtime=runc"
+    assert scene.spawn(*inside, *up, env=cluster.environment).wait() == 0
+    return cluster
+
+
+def read_through(scene: Scene, kbits: int, queue_seconds: float) -> Result:
+    cluster = up_with_host_apart(scene)
+    files = "mkdir data; for it in $(seq 16); do head -c 8M /dev/urandom > data/$it; done"
+    mount = cluster.container(files)
+    orders = ["qdisc add dev lo root handle 1: htb"]
+    for way in 1, 2:
+        orders.append(f"class add dev lo classid 1:{way} htb rate {kbits}kbit quantum 1514")
+        queue = int(kbits * 125 * queue_seconds)
+        orders.append(f"qdisc add dev lo parent 1:{way} bfifo limit {queue}")
+    tc = [*cluster.inside, "tc"]
+    if TRIGGER:
+        subprocess.run([*tc, "-batch", "-"], input="\n".join(orders), text=True, check=True)
+    script = "for it in /data/*; do dd if=$it of=/dev/null bs=128k & done; sleep 999"
+    flags = "--time-limit=20", "--timeout=120"
+    caller = cluster.start("--json", "exec", mount.lease, *flags, "--", "sh", "-c", script)
+    within(40, lambda: caller.poll() is not None)
+    root = json.loads(subprocess.check_output([*tc, "-json", "-stats", "qdisc"]))[0]
+    assert root["drops"] or not TRIGGER, "the link was never full"
+    subprocess.run([*tc, "qdisc", "del", "dev", "lo", "root"], check=TRIGGER)
+    return Result.of(caller)
+
+
+@pytest.mark.parametrize("queue", [2, 0.05], ids=["delays", "drops"])
+def test_own_reads_on_a_hosts_narrow_link_are_no_outage(scene: Scene, queue: float) -> None:
+    promise(is_only_timed_out(done := read_through(scene, 1000, queue)), done)
