@@ -26,11 +26,25 @@ Linux drops a SIGKILL that is sent to process 1 from its own namespace. It keeps
 | its limit on memory | A kill that its own cgroup counted in the last second or so. Any kill since its start would hide a later one from outside. So would the whole container's count, which we first used, beside a command that keeps running out of memory |
 | `prlimit --pid 1 --cpu` | The hard limit, which nothing in a container can raise again |
 | giving process 1 the mark of a command that then times out | The mark |
+| a tracer | An attach in the container, until process 1 has been seen untraced and has outlived that |
 | a daemon of a command that ran before it, in the namespace above | Such a process was there at its start. The adapters' one such command in a fork runs the agent's shell, so its daemons are killed |
 
 The supervisor leaves process 1 unreaped until the shim has read these. The kernel reports its end only after those of the commands that it kills, so the shim reads its exit status from `/proc`, where it shows as soon as the signal is sent.
 
-**What cannot be told.** A command that may trace process 1 can have the kernel kill it, with `PTRACE_O_EXITKILL` or by injecting the signal. The status, the limits and the counters are then those of a kill from outside, and a parent is not told that its child was traced. Such a trial is dropped, and not given the lowest score. Docker allows tracing, and debuggers need it. `kernel.yama.ptrace_scope=1` on a host closes that way, since process 1 is no command's descendant. A command that takes its mark off process 1 again, just as that is killed for it, leaves no evidence either. In the other direction, a signal from the machine to an ordinary service, or one that process 1 handles, looks just like a command's. A shutdown signals the init too, and is recognised by that. It may reach the service first, so an end is recorded only after half a second, unless it came at the service's start.
+**Tracers.** A tracer can have the kernel kill process 1, with `PTRACE_O_EXITKILL` or by injecting the signal. The status, the limits and the counters are then those of a kill from outside, and we first took that for impossible to tell. But the evidence can be made beforehand. In a container with a process 1, the init holds each `PTRACE_ATTACH` and `PTRACE_SEIZE` with a seccomp listener, counts it, and lets it go on. It does not ask whose thread the call names, since that could change before the call goes on. The cost is that no program there can install a listener of its own, as Linux allows one. For the same reason a host that itself runs under a listener counts nothing.
+
+| option | why not |
+|---|---|
+| refuse to attach to id 1 | its other threads have other ids |
+| refuse every attach | LeakSanitizer and `gdb -p` need it, and Docker allows it |
+| be process 1's tracer ourselves | it would stop at every signal, even one that it ignores |
+| give process 1 a capability that commands lack, or a Landlock domain | either also shuts `/proc/1/fd/1` |
+| look at `TracerPid` now and then | an attach and a kill take microseconds |
+| the kernel's connector for process events | it serves only the machine's first namespaces, so not a host in a pod |
+
+**A killed supervisor.** The init then adopts process 1, and had reaped it at once. That took the evidence away, so a kill at its own limit on CPU time passed for one from outside. The init now leaves it unreaped too, and reaps nothing else meanwhile.
+
+**What cannot be told.** A command that takes its mark off process 1 again, just as that is killed for it, leaves no evidence either. In the other direction, a signal from the machine to an ordinary service, or one that process 1 handles, looks just like a command's. A shutdown signals the init too, and is recognised by that. It may reach the service first, so an end is recorded only after half a second, unless it came at the service's start.
 
 ## Process 1 in forks
 

@@ -16,6 +16,20 @@ from harness.processes import Marked, kill_and_await, line_to_shim
 CAP_SYS_ADMIN = 1 << 21
 # It starts no process, so only process 1 itself has its mark.
 WAITING = 'mkfifo /dev/shm/orders; exec 3<> /dev/shm/orders; echo up; read it <&3; eval "$it"'
+# `trace PID SECONDS HOW` has the kernel kill a process after so long, by its own exit or as a signal.
+TRACER = """#include <signal.h>
+#include <stdlib.h>
+#include <sys/ptrace.h>
+#include <sys/wait.h>
+#include <unistd.h>
+int main(int count, char **words) {
+    int id = atoi(words[1]), injects = *words[3] == 'i';
+    if (injects ? ptrace(PTRACE_ATTACH, id, 0, 0) : ptrace(PTRACE_SEIZE, id, 0, PTRACE_O_EXITKILL))
+        return 1;
+    sleep(atoi(words[2]));
+    return injects && (waitpid(id, 0, __WALL) != id || ptrace(PTRACE_DETACH, id, 0, SIGKILL));
+}
+"""
 
 
 def services(cluster: Cluster, mount: Mount) -> dict[str, Any]:
@@ -106,6 +120,47 @@ def test_a_sigkill_that_the_lease_brings_about_is_its_own(cluster: Cluster, scri
     found = ended(cluster, mount)
     promise((found["signal"], found["interrupted"]) == (9, None), found)
     cluster.exec(mount, "true").ok()
+
+
+def with_tracer(cluster: Cluster) -> Mount:
+    source = cluster.scene.directory / "trace.c"
+    source.write_text(TRACER)
+    return mounted(cluster, f"gcc -static -o bin/trace {source}")
+
+
+@pytest.mark.parametrize("script", ["trace 1 0 exit", "trace 1 2 exit", "trace 1 0 inject"])
+def test_a_tracers_kill_of_process_1_is_the_leases_own(cluster: Cluster, script: str) -> None:
+    mount = with_tracer(cluster)
+    start_first(cluster, mount)
+    promise((done := cluster.exec(mount, f"{script}; sleep 999")).code == 137, done)
+    found = ended(cluster, mount)
+    promise((found["signal"], found["interrupted"]) == (9, None), found)
+
+
+def test_a_tracer_of_another_process_works_and_hides_no_kill(cluster: Cluster) -> None:
+    mount = with_tracer(cluster)
+    first = start_first(cluster, mount)
+    script = "sleep 999 & trace $! 0 exit; wait $!; [ $? = 137 ] && sleep 3"
+    cluster.exec(mount, script).ok()
+    kill_and_await(first)
+    promise(ended(cluster, mount)["interrupted"])
+
+
+@pytest.mark.parametrize("is_own", [True, False], ids=["own", "from outside"])
+def test_an_end_is_judged_although_its_supervisor_was_killed(
+    cluster: Cluster, is_own: bool
+) -> None:
+    mount = mounted(cluster, with_programs("prlimit"))
+    first = start_first(cluster, mount)
+    kill_and_await(line_to_shim(first)[1])
+    if is_own:
+        spin = "prlimit --pid 1 --cpu=1:1; echo 'while :; do :; done' > /dev/shm/orders"
+        cluster.exec(mount, spin).ok()
+    else:
+        kill_and_await(first)
+    promise(((found := ended(cluster, mount))["interrupted"] is None) == is_own, found)
+    if is_own:
+        cluster.exec(mount, "true").ok()
 
 
 def test_a_kill_for_memory_that_process_1_has_outlived_hides_no_other(cluster: Cluster) -> None:

@@ -25,7 +25,7 @@ use tokio::time::{sleep, timeout};
 use super::cgroups::limit_helper;
 use super::command_cgroups::{Stay, Tenant};
 use super::counters::{Counters, Counts};
-use super::first_process::{Fate, FirstProcess};
+use super::first_process::{Attaches, Fate, FirstProcess};
 use super::losses::{Loss, Subject};
 use super::processes::{self, Stat};
 use super::termination::{OwnSigterms, Sender, sender_of_sigterm};
@@ -118,6 +118,7 @@ pub struct Container {
     has_first: AtomicBool,
     /// That process, if it is one of this kernel's.
     first: OnceLock<Arc<FirstProcess>>,
+    attaches: OnceLock<Arc<Attaches>>,
     first_ended: Arc<AtomicBool>,
     shims_sigterms: OwnSigterms,
     /// Held while that is found out. Under gVisor no signal of the machine's reaches a command.
@@ -157,6 +158,7 @@ impl Container {
             outside_stop: OnceLock::new(),
             has_first: AtomicBool::new(false),
             first: OnceLock::new(),
+            attaches: OnceLock::new(),
             first_ended,
             shims_sigterms: OwnSigterms::from_now()?,
             tracing: (!is_gvisor).then(Default::default),
@@ -208,7 +210,11 @@ impl Container {
     pub fn expect_first(&self) -> io::Result<()> {
         self.has_first.store(true, Relaxed);
         match self.tracing {
-            Some(_) => Ok(()),
+            Some(_) => {
+                let made = Arc::new(Attaches::new()?);
+                let counter = self.attaches.get_or_init(|| made).counter();
+                greeting::send(&self.channel.0, &"Count", &[counter])
+            }
             None => greeting::send(&self.channel.0, &"Nest", &[]),
         }
     }
@@ -488,7 +494,7 @@ impl Tenancy {
 
     /// Call it once the service that is process 1 has entered its namespaces.
     pub async fn watch_as_first(&self) {
-        let Container { process, counters, tracing, first, .. } = &*self.container;
+        let Container { process, counters, attaches, first, .. } = &*self.container;
         let (mark, counters, earlier) =
             (Request::mark_of(self.number), counters.clone(), self.counts);
         // A command that keeps running out of memory must not hide a kill from outside.
@@ -496,8 +502,8 @@ impl Tenancy {
             Some(cell) => Box::new(cell.kill_counter()),
             None => Box::new(move || counters.counts().kills - earlier.kills),
         };
-        if tracing.is_some()
-            && let Some(found) = FirstProcess::find(*process, mark, kills).await
+        if let Some(attaches) = attaches.get().cloned()
+            && let Some(found) = FirstProcess::find(*process, mark, kills, attaches).await
         {
             first.get_or_init(|| found);
         }

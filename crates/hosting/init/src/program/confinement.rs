@@ -7,9 +7,9 @@
 //! It also gets no file lease, which the host would break with `SIGIO` when it opens the file to save it.
 //!
 //! A second filter keeps a command that has no cgroup from shedding its mark, and a third from changing
-//! the limits of its sandbox's init.
+//! the limits of its sandbox's init. A fourth lets a container's init count [attaches](super::attaches).
 
-use super::sys::{self, Instruction, Result};
+use super::sys::{self, Fd, Instruction, Result};
 
 const TIOCSTI: u32 = 0x5412;
 /// On a virtual console this can paste a selection.
@@ -27,6 +27,8 @@ struct Convention {
     fcntl: [u32; 2],
     setrlimit: u32,
     prlimit: u32,
+    /// x32 has a number of its own for it.
+    ptrace: [u32; 2],
 }
 
 const CONVENTIONS: [Convention; 2] = if cfg!(target_arch = "x86_64") {
@@ -38,6 +40,7 @@ const CONVENTIONS: [Convention; 2] = if cfg!(target_arch = "x86_64") {
             fcntl: [72, 72],
             setrlimit: 160,
             prlimit: 302,
+            ptrace: [101, 521],
         },
         Convention {
             architecture: 0x4000_0003,
@@ -46,6 +49,7 @@ const CONVENTIONS: [Convention; 2] = if cfg!(target_arch = "x86_64") {
             fcntl: [55, 221],
             setrlimit: 75,
             prlimit: 340,
+            ptrace: [26, 26],
         },
     ]
 } else {
@@ -57,6 +61,7 @@ const CONVENTIONS: [Convention; 2] = if cfg!(target_arch = "x86_64") {
             fcntl: [25, 25],
             setrlimit: 164,
             prlimit: 261,
+            ptrace: [117, 117],
         },
         Convention {
             architecture: 0x4000_0028,
@@ -65,6 +70,7 @@ const CONVENTIONS: [Convention; 2] = if cfg!(target_arch = "x86_64") {
             fcntl: [55, 221],
             setrlimit: 75,
             prlimit: 369,
+            ptrace: [26, 26],
         },
     ]
 };
@@ -83,12 +89,15 @@ pub const RETURN: u16 = 0x06;
 pub const ALLOW: u32 = 0x7fff_0000;
 /// The call returns 0, and does nothing.
 pub const PRETEND: u32 = 0x5_0000;
+/// The call waits for the answer of whoever has the filter's descriptor.
+pub const HOLD: u32 = 0x7fc0_0000;
 /// With `EPERM`, as under Docker.
 const REFUSE: u32 = 0x5_0001;
 /// With `EAGAIN`, as if another process had the file open.
 const REFUSE_LEASE: u32 = 0x5_000b;
 /// Without it, kernels before 5.16 slow a filtered process down against speculation.
 pub const FLAG_SPEC_ALLOW: usize = 4;
+pub const FLAG_NEW_LISTENER: usize = 8;
 
 /// It holds for this process and whatever it starts. The process needs `CAP_SYS_ADMIN`, since
 /// set-id programs are to go on working.
@@ -164,6 +173,31 @@ const fn init_part(convention: &Convention) -> [Instruction; 13] {
     ]
 }
 
+/// From now on, a call that attaches a tracer waits for an answer on the descriptor that this returns.
+pub fn hold_attaches() -> Result<Fd> {
+    const FILTER: [[Instruction; 11]; 3] =
+        [attach_part(&CONVENTIONS[0]), attach_part(&CONVENTIONS[1]), [step(RETURN, ALLOW); 11]];
+    sys::add_call_filter(FILTER.as_flattened(), FLAG_NEW_LISTENER | FLAG_SPEC_ALLOW)
+}
+
+const fn attach_part(convention: &Convention) -> [Instruction; 11] {
+    const PTRACE_ATTACH: u32 = 16;
+    const PTRACE_SEIZE: u32 = 0x4206;
+    [
+        step(LOAD, ARCHITECTURE_AT),
+        jump(IF_EQUAL, convention.architecture, 0, 9),
+        step(LOAD, NUMBER_AT),
+        step(AND, !X32_BIT),
+        jump(IF_EQUAL, convention.ptrace[0], 1, 0),
+        jump(IF_EQUAL, convention.ptrace[1], 0, 3),
+        argument(0, 0),
+        jump(IF_EQUAL, PTRACE_ATTACH, 2, 0),
+        jump(IF_EQUAL, PTRACE_SEIZE, 1, 0),
+        step(RETURN, ALLOW),
+        step(RETURN, HOLD),
+    ]
+}
+
 /// A call of another convention goes on past its end.
 const fn part_for(convention: &Convention) -> [Instruction; 20] {
     [
@@ -211,5 +245,6 @@ mod tests {
         let Convention { ioctl, add_key, .. } = CONVENTIONS[0];
         let calls = [libc::SYS_ioctl, libc::SYS_add_key, libc::SYS_request_key, libc::SYS_keyctl];
         assert_eq!([ioctl[0], add_key, add_key + 1, add_key + 2].map(i64::from), calls);
+        assert_eq!(i64::from(CONVENTIONS[0].ptrace[0]), libc::SYS_ptrace);
     }
 }

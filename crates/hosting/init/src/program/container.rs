@@ -13,13 +13,14 @@ use core::ffi::CStr;
 use core::sync::atomic::AtomicI32;
 use core::sync::atomic::Ordering::SeqCst;
 
+use super::attaches::Attaches;
 use super::first_process::mount_proc;
 use super::process_tree::{Found, Killer, each_process, forget_proc, keep_proc};
 use super::supervisor::{Attachment, Will, obey, run_directly, stop_tracing, supervise};
 use super::survey::Fingerprints;
 use super::sys::{self, Change, Child, ChildSignals, Fd, Pages, Pid, Polled, Result};
 use super::terminal::{QUIET_MS, Relay, Terminal};
-use super::wire::{FIRST_HAS_ENDED, Report, Step, VERSION};
+use super::wire::{FIRST_HAS_ENDED, Order, Report, Step, VERSION};
 
 const CHANNEL: Fd = 0;
 /// The container's own `/dev/null`, which was opened before any command could replace it.
@@ -45,15 +46,21 @@ enum Slot {
     Dying {
         caller: Fd,
     },
+    /// It was process 1 and was adopted. Its caller is finding out whose doing its end was, from what
+    /// the kernel keeps until it is reaped.
+    Judged {
+        caller: Fd,
+    },
 }
 
 impl Slot {
     fn caller(self) -> Option<Fd> {
         match self {
             Self::Free => None,
-            Self::Supervised { caller, .. } | Self::Adopted { caller } | Self::Dying { caller } => {
-                Some(caller)
-            }
+            Self::Supervised { caller, .. }
+            | Self::Adopted { caller }
+            | Self::Dying { caller }
+            | Self::Judged { caller } => Some(caller),
         }
     }
 }
@@ -85,6 +92,8 @@ struct Init {
     sigterm: Fd,
     is_sigterm_reported: bool,
     at_start: Fingerprints,
+    /// They are counted only in a container that has a command as its process 1.
+    attaches: Option<Attaches>,
 }
 
 /// Returns when the shim closes the channel. Until then it has the directory `kept_open` open,
@@ -120,6 +129,7 @@ pub fn serve(kept_open: Option<&CStr>) -> Result {
         sigterm: sys::watch_signals(sys::signal_bit(sys::SIGTERM))?,
         is_sigterm_reported: false,
         at_start: Fingerprints::take(),
+        attaches: None,
     };
     sys::send(CHANNEL, &VERSION.to_ne_bytes());
     while init.turn()? {}
@@ -128,12 +138,13 @@ pub fn serve(kept_open: Option<&CStr>) -> Result {
 
 impl Init {
     fn turn(&mut self) -> Result<bool> {
-        let mut polled = [Polled::readable(-1); 3 + 3 * SLOTS];
+        let mut polled = [Polled::readable(-1); 4 + 3 * SLOTS];
         (polled[0], polled[1]) = (Polled::readable(CHANNEL), Polled::readable(self.signals.0));
         polled[2] = Polled::readable(if self.is_sigterm_reported { -1 } else { self.sigterm });
-        let (first_caller, mut pause) = (3 + 2 * self.relays_used, None);
+        polled[3] = self.attaches.as_ref().map_or(polled[3], Attaches::awaited);
+        let (first_caller, mut pause) = (4 + 2 * self.relays_used, None);
         let mut used = first_caller;
-        for (relay, pair) in self.relays().iter().zip(polled[3..].as_chunks_mut().0) {
+        for (relay, pair) in self.relays().iter().zip(polled[4..].as_chunks_mut().0) {
             *pair = relay.awaited().unwrap_or(*pair);
             pause = pause.or(relay.is_timed().then_some(QUIET_MS / 4));
         }
@@ -141,7 +152,7 @@ impl Init {
             match slot {
                 // The command has yet to read its request, which must not be taken for orders.
                 Slot::Adopted { .. } if will.mark.load(SeqCst) == 0 => pause = Some(KILL_PAUSE_MS),
-                Slot::Adopted { caller } => {
+                Slot::Adopted { caller } | Slot::Judged { caller } => {
                     (polled[at], used) = (Polled::readable(*caller), at + 1)
                 }
                 Slot::Dying { .. } => pause = Some(KILL_PAUSE_MS),
@@ -150,16 +161,27 @@ impl Init {
         }
         sys::poll(&mut polled[..used], pause);
 
-        for (relay, pair) in self.relays().iter_mut().zip(polled[3..].as_chunks().0) {
+        for (relay, pair) in self.relays().iter_mut().zip(polled[4..].as_chunks().0) {
             relay.advance(*pair);
         }
         self.signals.clear();
-        while let Ok(Some(child)) = sys::changed_child(None, sys::WSTOPPED) {
+        for index in 0..SLOTS {
+            if let Slot::Judged { caller } = self.slots[index]
+                && polled[first_caller + index].is_ready()
+                && Order::receive(caller).is_none()
+            {
+                self.free(index, None);
+            }
+        }
+        while let Some(child) = self.reap() {
             stop_tracing(&child);
             self.note(&child);
         }
         for index in 0..SLOTS {
             self.stand_in(index, polled[first_caller + index].is_ready());
+        }
+        if let Some(attaches) = self.attaches.as_ref().filter(|_| polled[3].has_input()) {
+            attaches.let_one_pass();
         }
         if polled[2].is_ready() {
             self.is_sigterm_reported = true;
@@ -177,6 +199,11 @@ impl Init {
                     sys::unshare(sys::CLONE_NEWPID)?;
                     self.nesting = Nesting::Empty;
                 }
+                Ok((len, [counter, ..])) if text[..len] == *b"\"Count\"" => match self.attaches {
+                    Some(_) => sys::close(counter),
+                    // Linux refuses if the host itself runs under a listener, and the task must still run.
+                    None => self.attaches = Attaches::count_in(counter).ok(),
+                },
                 Ok((len, [output, ..])) if text[..len] == *b"\"List\"" => {
                     self.list_processes(output);
                     sys::close(output);
@@ -194,6 +221,29 @@ impl Init {
             }
         }
         Ok(true)
+    }
+
+    /// Takes the next change of a child. While process 1 is being judged, the others wait behind it.
+    fn reap(&mut self) -> Option<Child> {
+        if self.slots.iter().any(|it| matches!(it, Slot::Judged { .. })) {
+            return None;
+        }
+        let Some(index) = self.wills.0.iter().position(|it| it.is_joined.load(SeqCst)) else {
+            return sys::changed_child(None, sys::WSTOPPED).ok()?;
+        };
+        let next = sys::changed_child(None, sys::WSTOPPED | sys::WNOWAIT).ok()??;
+        match (self.slots[index], Report::of(next.change, next.cpu_microseconds)) {
+            (Slot::Supervised { caller, .. } | Slot::Adopted { caller }, Some(report))
+                if next.id == self.wills.0[index].command.load(SeqCst) =>
+            {
+                report.send(caller);
+                self.wills.0[index].command.store(0, SeqCst);
+                self.slots[index] = Slot::Judged { caller };
+                None
+            }
+            // A stopped child may have been continued meanwhile, and others may still be waiting.
+            _ => sys::changed_child(Some(next.id), sys::WSTOPPED).ok()?.or_else(|| self.reap()),
+        }
     }
 
     /// The shim reads it all at once, so this holds no command up.

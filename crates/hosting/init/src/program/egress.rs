@@ -10,7 +10,7 @@
 use core::net::Ipv4Addr;
 
 use super::confinement::{ALLOW, IF_EQUAL, LOAD, NUMBER_AT, argument, jump, step};
-use super::confinement::{FLAG_SPEC_ALLOW, RETURN};
+use super::confinement::{FLAG_NEW_LISTENER, FLAG_SPEC_ALLOW, HOLD, RETURN};
 use super::datagrams::Ports;
 use super::sys::{self, Fd, HeldCall, Polled, Result};
 
@@ -53,8 +53,6 @@ impl core::fmt::Display for Exception {
 
 /// Holds those calls of this thread, and of whatever it starts. Returns the descriptor for a [`Guard`].
 pub fn hold_calls() -> Result<Fd> {
-    const HOLD: u32 = 0x7fc0_0000;
-    const FLAG_NEW_LISTENER: usize = 8;
     const PR_SET_NO_NEW_PRIVS: usize = 38;
     let [connect, sendto] = if cfg!(target_arch = "x86_64") { [42, 44] } else { [203, 206] };
     let filter = [

@@ -1,5 +1,6 @@
 //! The program itself. It uses `core` alone, and allocates only by mapping pages.
 
+mod attaches;
 mod command;
 mod confinement;
 mod container;

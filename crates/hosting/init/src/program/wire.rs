@@ -5,7 +5,8 @@
 //! then gets there has four descriptors: a socket to a caller, and a command's standard streams. Its
 //! text is `"Tty"` if the command is to have a terminal, `"Null"` if its input is `/dev/null`, and `"Help"`
 //! if it only kills another's processes. The text `null`, with no descriptors, has it discard a pending
-//! SIGTERM. It sends one byte whenever such a signal becomes pending.
+//! SIGTERM. It sends one byte whenever such a signal becomes pending. `"Count"` comes with an `eventfd`, to
+//! which it adds one whenever a later command attaches a tracer.
 //!
 //! Two more texts are for gVisor. After `"Nest"` the next command is process 1. `"List"` comes with one
 //! descriptor, which gets the `stat` of each process that is not forklog's own, and a NUL after each.
