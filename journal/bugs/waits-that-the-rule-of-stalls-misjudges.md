@@ -28,21 +28,27 @@
 
 **How it showed.** Sixteen cold reads filled a link of 1 Mbit/s, and the command had `outage_seconds` of 44.
 
-**What we found.** We had blamed the host's rule. But the host counted no stall, and timed the command out at 20 s. The seconds were the caller's, whose calls really failed. That test puts the caller, the servers and the store behind the one link, and both ways share its queue, so a round trip takes up to 6 s. The host had 13 connections open, and the two servers about 200. So we gave only the host a narrow link, with a queue for each way. Each case ran once here.
+**What we found.** We had blamed the host's rule. But the host counted no stall, and timed the command out at 20 s. The seconds were the caller's, whose calls really failed. That test puts the caller, the servers and the store behind the one link, and both ways share its queue, so a round trip takes up to 6 s. The host had 13 connections open, and the two servers about 200. So we gave only the host a narrow link, with a queue for each way. Single runs had misled us here: two cases that passed at first failed the next time.
 
-| the host's link | queue | result |
-|---|---|---|
-| 8 Mbit/s | 20 ms | timed out, no outage |
-| 1 Mbit/s | 50 ms | the same |
-| 1 Mbit/s | 2 s | the same |
-| 256 kbit/s | 3 s | `outage_seconds` of 16, all of failed calls |
-| 64 kbit/s | 30 s | the lease was lost |
+**Fix.** No judgement helps once calls really fail, so the host now keeps the queue short. Its limit on reads had fallen only as transfers ended, which on such a link takes many seconds, and a transfer that was retried kept its place. Now, while several reads advance slowly, it times a new connection to the store. If that takes over 250 ms, the limit drops to its least at once, and the reads beyond it are abandoned and wait their turn again.
 
-So the line is at a round trip of 3 s, after which nodes give a connection up. It is open past that, and `test_own_reads_into_a_queue_of_many_seconds_are_no_outage` is its expected failure.
+| link | queue | runs with no outage, before | after |
+|---|---|---|---|
+| 8 Mbit/s, shared by all | 2 s | 1 of 2 | 10 of 10 |
+| 1 Mbit/s, the host's | 2 s | 1 of 2 | 9 of 9 |
+| 8 Mbit/s, the host's | 20 ms | 1 of 1 | 4 of 4 |
+| 1 Mbit/s, the host's | 50 ms, or four packets | 1 of 2 | 0 of 6, if drops made reads give way too |
+| 1 Mbit/s, shared by all | 2 s | 0 of 2 | 0 of 5 |
+| 256 kbit/s, the host's | 3 s | 0 of 1 | not run |
+| 64 kbit/s, the host's | 30 s | 0 of 1, with the lease lost | not run |
+
+**What failed.** In the first five runs of each case we also had reads give way when a tenth of the segments were lost. Drops fell from about 150 a second to 12, and yet the queue of four packets got worse. The one connection that was left kept it exactly full, with 6,056 of its 6,250 bytes, so we infer that no call's packet ever fitted. That trigger was taken out, and the case is open. It comes and goes, so it has no test of its own.
+
+So the line is at a round trip of about 3 s, after which nodes give a connection up. It is open past that, and `test_own_reads_into_a_queue_of_many_seconds_are_no_outage` is its expected failure.
 
 **Why no rule removes it.** Suppose that the link narrows to a rate *r* while *b* bytes are on their way to the host, and that its queue holds them. For *b*/*r* seconds nothing else arrives, so a server sees just what it would see of a cut that long.
 
 1. To judge it otherwise, a server would have to wait *b*/*r* seconds before it fails a call or ends a lease. No bound on *r* is known, so a dead host would hold its sessions for ever. Once the lease is lost there is no result to score, whoever is blamed.
 2. To prevent it, *b* must stay under 3 s of *r* at all times, since the host learns of *r* only from the bytes that it has already asked for. For 64 kbit/s that is 24 KB in flight, which at S3's 30 ms caps a healthy host at 0.8 MB/s.
 
-That proves it only for a link that narrows without notice, as the tests' do. On one that is always narrow, a host could remember its rate, and never ask for more than a second of it. Today it forgets its limit after a few seconds of rest, and a transfer that is retried keeps its place whatever the limit is. That was not built.
+That proves it only for a link that narrows without notice, as the tests' do. On one that is always narrow, a host could remember its rate, and never ask for more than a second of it. That would also spare a queue of a few packets. It was not built: today a host forgets its limit after a few seconds of rest, and cannot ask for less than one connection brings. Uploads and a container's own network do not give way at all.

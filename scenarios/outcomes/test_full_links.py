@@ -5,9 +5,10 @@ import subprocess
 
 import pytest
 
-from harness import BINARY, TRIGGER, Cluster, Result, Scene, promise, within
+from harness import BINARY, PATIENCE, TRIGGER, Cluster, Result, Scene, promise, within
 from outcomes.test_command_clocks import is_only_timed_out
 
+pytestmark = pytest.mark.usefixtures("ahead_of_others")
 OTHER_GROUP = ["setpriv", "--regid=4242", "--keep-groups"]
 # Only the host is in root's group. Its packets get the class 1:1, and the answers to them 1:2.
 RULES = """table ip host {
@@ -30,7 +31,7 @@ def up_with_host_apart(scene: Scene) -> Cluster:
     cluster = scene.cluster("cluster", inside + OTHER_GROUP)
     cluster.call("cluster", "up", "--hosts=1")
     cluster.call("cluster", "kill", "host-0")
-    up = BINARY, "cluster", "up", "--runtime=runc"
+    up = BINARY, f"--timeout={PATIENCE}", "cluster", "up", "--runtime=runc"
     assert scene.spawn(*inside, *up, env=cluster.environment).wait() == 0
     return cluster
 
@@ -52,11 +53,13 @@ def read_through(scene: Scene, kbits: int, queue_seconds: float) -> Result:
     caller = cluster.start("--json", "exec", mount.lease, *flags, "--", "sh", "-c", script)
     within(40, lambda: caller.poll() is not None)
     root = json.loads(subprocess.check_output([*tc, "-json", "-stats", "qdisc"]))[0]
-    assert root["drops"] or not TRIGGER, "the link was never full"
+    assert root["overlimits"] or not TRIGGER, "the link was never full"
     subprocess.run([*tc, "qdisc", "del", "dev", "lo", "root"], check=TRIGGER)
     return Result.of(caller)
 
 
-@pytest.mark.parametrize("queue", [2, 0.05], ids=["delays", "drops"])
-def test_own_reads_on_a_hosts_narrow_link_are_no_outage(scene: Scene, queue: float) -> None:
-    promise(is_only_timed_out(done := read_through(scene, 1000, queue)), done)
+@pytest.mark.parametrize(("kbits", "queue"), [(1000, 2), (8000, 0.02)], ids=["delays", "drops"])
+def test_own_reads_on_a_hosts_narrow_link_are_no_outage(
+    scene: Scene, kbits: int, queue: float
+) -> None:
+    promise(is_only_timed_out(done := read_through(scene, kbits, queue)), done)

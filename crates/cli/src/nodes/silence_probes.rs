@@ -37,7 +37,8 @@ pub async fn probe_silences(outages: Outages, store: Arc<dyn Store>, first_hop: 
     tokio::join!(
         probe_reads(&outages, &*store),
         probe_writes(&outages, &store),
-        probe_link(&outages, || round_trip(&first_hop, ROUND_TRIP_MAX))
+        probe_link(&outages, || round_trip(&first_hop, ROUND_TRIP_MAX)),
+        relieve_link(&outages, &first_hop)
     );
 }
 
@@ -105,6 +106,20 @@ async fn probe_link<F: Future<Output = Option<Duration>>>(
         .await;
 }
 
+/// Has the host's reads give way once they fill a long queue on its link. No judgement could help if they went
+/// on to starve its other connections, since the calls on those would really fail.
+async fn relieve_link(outages: &Outages, first_hop: &str) {
+    loop {
+        outages.crowded_reads().await;
+        let began = Instant::now();
+        let has_queue = timeout(QUEUE_MIN, TcpStream::connect(first_hop)).await.is_err();
+        match has_queue && outages.has_traffic_since(began) {
+            true => outages.full_link().send_replace(()),
+            false => sleep(PAUSE).await,
+        }
+    }
+}
+
 /// A full link with a short queue delays nothing, but drops packets, and so can starve one connection
 /// while others advance. A link that carries no transfer is not full.
 async fn may_starve_others(outages: &Outages, began: Instant) -> bool {
@@ -113,9 +128,9 @@ async fn may_starve_others(outages: &Outages, began: Instant) -> bool {
     }
     let before = Segments::now();
     sleep(LOSS_WINDOW).await;
-    before.zip(Segments::now()).is_none_or(|(before, after)| {
-        after.lost.wrapping_sub(before.lost)
-            > after.all.wrapping_sub(before.all) / SEGMENTS_PER_LOSS_MAX
+    before.zip(Segments::now()).is_none_or(|(before, now)| {
+        now.lost.saturating_sub(before.lost)
+            > now.all.saturating_sub(before.all) / SEGMENTS_PER_LOSS_MAX
     })
 }
 

@@ -22,7 +22,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::flow::Progress;
-use crate::link_load::LinkLoad;
+use crate::link_load::{LinkLoad, QUEUE_MIN};
 use crate::{ErrorKind, Result, ShardId};
 
 /// The least time without an answer that stops the clock of a time limit.
@@ -67,6 +67,8 @@ struct Inner {
     state: Mutex<State>,
     total: watch::Sender<Duration>,
     doubts: Notify,
+    crowded_reads: Notify,
+    full_link: watch::Sender<()>,
 }
 
 struct State {
@@ -127,7 +129,8 @@ impl Outages {
             load: LinkLoad::default(),
         });
         let (total, doubts) = (watch::Sender::default(), Notify::new());
-        Self(Arc::new(Inner { silence_max, state, total, doubts }))
+        let (crowded_reads, full_link) = (Notify::new(), watch::Sender::default());
+        Self(Arc::new(Inner { silence_max, state, total, doubts, crowded_reads, full_link }))
     }
 
     /// It only grows. An outage that has just begun may not show yet: see [`Self::settled`].
@@ -184,6 +187,16 @@ impl Outages {
         let state = &mut *self.0.state.lock();
         state.link_was_clear = state.link_was_clear.max(Some(since));
         state.load.note_round_trip(Instant::now());
+    }
+
+    /// Returns once a read of the store is advancing slowly beside others, as on a link that is full.
+    pub async fn crowded_reads(&self) {
+        self.0.crowded_reads.notified().await;
+    }
+
+    /// Whoever finds the node's link full sends on this, and the reads of the store then give way.
+    pub fn full_link(&self) -> watch::Sender<()> {
+        self.0.full_link.clone()
     }
 
     /// Says that the node's link is carrying traffic that is no request of its own.
@@ -274,8 +287,7 @@ impl Outages {
             match timeout(TICK, &mut attempt).await {
                 Ok(outcome) => break outcome,
                 Err(_) if Progress::current().last().is_some_and(|it| it.elapsed() <= TICK) => {
-                    self.0.state.lock().last_traffic = Some(Instant::now());
-                    self.note_busy_link();
+                    self.0.note_traffic(service, began);
                     request.note(Event::Answered);
                 }
                 Err(_) => request.note(Event::Waiting),
@@ -310,6 +322,16 @@ enum Event {
 }
 
 impl Inner {
+    fn note_traffic(&self, service: Service, began: Instant) {
+        let state = &mut *self.state.lock();
+        state.last_traffic = Some(Instant::now());
+        state.load.note_busy();
+        let is_crowded = state.services.get(&service).is_some_and(|it| it.requests > 1);
+        if service == Service::StoreReads && is_crowded && began.elapsed() >= QUEUE_MIN {
+            self.crowded_reads.notify_waiters();
+        }
+    }
+
     fn note(&self, service: Service, event: Event) {
         let State { services, counted_until, lost_to_store_errors, .. } = &mut *self.state.lock();
         let Some(health) = services.get_mut(&service).filter(|it| it.requests > 0) else { return };

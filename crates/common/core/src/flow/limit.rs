@@ -193,6 +193,11 @@ impl Limit {
         self.adjust(-FAILURE_COST * f64::from(weight), true);
     }
 
+    /// The link has been found full, before any transfer has ended to show that.
+    pub fn collapse(&mut self) {
+        self.adjust(-LIMIT_MAX, true);
+    }
+
     /// Nothing has been in flight for `time`.
     pub fn rested(&mut self, time: Duration) {
         let doublings = time.div_duration_f64(REST).min(32.0);

@@ -32,6 +32,8 @@ pub struct Limiter {
     pace: Pace,
     /// Held while waiting for the gap between two requests, so that they keep their order.
     next_to_start: tokio::sync::Mutex<()>,
+    /// It changes whenever the link is found to be full.
+    full_link: watch::Sender<()>,
 }
 
 struct State {
@@ -78,10 +80,20 @@ impl Limiter {
             budget: Budget::new(1),
             pace: like_s3,
             next_to_start: Default::default(),
+            full_link: Default::default(),
         };
         // Otherwise the metrics would show a limit of zero until the first transfer.
         limiter.update(|_| ());
         limiter
+    }
+
+    /// Whenever `full_link` changes, the transfers of [`Self::run`] give way until only one or two are left.
+    ///
+    /// The limit otherwise falls only as transfers end. On a narrow link that takes so long that their
+    /// connections starve the node's others meanwhile, which to its servers is an outage.
+    pub fn yielding_to(mut self, full_link: watch::Sender<()>) -> Self {
+        self.full_link = full_link;
+        self
     }
 
     /// Repeats `attempt` until it has an answer. `moved` tells how many bytes that took.
@@ -103,7 +115,11 @@ impl Limiter {
                 self.hedge_is_due(transfer.bytes, &progress).await;
                 Box::pin(permit.send(&Progress::default(), &moved, attempt())).await
             });
-            let outcome = match select(first, rival).await {
+            let Either::Left((race, _)) = select(select(first, rival), pin!(permit.shed())).await
+            else {
+                continue;
+            };
+            let outcome = match race {
                 Either::Right((Err(error), first)) if error.is_retryable() => first.await,
                 Either::Left((outcome, _)) | Either::Right((outcome, _)) => outcome,
             };
@@ -256,6 +272,16 @@ impl State {
 }
 
 impl Permit<'_> {
+    /// Returns once the link is full, and has enough to carry without this transfer.
+    async fn shed(&self) {
+        let mut full_link = self.limiter.full_link.subscribe();
+        let is_too_many = |state: &mut State| {
+            state.limit.collapse();
+            state.queue.weight_in_flight() - self.ticket.weight >= state.limit.weight()
+        };
+        while full_link.changed().await.is_ok() && !self.limiter.update(is_too_many) {}
+    }
+
     /// Makes one attempt, and lets the limiter learn from it.
     pub async fn send<T>(
         &self,

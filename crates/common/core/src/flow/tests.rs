@@ -96,6 +96,20 @@ async fn any_link_is_kept_full_and_carries_each_block_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn transfers_give_way_on_a_link_that_is_found_full_and_all_end() {
+    let (full_link, mut node) = (tokio::sync::watch::Sender::default(), Node::new(16, 1e5));
+    node.limiter = node.limiter.yielding_to(full_link.clone());
+    let (took, ()) = tokio::join!(node.read(16), async {
+        for in_flight in [16, 1, 1] {
+            sleep(SECOND).await;
+            assert_eq!(node.limiter.stats().in_flight, in_flight);
+            full_link.send_replace(());
+        }
+    });
+    assert!(took.as_secs_f64() < 1.05 * (16 * BLOCK) as f64 / 1e5, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_connections_are_not_taken_for_a_full_link() {
     for connection_bytes_per_second in [6e5, 1e6, 3e6] {
         let node = Node { connection_bytes_per_second, ..Node::new(16, 1e10) };

@@ -69,9 +69,11 @@ pub struct StorePacks {
 
 impl StorePacks {
     pub fn new(store: Arc<dyn Store>) -> Self {
-        let reads = Limiter::new(Link::StoreReads, FIRST_READ_BYTES);
+        let outages = Outages::default();
+        let reads =
+            Limiter::new(Link::StoreReads, FIRST_READ_BYTES).yielding_to(outages.full_link());
         let writes = Limiter::new(Link::StoreWrites, FIRST_WRITE_BYTES);
-        Self { store, reads, writes, outages: Outages::default(), recent_thin: Mutex::default() }
+        Self { store, reads, writes, outages, recent_thin: Mutex::default() }
     }
 
     pub fn reads(&self) -> &Limiter {
