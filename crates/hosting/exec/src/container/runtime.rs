@@ -88,21 +88,10 @@ impl Runtime {
     /// Refuses a runtime that cannot start a container, or that keeps a container's writes to
     /// itself. Blocks.
     pub fn check(&self) -> Result<()> {
-        let trial = || {
-            self.try_out(false, |bundle, id| {
-                // gVisor gives its streams to the user that it runs as, so none may be `/dev/null`.
-                let mut run = self.trial_command(bundle);
-                let output = run.args(["run", id]).stdin(Stdio::piped()).output()?;
-                match output.status.success() {
-                    true => Ok(bundle.join("root/trial").exists()),
-                    false => Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim())),
-                }
-            })
-        };
         let program = self.program.display();
-        match trial() {
-            Ok(true) => Ok(()),
-            Ok(false) => Err(Error::invalid(format!(
+        match self.try_out(false, "echo > /trial") {
+            Ok(Some(_)) => Ok(()),
+            Ok(None) => Err(Error::invalid(format!(
                 "a container's writes under {program} would not reach the workspace"
             ))
             .with_hint("for gVisor, pass --runtime-arg=--overlay2=none")),
@@ -113,39 +102,29 @@ impl Runtime {
     /// The seccomp filter as crun compiles it. That takes a third of a container's start, and crun
     /// can be given the result. `None` for any other runtime, which then compiles its own. Blocks.
     pub(crate) fn compile_filter(&self, is_on_overlay: bool) -> Option<Base64> {
-        let compile = |bundle: &Path, id: &str| {
-            let run = |words: &[&str]| {
-                let mut command = self.trial_command(bundle);
-                command.args(words).arg(id).stdout(Stdio::null()).stderr(Stdio::null()).status()
-            };
-            let is_made = run(&["create"])?.success();
-            let filter = fs::read(bundle.join("state").join(id).join("seccomp.bpf"));
-            run(&["delete", "--force"])?;
-            Ok(filter.ok().filter(|it| is_made && !it.is_empty()))
-        };
-        let filter = (self.kind == CRUN).then(|| self.try_out(is_on_overlay, compile));
-        Some(Base64::new(&filter?.ok()??))
+        // A container that is only created would wait for ever if the host died before deleting it.
+        let copy = || self.try_out(is_on_overlay, "cat /state/*/seccomp.bpf > /trial");
+        let filter = (self.kind == CRUN).then(copy)?.ok()??;
+        (!filter.is_empty()).then(|| Base64::new(&filter))
     }
 
-    /// Gives `work` a bundle and an id for a container that writes `/trial` in its root.
-    fn try_out<T: Send>(
-        &self,
-        is_on_overlay: bool,
-        work: impl FnOnce(&Path, &str) -> io::Result<T> + Send,
-    ) -> io::Result<T> {
+    /// Runs a script in a container that has the runtime's state in `/state`, and gives what that has
+    /// written to `/trial`.
+    fn try_out(&self, is_on_overlay: bool, script: &str) -> io::Result<Option<Vec<u8>>> {
         let limits =
             ContainerLimits::new(&self.offer.usual, &self.offer).map_err(io::Error::other)?;
         let (bundle, id) =
             (tempfile::tempdir()?, format!("forklog-trial-{}", rand::random::<u64>()));
-        let root = bundle.path().join("root");
-        fs::create_dir(&root)?;
+        let [root, state] = ["root", "state"].map(|name| bundle.path().join(name));
+        [&root, &state].into_iter().try_for_each(fs::create_dir)?;
         let system = SYSTEM_DIRECTORIES.into_iter().filter(|dir| Path::new(dir).exists());
+        let state = spec::bind(&state, "/state", "ro");
         let plan = Plan {
             cgroup: self.cgroup_for(&id),
             root: &root,
-            args: &["/bin/sh", "-c", "echo > /trial"],
+            args: &["/bin/sh", "-c", script],
             cwd: Path::new("/"),
-            binds: system.map(|dir| spec::bind(dir, dir, "ro")).collect(),
+            binds: system.map(|dir| spec::bind(dir, dir, "ro")).chain([state]).collect(),
             limits: &limits,
             processes: self.processes,
             is_gvisor: self.is_gvisor(),
@@ -159,16 +138,17 @@ impl Runtime {
                 isolate_mounts()?;
                 self.adapt_mounts();
             }
-            work(bundle.path(), &id)
+            // gVisor gives its streams to the user that it runs as, so none may be `/dev/null`.
+            let mut run =
+                self.command(bundle.path(), self.offer.usual.network != Some(Network::None));
+            let output = run.args(["run", &id]).stdin(Stdio::piped()).output()?;
+            match output.status.success() {
+                true => Ok(fs::read(root.join("trial")).ok()),
+                false => Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim())),
+            }
         };
         // The thread cannot come back from its mount namespace, so it must be a new one.
         std::thread::scope(|scope| scope.spawn(adapted).join()).expect("the trial does not panic")
-    }
-
-    fn trial_command(&self, bundle: &Path) -> Command {
-        let mut command = self.command(bundle, self.offer.usual.network != Some(Network::None));
-        command.stdin(Stdio::null());
-        command
     }
 
     /// crun refuses a machine that has both versions of cgroups, although the second has no
