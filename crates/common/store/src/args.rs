@@ -138,7 +138,7 @@ impl Location {
 }
 
 /// Each of AWS's partitions has a domain of its own.
-fn domain_of(region: &str) -> &'static str {
+pub(crate) fn domain_of(region: &str) -> &'static str {
     const PARTITIONS: [(&str, &str); 6] = [
         ("cn-", "amazonaws.com.cn"),
         ("eusc-", "amazonaws.eu"),

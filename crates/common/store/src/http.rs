@@ -60,7 +60,7 @@ pub struct Http {
 }
 
 impl Http {
-    pub fn new(bucket: &Url, args: &StoreArgs) -> Result<Self> {
+    fn builder(args: &StoreArgs) -> Result<reqwest::ClientBuilder> {
         let mut builder = reqwest::Client::builder()
             .http1_only()
             .pool_idle_timeout(IDLE_MAX)
@@ -71,18 +71,33 @@ impl Http {
             let malformed = |_| Error::invalid("the URL of the store's proxy is malformed");
             builder = builder.proxy(reqwest::Proxy::https(proxy).map_err(malformed)?);
         }
+        Ok(builder)
+    }
+
+    fn build(builder: reqwest::ClientBuilder) -> Result<Self> {
+        let failed = |error| Error::invalid(format!("cannot set up TLS for the store: {error:?}"));
+        Ok(Self { client: builder.build().map_err(failed)? })
+    }
+
+    /// For the services that give out keys. A cloud's has one of the system's authorities, whatever
+    /// the store has, and a private store may be its own STS.
+    pub fn for_roles(args: &StoreArgs) -> Result<Self> {
+        let own = args.store_ca.as_deref().map(certificates).transpose()?;
+        Self::build(Self::builder(args)?.tls_certs_merge(own.unwrap_or_default()))
+    }
+
+    pub fn new(bucket: &Url, args: &StoreArgs) -> Result<Self> {
+        let mut builder = Self::builder(args)?;
         let is_plain = bucket.scheme() == "http";
         // Plain text must stay on loopback, whatever a name server makes of `BUCKET.localhost`.
         if let Some(name) = bucket.domain().filter(|_| is_plain && args.store_virtual_hosted) {
             builder = builder.resolve(name, (Ipv4Addr::LOCALHOST, 0).into());
         }
-        let builder = match &args.store_ca {
+        Self::build(match &args.store_ca {
             _ if is_plain => builder.tls_certs_only([]),
             Some(path) => builder.tls_certs_only(certificates(path)?),
             None => builder,
-        };
-        let failed = |error| Error::invalid(format!("cannot set up TLS for the store: {error:?}"));
-        Ok(Self { client: builder.build().map_err(failed)? })
+        })
     }
 
     /// The library would hand over a body in one piece, and so hide how far it has got.

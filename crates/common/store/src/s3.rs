@@ -61,7 +61,7 @@ impl S3Store {
         let bucket = location.bucket_url(region, args.store_virtual_hosted)?;
         let http = Http::new(&bucket, args)?;
         let builder = AmazonS3Builder::new()
-            .with_credentials(identity::credentials(args, &http, |name| std::env::var(name).ok())?)
+            .with_credentials(identity::credentials(args, |name| std::env::var(name).ok())?)
             .with_region(region)
             .with_bucket_name(&location.bucket)
             // With this setting the library takes the endpoint for the bucket's whole URL.
@@ -261,7 +261,8 @@ impl S3Store {
             }
             Some((405 | 501, _)) => Error::invalid(message)
                 .with_hint("forklog needs an S3 service with conditional writes"),
-            Some((429 | 503, _)) => {
+            // A bucket's key is kept by KMS, which refuses too many requests with a 400.
+            Some((429 | 503, _) | (_, "KMS.ThrottlingException" | "ThrottlingException")) => {
                 Progress::report_throttled();
                 if verb != DELETE {
                     self.deletes.note_others_refusal();

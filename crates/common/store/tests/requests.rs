@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use forklog_core::flow::Progress;
 use forklog_core::retry::retry;
 use forklog_core::{Condition, DAMAGE_TRIAL_SUFFIX, Error, ErrorKind, TRIAL_PREFIX};
 use forklog_standin::{Args, StandIn};
@@ -121,4 +122,26 @@ async fn replaced_keys_are_used_and_a_broken_file_is_not() {
     std::fs::write(&file, "[default]\n").unwrap();
     tokio::time::sleep(Duration::from_millis(1100)).await;
     read().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_refusal_by_kms_for_too_many_requests_counts_as_throttling() {
+    for (code, is_throttled) in [("KMS.ThrottlingException", true), ("KMS.Disabled", false)] {
+        let ((listener, port), dir) = (listen().await, TempDir::new().unwrap());
+        let keys = dir.path().join("keys");
+        Keys::generate().write(&keys).unwrap();
+        let store = StoreArgs::new(format!("http://127.0.0.1:{port}/lab"), Some(keys));
+        let (store, progress) = (store.open().unwrap(), Progress::default());
+        let refuse = async {
+            let mut client = listener.accept().await.unwrap().0;
+            client.read_u8().await.unwrap();
+            let body = format!("<Error><Code>{code}</Code></Error>");
+            let reply = format!("HTTP/1.1 400 \r\ncontent-length: {}\r\n\r\n{body}", body.len());
+            client.write_all(reply.as_bytes()).await.unwrap();
+            client
+        };
+        let (answer, _open) = tokio::join!(progress.watch(store.get("key")), refuse);
+        assert!(answer.is_err_and(|it| it.is_retryable()));
+        assert_eq!(progress.is_throttled(), is_throttled, "{code}");
+    }
 }

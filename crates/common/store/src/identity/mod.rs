@@ -25,7 +25,6 @@ const REREAD_INTERVAL: Duration = Duration::from_secs(1);
 /// Checks the settings, and sends nothing yet.
 pub fn credentials(
     args: &StoreArgs,
-    http: &Http,
     variable: impl Fn(&str) -> Option<String>,
 ) -> Result<AwsCredentialProvider> {
     let variable = |name: &str| variable(name).filter(|value| !value.is_empty());
@@ -49,7 +48,7 @@ pub fn credentials(
         let message = "AWS_ACCESS_KEY_ID or AWS_SECRET_ACCESS_KEY is set, but they make no keys";
         return Err(Error::invalid(message).with_hint("set both, or unset both to use a role"));
     }
-    Ok(Arc::new(Role::new(args.region()?, http.clone(), variable)?))
+    Ok(Arc::new(Role::new(args.region()?, Http::for_roles(args)?, variable)?))
 }
 
 /// Keys that follow their file, since temporary ones are replaced there before they expire.

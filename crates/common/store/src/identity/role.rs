@@ -19,6 +19,7 @@ use object_store::{ClientOptions, CredentialProvider, RetryConfig};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
+use crate::args::domain_of;
 use crate::http::{Http, Refusal, causes, element};
 
 /// EC2 offers new keys at least this long before the old ones expire.
@@ -102,6 +103,11 @@ impl Role {
         }
         let settings = AmazonS3Builder::new()
             .with_region(region)
+            // The library would ask at `amazonaws.com` in every partition.
+            .with_config(
+                Setting::StsEndpoint,
+                format!("https://sts.{region}.{}", domain_of(region)),
+            )
             // The library makes no client without a bucket, but this one only asks for keys.
             .with_bucket_name("unused")
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
@@ -216,5 +222,26 @@ impl HttpService for ExpiryReader {
             let _ = self.expires.set(expiry.into());
         }
         Ok(HttpResponse::from_parts(head, body.into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::StoreArgs;
+
+    /// It only reads the settings, so that no request can leave this machine.
+    #[test]
+    fn sts_is_asked_in_the_regions_partition_unless_a_variable_names_it() {
+        let http = Http::for_roles(&StoreArgs::new("http://localhost/lab", None)).unwrap();
+        for (region, given, expected) in [
+            ("eu-west-1", None, "https://sts.eu-west-1.amazonaws.com"),
+            ("cn-north-1", None, "https://sts.cn-north-1.amazonaws.com.cn"),
+            ("cn-north-1", Some("https://localhost"), "https://localhost"),
+        ] {
+            let variable = |name: &str| Some(given.filter(|_| name.ends_with("_STS"))?.to_owned());
+            let role = Role::new(region, http.clone(), variable).unwrap();
+            assert_eq!(role.settings.get_config_value(&Setting::StsEndpoint).unwrap(), expected);
+        }
     }
 }

@@ -60,7 +60,7 @@ fn open(
     variable: impl Fn(&str) -> Option<String>,
 ) -> Result<AwsCredentialProvider> {
     let args = StoreArgs { store_cloud_identity, ..StoreArgs::new("http://localhost/lab", None) };
-    credentials(&args, &Http::new(&args.store.parse().unwrap(), &args)?, variable)
+    credentials(&args, variable)
 }
 
 /// A container's role, whose agent answers its requests by their numbers.
