@@ -1,10 +1,10 @@
 //! Brings a whole cluster up and down.
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use forklog_client::ClusterDir;
-use forklog_core::retry::retry;
+use forklog_core::retry::{retry, retry_slow};
 use forklog_core::{Error, Result};
 use forklog_protocol::api::{AddShards, ClusterStatus, ListHosts};
 use forklog_protocol::node::HostStatus;
@@ -104,13 +104,26 @@ impl LocalCluster {
                     }
                 }
             }
-            try_join_all(tier.iter().map(|node| self.ready(*node))).await?;
+            try_join_all(tier.iter().map(|node| self.ready_in_the_end(*node))).await?;
             if tier == [Node::Store] && self.layout.profile != before.layout.profile {
                 self.set_faults(&Faults { profile: self.layout.profile, ..Faults::default() })
                     .await?;
             }
         }
         retry(self.timeout, || self.is_settled()).await
+    }
+
+    /// A server gives up on a silent store sooner than the caller may want to, and is then started again.
+    async fn ready_in_the_end(&self, node: Node) -> Result<()> {
+        let deadline = Instant::now() + self.timeout;
+        loop {
+            let Err(cause) = self.ready(node).await else { return Ok(()) };
+            let has_given_up = matches!(node, Node::Server(_)) && self.process(node).is_none();
+            if !(has_given_up && cause.is_retryable() && Instant::now() < deadline) {
+                return Err(cause);
+            }
+            self.start_on_free_port(node)?;
+        }
     }
 
     async fn prepare_for_servers(&mut self, before: &Self) -> Result<()> {
@@ -124,7 +137,7 @@ impl LocalCluster {
         steps.extend(is_own.then_some(Preparation::Adopt));
         steps.dedup();
         for step in steps {
-            self.prepare_store(step).await?;
+            retry_slow(self.timeout, || self.prepare_store(step)).await?;
         }
         (self.layout.preparation, self.layout.is_address_recorded) = (None, true);
         self.save()
