@@ -6,6 +6,7 @@ aiohttp speaks only HTTP/1, where each waiting call takes a descriptor, and a pr
 
 import asyncio
 import ssl
+import time
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import cast
@@ -45,6 +46,8 @@ class _Connection(asyncio.Protocol):
     def __init__(self, url: str, tls: ssl.SSLContext | None, idle_max: float) -> None:
         self.users = 0
         self.is_usable = True
+        self.quiet_since = time.monotonic()
+        """When it last heard anything, or began to be used again."""
         self._url = urlsplit(url)
         self._idle_max = idle_max
         self._idling: asyncio.TimerHandle | None = None
@@ -63,6 +66,8 @@ class _Connection(asyncio.Protocol):
             self.is_usable, self._failure = False, str(cause)
 
     async def post(self, path: str, token: str, content: bytes) -> Response:
+        if not self.users:
+            self.quiet_since = time.monotonic()
         self.users += 1
         if self._idling:
             self._idling.cancel()
@@ -126,6 +131,7 @@ class _Connection(asyncio.Protocol):
         self.close(failure or "the server closed the connection")
 
     def data_received(self, data: bytes) -> None:
+        self.quiet_since = time.monotonic()
         try:
             for event in self._h2.receive_data(data):
                 self._handle(event)
@@ -203,10 +209,12 @@ class Multiplexer:
                 connections[:] = [*(it for it in connections if it.is_usable), connection]
             return await connection.post(path, self._endpoint.token.current(), content)
 
-    def forget(self, url: str) -> None:
-        """A server that has gone silent may never close its connections."""
+    def forget(self, url: str, quiet_for: float = 0) -> None:
+        """Closes the connections that have been quiet for so long, as a silent server may never."""
+        latest = time.monotonic() - quiet_for
         for connection in self._connections[url]:
-            connection.close("it has gone silent")
+            if connection.quiet_since <= latest:
+                connection.close("it has gone silent")
 
     async def close(self) -> None:
         openings = [it.opening for listed in self._connections.values() for it in listed]

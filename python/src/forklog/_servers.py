@@ -43,6 +43,8 @@ WAITING_CALLS_APART = 448
 # A host answers each call about a command within 15 s. Behind a load balancer only this shows that
 # a server has gone silent, since a probe may reach another.
 COMMAND_CALL_MAX = 25.0
+# If a call's connection has heard nothing for this much of that time, it is given up too.
+QUIET_SHARE = 0.8
 # These may take any time, so they are sent again after ever longer silences.
 OPEN_ENDED = ("pull", "gc", "du", "check")
 FIRST_SILENCE_MIN, SILENCE_GROWTH = 5.0, 4
@@ -199,8 +201,9 @@ class Servers:
             async with self._clock.limit(COMMAND_CALL_MAX):
                 return await self._send(url, name, body)
         except TimeoutError:
+            # One call may be stuck by itself, beside thousands that are being answered.
             if self._multiplexer:
-                self._multiplexer.forget(url)
+                self._multiplexer.forget(url, quiet_for=COMMAND_CALL_MAX * QUIET_SHARE)
             raise
 
     async def _send(self, url: str, name: str, body: Mapping[str, Any]) -> Any:
