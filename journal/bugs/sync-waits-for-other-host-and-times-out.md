@@ -12,4 +12,6 @@
 
 **Test.** `test_a_sync_that_waits_for_another_host_is_not_timed_out` in `scenarios/mounts/test_frozen_syncs.py`. It runs in a virtual machine.
 
-**How it ended.** Threads are no longer sampled. Under [one rule](../one-rule-for-time-limits.md), a `sync` that waits in a stall of any lease of its own host stops the clock. The wait for another host on the same machine counts, as that for another container's stalled disk does under Docker. The test is now `test_a_sync_that_waits_for_another_host_counts`.
+**How it ended.** Threads are no longer sampled. Under [one rule](../one-rule-for-time-limits.md), a `sync` that waits in a stall of any lease of its own host stops the clock. The wait for another host on the same machine counts again. For a while its test asserted that, by the analogy of another container's stalled disk under Docker. But a frozen host is forklog's own outage, so the test has its first promise back, as an expected failure.
+
+**What could end it.** Remove the wait: the init could hold each `sync` with a seccomp listener, as it [holds an attach](../whose-doing-an-end-was.md), and call `syncfs` on the container's own mounts. That would also keep one lease's `sync` from saving all the others. It was not tried. With one host on a machine the case does not arise.

@@ -16,7 +16,7 @@ from harness.processes import Marked, kill_and_await, line_to_shim
 CAP_SYS_ADMIN = 1 << 21
 # It starts no process, so only process 1 itself has its mark.
 WAITING = 'mkfifo /dev/shm/orders; exec 3<> /dev/shm/orders; echo up; read it <&3; eval "$it"'
-# `trace PID SECONDS HOW` has the kernel kill a process after so long, by its own exit or as a signal.
+# `trace PID SECONDS HOW` has a process killed after so long, by its own exit or by injection.
 TRACER = """#include <signal.h>
 #include <stdlib.h>
 #include <sys/ptrace.h>

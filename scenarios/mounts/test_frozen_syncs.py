@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from harness import BINARY, TRIGGER, Scene, promise
+from harness import BINARY, TRIGGER, Scene, known_issue, promise
 from images import busybox_layer, write_image
 from mounts.test_old_kernels import CLONE, KERNEL
 
@@ -63,10 +63,15 @@ def test_a_machine_wide_sync_waits_until_a_frozen_host_is_thawed(scene: Scene) -
 
 
 @pytest.mark.heavy
-def test_a_sync_that_waits_for_another_host_counts(scene: Scene) -> None:
+@known_issue(
+    harm="wrong answer",
+    text="If a machine has two hosts and one is frozen, a `sync` in the other's containers waits"
+    " for it. That counts against the command's time limit, and is not reported.",
+)
+def test_a_sync_that_waits_for_another_host_is_not_timed_out(scene: Scene) -> None:
     layout = scene.directory / "layout"
     write_image(layout, [busybox_layer(scene.directory)], {"Env": ["PATH=/bin"]})
     said = in_guest(scene, TWO_HOSTS, TRIGGER, 10 if TRIGGER else 120, layout)
     (outcome,) = map(json.loads, re.findall(r"outcome (\{.*\})", said))
     assert TRIGGER or outcome.get("exit") == 0, outcome
-    promise(outcome.get("timed_out", False) == TRIGGER, outcome)
+    promise(not outcome.get("timed_out"), outcome)
