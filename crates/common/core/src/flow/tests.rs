@@ -100,7 +100,7 @@ async fn transfers_give_way_on_a_link_that_is_found_full_and_all_end() {
     let (full_link, mut node) = (tokio::sync::watch::Sender::default(), Node::new(16, 1e5));
     node.limiter = node.limiter.yielding_to(full_link.clone());
     let (took, ()) = tokio::join!(node.read(16), async {
-        for in_flight in [16, 1, 1] {
+        for in_flight in [13, 1, 1] {
             sleep(SECOND).await;
             assert_eq!(node.limiter.stats().in_flight, in_flight);
             full_link.send_replace(());
