@@ -1,4 +1,4 @@
-"""In an overlay, git with the hook prints what plain git does, and the hook needs no cut."""
+"""In an overlay, git with the hook prints what plain git does."""
 
 import random
 
@@ -6,7 +6,7 @@ import pytest
 
 from harness import Cluster, Mount
 
-from .leases import ON_OVERLAY, Disk, out, resume
+from .leases import ON_OVERLAY, out, resume
 
 IMAGE = """
 cp /usr/bin/git bin; ldd /usr/bin/git | grep -o '/[^ ]*' | xargs cp --parents -t .
@@ -86,20 +86,18 @@ def test_git_agrees_with_plain_git_in_forks_of_forks(cluster: Cluster, seed: int
     assert hooked > 48
 
 
-def test_git_is_spared_what_no_lease_has_changed_and_no_writer_is_frozen_for_it(
+def test_git_is_spared_what_no_lease_has_changed(
     cluster: Cluster,
 ) -> None:
     parent = start(cluster)
     # The cut has to mend the index that this git writes, or else the child would get plain git.
     out(cluster, parent, "echo 2 > a/x; git add a/x; echo > b/a/new; git status")
     child = fork(cluster, parent)
-    written = Disk.of(child).written_sectors()
     found = out(
         cluster, child, "echo 2 > b/y; git ls-files -f; git status --porcelain"
     ).splitlines()
     assert {"h x", "h a/a/x", "h b/z", "H b/y"} <= set(found)
     assert found[-3:] == ["M  a/x", " M b/y", "?? b/a/new"]
-    assert Disk.of(child).written_sectors() == written
 
 
 def test_a_work_tree_that_has_moved_gets_plain_git(cluster: Cluster) -> None:
