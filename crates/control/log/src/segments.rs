@@ -61,9 +61,11 @@ fn referent(key: &[u8], stored: Option<Bytes>) -> Result<Option<ChunkRef>> {
     })
 }
 
+/// A value's neighbours are other sessions' saves of the same few seconds, so it is read by itself.
 pub async fn get(map: &Map, key: &[u8]) -> Result<Option<Bytes>> {
-    match map.get(key).await? {
-        Some(stored) => Value::of_stored(key, stored)?.load(map.chunks()).await.map(Some),
+    match map.get(key).await?.map(|stored| Value::of_stored(key, stored)).transpose()? {
+        Some(Value::InSegment(chunk)) => map.chunks().read_alone(&chunk).await.map(Some),
+        Some(Value::Loaded(bytes)) => Ok(Some(bytes)),
         None => Ok(None),
     }
 }

@@ -90,6 +90,17 @@ impl Chunks {
         Ok(self.counted(Box::pin(self.0.data.get_or_insert_async(&key, self.load(chunk))).await?))
     }
 
+    /// As [`Self::read`], for a chunk whose neighbours will not be wanted. It asks the store for just these
+    /// bytes, where a cache would fetch the whole block around them.
+    pub async fn read_alone(&self, chunk: &ChunkRef) -> Result<Bytes> {
+        let key = Key::of(chunk);
+        if let Some(plain) = self.0.data.get(&key) {
+            return Ok(self.counted(plain));
+        }
+        let load = self.load_from(chunk, self.0.packs.read_back(chunk));
+        Ok(self.counted(Box::pin(self.0.data.get_or_insert_async(&key, load)).await?))
+    }
+
     /// Those of the `chunks` that the store gives intact now, or that a live writer has yet to store.
     /// New data may be saved as a reference only to these, since a cache outlasts a lost pack.
     /// `on_found` hears of their stored bytes as it goes.
@@ -173,9 +184,18 @@ impl Chunks {
     }
 
     async fn load(&self, chunk: &ChunkRef) -> Result<Bytes> {
+        self.load_from(chunk, self.0.packs.read_for(self.1.unwrap_or(chunk.pack.upload), chunk))
+            .await
+    }
+
+    async fn load_from(
+        &self,
+        chunk: &ChunkRef,
+        read: impl Future<Output = Result<Bytes>>,
+    ) -> Result<Bytes> {
         let stored = match self.writer_of(chunk).and_then(|writer| writer.read(chunk)) {
             Some(stored) => stored,
-            None => self.0.packs.read_for(self.1.unwrap_or(chunk.pack.upload), chunk).await?,
+            None => read.await?,
         };
         match decode(chunk, stored).await {
             Ok(plain) => Ok(plain),
