@@ -5,7 +5,6 @@
 //! ready have their turn. An idle node passes it at once, and a busy one passes few. The rest wait
 //! unread, at no cost, and are refused if that takes too long. The wait also paces their retries.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,12 +12,14 @@ use forklog_core::{Error, Result};
 use forklog_protocol::Call;
 use forklog_protocol::api::Resume;
 use forklog_protocol::node::Append;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 use tokio::task::yield_now;
-use tokio::time::timeout;
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until};
 
 const CALLS_MAX: usize = 20_000;
 const ENTERING_MAX: usize = 64;
+/// Saves finish the work that other calls begin, so a busy node lets in more of them for each of those.
+const APPENDS_ENTERING_MAX: usize = 4 * ENTERING_MAX;
 /// A caller that waits is not calling again, so a long wait costs less than an early refusal.
 const DELAY_MAX: Duration = Duration::from_secs(5);
 /// Appends carry their data, and wait with it while the store is away. A server holds about four
@@ -39,7 +40,10 @@ pub struct Lobby {
 
 impl Lobby {
     pub fn new(on_delay: impl Fn(&str) + Send + Sync + 'static) -> Self {
-        Self { appends: Arc::new(Semaphore::new(ENTERING_MAX)), on_delay: Arc::new(on_delay) }
+        Self {
+            appends: Arc::new(Semaphore::new(APPENDS_ENTERING_MAX)),
+            on_delay: Arc::new(on_delay),
+        }
     }
 }
 
@@ -49,6 +53,7 @@ pub struct Admission {
     calls: Semaphore,
     bytes: Semaphore,
     entering: Arc<Semaphore>,
+    oldest: Mutex<()>,
     lobby: Lobby,
 }
 
@@ -62,6 +67,7 @@ impl Admission {
                 Append::NAME => lobby.appends.clone(),
                 _ => Arc::new(Semaphore::new(ENTERING_MAX)),
             },
+            oldest: Mutex::default(),
             lobby: lobby.clone(),
         }
     }
@@ -76,19 +82,27 @@ impl Admission {
         let counted = if is_counted { bytes.min(APPEND_BYTES_MAX.into()) as u32 } else { 0 };
         let call = self.calls.try_acquire().map_err(|_| refusal())?;
         let bytes = self.bytes.try_acquire_many(counted).map_err(|_| refusal())?;
-        let (mut entering, mut waited) = (pin!(self.enter()), Duration::ZERO);
-        let _entered = loop {
-            if let Ok(place) = timeout(DELAY_WORTH_TELLING, &mut entering).await {
-                break place;
-            }
-            (self.lobby.on_delay)(self.name);
-            waited += DELAY_WORTH_TELLING;
-            if waited >= DELAY_MAX {
-                return Err(refusal());
-            }
+        let arrived = Instant::now();
+        let _entered = tokio::select! {
+            biased;
+            place = self.enter() => place,
+            never = self.tell_delays(arrived) => never,
+            () = sleep_until(arrived + DELAY_MAX) => return Err(refusal()),
         };
         yield_now().await;
         Ok([call, bytes])
+    }
+
+    /// Only the call that has waited longest keeps the time. If each did, twenty thousand would wake twice a
+    /// second, ahead of the work that they are waiting for, and a node that fell behind would stay behind.
+    async fn tell_delays<T>(&self, arrived: Instant) -> T {
+        let _oldest = self.oldest.lock().await;
+        let mut ticks = interval_at(arrived + DELAY_WORTH_TELLING, DELAY_WORTH_TELLING);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        loop {
+            ticks.tick().await;
+            (self.lobby.on_delay)(self.name);
+        }
     }
 
     async fn enter(&self) -> impl Sized {
@@ -136,11 +150,22 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_long_queue_is_reported_no_more_often_than_a_short_one() {
+        let (tell, told) = std::sync::mpsc::channel();
+        let admission = Admission::new("fork", &Lobby::new(move |_| tell.send(()).unwrap()));
+        let _taken = admission.entering.acquire_many(ENTERING_MAX as u32).await;
+        let queue = join_all((0..1000).map(|_| admission.admit(0)));
+        assert!(tokio::time::timeout(DELAY_MAX - DELAY_WORTH_TELLING / 2, queue).await.is_err());
+        assert_eq!(told.try_iter().count(), 9);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn only_resumes_wait_behind_saves() {
         let lobby = Lobby::new(|_| ());
         let [appends, resumes, forks] =
             [Append::NAME, Resume::NAME, "fork"].map(|name| Admission::new(name, &lobby));
-        let mut starved = Vec::from_iter((0..ENTERING_MAX).map(|_| Box::pin(appends.admit(0))));
+        let mut starved =
+            Vec::from_iter((0..APPENDS_ENTERING_MAX).map(|_| Box::pin(appends.admit(0))));
         for call in &mut starved {
             assert!(poll!(tokio::task::unconstrained(call)).is_pending());
         }

@@ -40,7 +40,7 @@ pub fn routes(router: Arc<Router>, credentials: &Credentials, throttle: &Throttl
     routes_telling_delays(router, credentials, throttle, |_| ())
 }
 
-/// `on_delay` is given the name of a call for each half second that it waits to be let in.
+/// `on_delay` is given the name of a call at least once in each half second that one waits to be let in.
 pub fn routes_telling_delays(
     router: Arc<Router>,
     credentials: &Credentials,
