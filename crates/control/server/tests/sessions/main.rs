@@ -19,6 +19,7 @@ mod leases;
 mod lifetimes;
 mod limits;
 mod listings;
+mod mass_takeovers;
 mod merges;
 mod mirrors;
 mod names;

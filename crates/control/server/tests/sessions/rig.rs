@@ -70,6 +70,8 @@ pub struct Wires {
     /// Breaks the connections to the server.
     crashed: Notify,
     pub hosts: Mutex<BTreeMap<String, FakeHost>>,
+    /// How many have been sent, whether or not they arrived.
+    pub revocations: AtomicU64,
     /// What shims will answer, from the last to the first.
     pub shim_replies: Mutex<Vec<Bytes>>,
     /// What the next call to the server gets in place of an answer.
@@ -398,6 +400,7 @@ async fn take(time: Duration) {
 impl Transport for Wires {
     async fn send(&self, to: &Address, name: &str, body: Bytes) -> Result<Bytes> {
         assert!(body.len() <= MESSAGE_BYTES_MAX);
+        self.revocations.fetch_add((name == Revoke::NAME).into(), Ordering::Relaxed);
         let health = self.hosts.lock().get(&*to.0).map(|host| host.health);
         if health == Some(Health::Overloaded) {
             sleep(Duration::from_secs(3)).await;
