@@ -30,6 +30,8 @@ struct Window {
     in_flight: usize,
     /// The limit, and when it was set.
     limit: Option<(usize, Instant)>,
+    /// When a call was last refused, whether or not it had a credit.
+    refused: Option<Instant>,
     waiting: VecDeque<oneshot::Sender<Credit>>,
 }
 
@@ -59,6 +61,14 @@ impl Credits {
         timeout(LIMIT_LASTS, credit).await.ok()?.ok()
     }
 
+    pub fn note_busy(&self, name: &str) {
+        self.window(name).lock().refused = Some(Instant::now());
+    }
+
+    pub fn is_busy(&self, name: &str) -> bool {
+        self.window(name).lock().refused.is_some_and(|at| at.elapsed() < LIMIT_LASTS)
+    }
+
     fn window(&self, name: &str) -> Arc<Mutex<Window>> {
         let mut windows = self.0.lock();
         match windows.get(name) {
@@ -76,7 +86,7 @@ impl Window {
 }
 
 impl Credit {
-    pub fn note_busy(&self) {
+    pub fn cut_limit(&self) {
         let mut window = self.window.lock();
         // A call that was sent before the last cut says nothing of whether that was enough.
         if window.limit.is_none_or(|(_, set)| set < self.taken) {
@@ -126,7 +136,7 @@ mod tests {
         let mut sent = in_flight(&credits, 400).await;
         assert_eq!(sent.len(), 400);
         // These count as one, since all were sent before the first was refused.
-        sent.drain(..100).for_each(|credit| credit.note_busy());
+        sent.drain(..100).for_each(|credit| credit.cut_limit());
 
         let mut waiting = Vec::from_iter((0..300).map(|_| Box::pin(credits.take("show"))));
         for call in &mut waiting {
@@ -144,7 +154,7 @@ mod tests {
     async fn a_limit_lapses_although_no_call_returns() {
         let credits = Credits::default();
         let sent = in_flight(&credits, 400).await;
-        sent[0].note_busy();
+        sent[0].cut_limit();
         assert!(credits.take("show").await.is_none());
         sleep(Duration::from_millis(1)).await;
         assert_eq!(in_flight(&credits, 1000).await.len(), 1000);

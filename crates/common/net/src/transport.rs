@@ -128,6 +128,12 @@ impl Transport for Http {
         self.referrals.lock().remove(&shard)
     }
 
+    fn is_busy(&self, node: &Address, name: &str) -> bool {
+        let connections = self.connections.lock();
+        let opened = connections.get(node).and_then(|(it, _)| it.peek()?.as_ref().ok());
+        opened.is_some_and(|(sender, _, credits)| !sender.is_closed() && credits.is_busy(name))
+    }
+
     async fn open(&self, to: &Address, name: &str, query: &str) -> Result<Stream> {
         let ask = || async {
             let asking = tokio::time::timeout(OPEN_TIMEOUT, self.ask_for_stream(to, name, query));
@@ -218,9 +224,11 @@ impl Http {
                 return Err(out_of_reach(to, "it has gone silent"));
             }
         };
-        if let Some(credit) = credit.filter(|_| head.headers.contains_key(BUSY)) {
-            credit.note_busy();
+        if head.headers.contains_key(BUSY) {
+            credits.note_busy(name);
+            credit.as_ref().inspect(|credit| credit.cut_limit());
         }
+        drop(credit);
         self.throttle.received(reply.len()).await;
         if self.same_store.is_none() {
             *self.stalls.lock() = crate::stall_reports::listed_in(&head.headers);

@@ -244,3 +244,19 @@ async fn a_client_that_finds_a_server_busy_holds_its_further_calls_back() {
     assert!(held_back.is_retryable() && held_back.message.contains("calls at once"), "{held_back}");
     assert!(arrived.is_empty());
 }
+
+#[tokio::test]
+async fn a_call_that_a_busy_leader_has_refused_goes_to_no_other_server() {
+    let refuses = Arc::new(AtomicBool::new(true));
+    let answer = async move || match refuses.swap(false, SeqCst) {
+        true => {
+            ([("forklog-busy", "1")], Refusal::from(Error::unavailable("too many"))).into_response()
+        }
+        false => "\"leader\"".into_response(),
+    };
+    let leader = serve(axum::Router::new().fallback(answer)).await;
+    let other = serve(axum::Router::new().fallback("\"other\"")).await;
+    let servers = Servers::new(Cluster::new().net("host"), vec![other, leader.clone()]);
+    servers.learn_leader(&leader, &[ShardId(0)]);
+    assert_eq!(servers.call(&Who, Duration::from_secs(60)).await.unwrap(), "leader");
+}

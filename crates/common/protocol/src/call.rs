@@ -180,6 +180,11 @@ pub trait Transport: Send + Sync + 'static {
         None
     }
 
+    /// Whether the node has just refused a call of this name for want of room.
+    fn is_busy(&self, _node: &Address, _name: &str) -> bool {
+        false
+    }
+
     /// Opens the stream at `GET /vN/{name}?{query}`.
     async fn open(&self, to: &Address, name: &str, query: &str) -> Result<crate::stream::Stream> {
         Err(Error::invalid(format!("this transport cannot carry the stream {to}/{name}?{query}")))

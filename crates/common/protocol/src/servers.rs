@@ -196,6 +196,7 @@ impl Servers {
                         }
                     }
                 };
+                let to = self.busy_leader(shard, C::NAME).unwrap_or(to);
                 let silent = waiting_for.lock().replace(to.clone()).filter(|it| *it != to);
                 let sent = Instant::now();
                 let send = series.send(|body| self.net.0.send(&to, C::NAME, body));
@@ -238,6 +239,12 @@ impl Servers {
             self.prefer(None, server);
         }
         C::WIRE.decode(&reply?)
+    }
+
+    /// Any other server would only pass the call on to it, which costs it more than the call itself.
+    fn busy_leader(&self, shard: Option<ShardId>, name: &str) -> Option<Address> {
+        let leader = self.known.read().leaders.get(&shard?)?.clone();
+        self.net.0.is_busy(&leader, name).then_some(leader)
     }
 
     fn gate_of(&self, shard: Option<ShardId>) -> Arc<Gate> {

@@ -74,6 +74,10 @@ impl Transport for Switched<Net> {
         self.0.pass().await?;
         self.1.0.send(to, name, body).await
     }
+
+    fn is_busy(&self, node: &Address, name: &str) -> bool {
+        self.1.0.is_busy(node, name)
+    }
 }
 
 impl Switched<Arc<dyn Store>> {
