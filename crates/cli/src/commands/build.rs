@@ -53,7 +53,7 @@ pub struct BuildArgs {
     /// Only check the Dockerfile and its .dockerignore, and list the steps
     #[arg(long)]
     dry_run: bool,
-    /// Pull images as `pull --refresh-git-index` does
+    /// Refresh git's index in the result and in pulled images, as `pull --refresh-git-index` does
     #[arg(long)]
     refresh_git_index: bool,
     #[command(flatten)]

@@ -295,7 +295,13 @@ impl<'a> Builder<'a> {
             }
             stages.insert(index, (base, arguments));
         }
-        let (_, (last, _)) = done.stages.pop_last().expect("the target is among them");
+        let (_, (mut last, _)) = done.stages.pop_last().expect("the target is among them");
+        if self.call.refresh_git_index {
+            let place = Place { line: 0, text: "(refresh git's index)".into() };
+            let refresh = || self.take(Some(&last), &Action::RefreshGitIndexes, None, &place);
+            last = self.persist(refresh).await?.0;
+            self.used.lock().insert(last.id);
+        }
         if self.has_used_cache.load(Relaxed) {
             let image = images.pop_last().and_then(|(_, image)| image);
             self.persist(|| self.check_steps(&last, image.as_ref())).await?;

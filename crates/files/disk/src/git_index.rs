@@ -166,8 +166,10 @@ async fn refresh_one(
             let (stat, id) = (entry.stat, entry.id.to_vec());
             let conversion = conversions[stats.len()];
             files.push(Tracked { ino, size: inode.size, target, stat, id, conversion });
-            if_clean
-                .push((stats.len(), Stat { mode: stat.mode, ..stat_data(&inode, ino.0, owner) }));
+            if_clean.push((
+                stats.len(),
+                Stat { mode: stat.mode, ..stat_data(&inode, inode.shown_number(ino), owner) },
+            ));
         }
         // With no stat data, git compares the contents of whatever is not shown to be clean.
         stats.push((entry.offset, entry.stat.cleared()));

@@ -17,6 +17,7 @@ mod remove;
 mod root;
 mod scan;
 mod sharing;
+mod stored_repositories;
 mod venvs;
 mod walk;
 
@@ -41,6 +42,7 @@ pub use image::{Platform, Selection, digests_of_image, import_image, import_imag
 pub use import::{ImportOptions, import};
 pub use remove::remove_tree;
 pub use sharing::{Catalog, Digest};
+pub use stored_repositories::{RefreshedFile, refresh_git_indexes};
 pub use tar::EntryType as TarKind;
 
 use forklog_tree::{ACCESS_ACL, DEFAULT_ACL, FixedPath, Inode, Kind, Quoted};

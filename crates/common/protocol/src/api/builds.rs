@@ -108,7 +108,7 @@ pub struct Build {
     /// For images that have to be pulled, by the names that `build/plan` gives.
     #[serde(default)]
     pub logins: BTreeMap<String, Login>,
-    /// As for `pull`, for images that have to be pulled.
+    /// As for `pull`, for the result and for images that have to be pulled.
     #[serde(default)]
     pub refresh_git_index: bool,
     /// The `next` of the answer before, or at first an empty text. A call with none may let the build

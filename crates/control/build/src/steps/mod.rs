@@ -13,7 +13,9 @@ mod sessions;
 mod sources;
 mod unpack;
 
-use forklog_core::Result;
+use forklog_core::{ErrorKind, Result};
+use forklog_disk::RefreshedFile;
+use forklog_protocol::api::BuildEventKind;
 use forklog_server::{BaseFiles, StepName};
 use forklog_tree::ImageSettings;
 use serde::Serialize;
@@ -40,6 +42,8 @@ pub enum Action {
     Copy(Box<Copying>),
     /// Mends the image of a `FROM`, in which files share inode numbers.
     Renumber,
+    /// Follows the last instruction of a build that has asked for it.
+    RefreshGitIndexes,
 }
 
 impl Action {
@@ -91,6 +95,24 @@ impl Action {
             (Self::Renumber, Some(_)) => {
                 let mut editor = Editor::open(builder.bases, parent).await?;
                 editor.renumber().await?;
+                editor.publish(name).await
+            }
+            (Self::RefreshGitIndexes, Some(_)) => {
+                let mut editor = Editor::open(builder.bases, parent).await?;
+                let files = match forklog_disk::refresh_git_indexes(&editor.tree, &editor.job).await
+                {
+                    // A stale index is only slow, so a repository that is past a limit fails no build.
+                    Err(error) if error.kind == ErrorKind::Invalid => {
+                        let note = format!("git's index stays as it is, since {error}");
+                        builder.tell(BuildEventKind::Note, note);
+                        Vec::new()
+                    }
+                    files => files?,
+                };
+                for RefreshedFile { dir, name, inode, bytes } in files {
+                    let ino = editor.create(dir, name, inode).await?;
+                    editor.write(vec![(ino, 0)], vec![bytes]).await?;
+                }
                 editor.publish(name).await
             }
             (Self::Run(run), Some(parent)) => run.perform(builder, parent, name).await,

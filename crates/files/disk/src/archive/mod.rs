@@ -23,7 +23,7 @@ pub(crate) use self::listing::{EXTENT_COST_BYTES, Lister};
 pub use self::plain::PlainMember;
 pub(crate) use self::read::unreadable;
 pub use self::read::{Member, Reader};
-pub(crate) use self::unpacked::Unpacked;
+pub(crate) use self::unpacked::{Stored, Unpacked};
 use super::image::decompressed;
 use super::sharing::{Digest, Shared};
 use super::{ImportOptions, Quoted, can_hold};

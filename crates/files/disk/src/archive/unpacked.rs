@@ -198,9 +198,9 @@ fn implied_directory(id: Option<u32>) -> Attributes {
 }
 
 /// The archive has gone by, so its files are read back from their chunks.
-struct Stored<'a> {
-    chunks: &'a Chunks,
-    extents: &'a BTreeMap<Ino, Extents>,
+pub(crate) struct Stored<'a> {
+    pub chunks: &'a Chunks,
+    pub extents: &'a BTreeMap<Ino, Extents>,
 }
 
 impl Stored<'_> {
