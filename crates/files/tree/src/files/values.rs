@@ -166,6 +166,16 @@ impl Extent {
         }
     }
 
+    /// Whether it has these bytes, if that can be told without reading it.
+    pub fn surely_holds(&self, bytes: &[u8]) -> bool {
+        match self {
+            Self::Inline(data) => data == bytes,
+            Self::Chunk { chunk, len, .. } => {
+                *len == chunk.len && crate::chunk::hash(bytes) == chunk.hash
+            }
+        }
+    }
+
     pub async fn read(&self, chunks: &Chunks) -> Result<Bytes> {
         match self {
             Self::Inline(data) => Ok(data.clone()),

@@ -90,7 +90,7 @@ impl<'a> Applier<'a> {
         match change {
             Change::Made { id, stat } => self.make(id, &stat).await,
             Change::Data { id, offset, bytes } => self.write(self.ino(id)?, offset, &bytes).await,
-            Change::Hole { id, start, end } => self.punch(self.ino(id)?, start..end).await,
+            Change::Hole { id, range } => self.punch(self.ino(id)?, range).await,
             Change::Attributes { id, attributes } => self.set(self.ino(id)?, &attributes).await,
             Change::Name { dir, name, child } => {
                 let entry = match child {

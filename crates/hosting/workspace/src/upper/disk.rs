@@ -37,7 +37,7 @@ pub struct Disk(pub OwnedFd);
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Handle {
     pub number: u32,
-    generation: u32,
+    pub generation: u32,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -87,9 +87,9 @@ impl Disk {
     }
 
     /// Opening by handle needs no long path and no stack of descriptors, however deep it lies.
-    pub fn open_directory(&self, handle: Handle) -> io::Result<OwnedFd> {
+    pub fn open(&self, handle: Handle, kind: Kind) -> io::Result<OwnedFd> {
         let raw = [8, HANDLE_TYPE, handle.number, handle.generation];
-        let flags = libc::O_DIRECTORY | libc::O_NOATIME | libc::O_CLOEXEC;
+        let flags = flags_for(kind).bits();
         // SAFETY: the call reads one handle, which is as long as its first word says.
         let fd = unsafe {
             libc::syscall(libc::SYS_open_by_handle_at, self.0.as_raw_fd(), &raw const raw, flags)
@@ -123,13 +123,18 @@ pub fn stat(at: &OwnedFd, name: &CStr) -> io::Result<Stat> {
     })
 }
 
-/// Only files and directories are opened for reading, since opening anything else has effects.
 pub fn open(dir: &OwnedFd, name: &CStr, kind: Kind) -> io::Result<OwnedFd> {
-    let access = match kind {
-        Kind::File | Kind::Directory => OFlags::NOATIME | OFlags::NONBLOCK | OFlags::NOCTTY,
-        _ => OFlags::PATH,
-    };
-    Ok(fs::openat(dir, name, access | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?)
+    Ok(fs::openat(dir, name, flags_for(kind) | OFlags::NOFOLLOW, Mode::empty())?)
+}
+
+/// Only files and directories are opened for reading, since opening anything else has effects.
+fn flags_for(kind: Kind) -> OFlags {
+    OFlags::CLOEXEC
+        | match kind {
+            Kind::File => OFlags::NOATIME | OFlags::NONBLOCK | OFlags::NOCTTY,
+            Kind::Directory => OFlags::NOATIME | OFlags::DIRECTORY,
+            _ => OFlags::PATH,
+        }
 }
 
 pub fn handle_of(inode: &OwnedFd) -> io::Result<Handle> {
@@ -147,25 +152,30 @@ pub fn handle_of(inode: &OwnedFd) -> io::Result<Handle> {
     }
 }
 
-/// The names in a directory that has just been opened, in order. It fails past `count_max` of them.
-pub fn list(dir: &OwnedFd, count_max: u64) -> io::Result<Vec<CString>> {
-    let (mut buffer, mut names) = ([MaybeUninit::uninit(); 32 << 10], Vec::new());
-    let mut listing = RawDir::new(dir, &mut buffer);
-    while let Some(found) = listing.next() {
-        let found = found?;
-        if !matches!(found.file_name().to_bytes(), b"." | b"..") {
-            names.push(found.file_name().to_owned());
-        }
-        if names.len() as u64 > count_max {
-            return Err(too_many_names());
-        }
-    }
-    names.sort_unstable();
-    Ok(names)
+/// An entry of a directory.
+pub struct Found {
+    pub name: CString,
+    pub number: u32,
+    pub kind: Kind,
 }
 
-pub fn too_many_names() -> io::Error {
-    io::Error::new(io::ErrorKind::QuotaExceeded, "it has far more names than its quota of inodes")
+/// The entries of a directory that has just been opened, in the order of their names. It fails past
+/// `count_max` of them.
+pub fn list(dir: &OwnedFd, count_max: u64) -> io::Result<Vec<Found>> {
+    let (mut buffer, mut all) = ([MaybeUninit::uninit(); 32 << 10], Vec::new());
+    let mut listing = RawDir::new(dir, &mut buffer);
+    while let Some(entry) = listing.next().transpose()? {
+        if !matches!(entry.file_name().to_bytes(), b"." | b"..") {
+            let (name, number) = (entry.file_name().to_owned(), entry.ino() as u32);
+            all.push(Found { name, number, kind: kind_of(entry.file_type().as_raw_mode())? });
+        }
+        if all.len() as u64 > count_max {
+            let why = "it has far more names than its quota of inodes";
+            return Err(io::Error::new(io::ErrorKind::QuotaExceeded, why));
+        }
+    }
+    all.sort_unstable_by(|one, other| one.name.cmp(&other.name));
+    Ok(all)
 }
 
 /// The stretches of a file that are not holes.

@@ -9,16 +9,18 @@
 //! disk with what the last cut saw, and copies what differs. It touches only local disks.
 //! [`Upper::apply`] then gives that to the workspace, and may wait for the store.
 //!
-//! `clock` says when an unmoved ctime proves that an inode is unchanged, `scan` reads, `spool` holds
-//! what was read, and `apply` translates it.
+//! `clock` says when an unmoved ctime proves that an inode is unchanged, `table` gives the ctimes,
+//! `scan` and `blocks` read what has changed, `spool` holds that, and `apply` translates it.
 
 mod apply;
+mod blocks;
 mod clock;
 mod disk;
 mod scan;
 mod spool;
+mod table;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::CString;
 use std::fs::File;
 use std::io;
@@ -29,14 +31,16 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 use forklog_core::{Timestamp, compute};
-use forklog_tree::{Ino, Kind};
+use forklog_tree::{Extent, Ino, Kind};
 use serde::{Deserialize, Serialize};
 
 use self::apply::Allocation;
 use self::clock::{Clock, Reading};
 use self::disk::{Disk, Handle};
 use self::spool::Spool;
+use self::table::Table;
 use crate::Workspace;
+use crate::pieces::WHOLE_FILE;
 
 /// Gives the tree's inode for a node of the overlay's lower layer, and never waits. A copy of a node
 /// for which it gives none counts as a new inode.
@@ -44,14 +48,17 @@ pub type Origins = Arc<dyn Fn(u64) -> Option<Ino> + Send + Sync>;
 
 /// An ext4 that holds an overlay's upper and work directories, and what the last cut saw of it.
 ///
-/// The overlay must have `index=on` and `metacopy=off`, and the ext4 times in nanoseconds. The
+/// The overlay must have `index=on` and `metacopy=off`, and the ext4 must not have `lazytime`. The
 /// workspace refuses nothing that it is given, so the size of the ext4 is the lease's quota.
 pub struct Upper {
     disk: Disk,
+    table: Table,
     spool: Arc<File>,
     clock: Clock,
     origins: Origins,
     state: State,
+    /// The extents that the last read has asked for, if it has.
+    layouts: Option<HashMap<Ino, Vec<(u64, Extent)>>>,
     /// Counts the reads. Each uses the spool from its start, so only the latest can be applied.
     reads: AtomicU64,
 }
@@ -59,9 +66,7 @@ pub struct Upper {
 #[derive(Serialize, Deserialize)]
 struct State {
     /// By ext4's inode number.
-    known: HashMap<u32, Known>,
-    /// ext4's numbers of the upper directory and of overlayfs's index.
-    tops: [u32; 2],
+    known: BTreeMap<u32, Known>,
     /// The clock when the last cut had been read.
     read_at: Reading,
     /// How many inodes with no origin the cuts have seen.
@@ -70,6 +75,8 @@ struct State {
     allocation: Option<Allocation>,
     /// Keys the hashes, so that no input collides in every lease.
     seed: u64,
+    /// How many names the known directories have.
+    names: u64,
     /// Bounds the memory that listings take. The disk does not, since a hard link takes no inode.
     names_max: u64,
 }
@@ -89,6 +96,7 @@ enum Id {
 struct Known {
     handle: Handle,
     id: Id,
+    kind: Kind,
     ctime: Timestamp,
     /// The hash of its attributes.
     attributes: u128,
@@ -113,7 +121,6 @@ struct Name {
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Child {
-    number: u32,
     id: Id,
     kind: Kind,
 }
@@ -132,18 +139,40 @@ impl Content {
 pub struct Changes {
     spool: Spool,
     /// The inodes that were read again.
-    seen: HashMap<u32, Known>,
-    gone: Vec<u32>,
+    seen: BTreeMap<u32, Known>,
+    /// The numbers of the known inodes that have gone. New ones may have taken them.
+    gone: BTreeSet<u32>,
+    /// If there are any, the read has been left unfinished for want of these files' extents.
+    wanted_layouts: Vec<Ino>,
     began: Reading,
     ended: Reading,
     serial: u64,
+    /// What the two counts of [`State`] have become.
     made: u64,
+    names: u64,
 }
 
 impl Changes {
     pub fn is_empty(&self) -> bool {
         self.spool.is_empty()
     }
+
+    /// Every inode that the upper had when it was read.
+    fn all_known<'a>(&'a self, state: &'a State) -> impl Iterator<Item = &'a Known> {
+        let is_kept = |number| !self.gone.contains(number) && !self.seen.contains_key(number);
+        let kept = state.known.iter().filter(move |(number, _)| is_kept(number));
+        kept.chain(&self.seen).map(|(_, known)| known)
+    }
+}
+
+/// What has become of some [`Changes`].
+#[must_use]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Applied {
+    Whole,
+    /// Nothing is applied, because the read lacked something of the tree's. The upper has that now, and
+    /// the next read will be applied whole.
+    ReadAgain,
 }
 
 impl Upper {
@@ -174,16 +203,19 @@ impl Upper {
             let [upper, index] = disk.make_directories(&root, &xattrs)?;
             let unread = |handle: Handle, id| {
                 let (ctime, content) = (Timestamp::default(), Content::None);
-                (handle.number, Known { handle, id, ctime, attributes: 0, content })
+                (
+                    handle.number,
+                    Known { handle, id, kind: Kind::Directory, ctime, attributes: 0, content },
+                )
             };
             let known = [unread(upper, Id::Inherited(Ino::ROOT)), unread(index, Id::Index)];
             let state = State {
                 known: known.into(),
-                tops: [upper.number, index.number],
                 read_at: Reading::NEVER,
                 made: 0,
                 allocation: None,
                 seed,
+                names: 0,
                 names_max,
             };
             let mut upper = Self::new(disk, spool, origins, state)?;
@@ -205,20 +237,23 @@ impl Upper {
 
     fn new(disk: Disk, spool: File, origins: Origins, state: State) -> io::Result<Self> {
         let (spool, clock, reads) = (Arc::new(spool), Clock::new()?, AtomicU64::default());
-        Ok(Self { disk, spool, clock, origins, state, reads })
+        let table = Table::open(&disk.0)?;
+        Ok(Self { disk, table, spool, clock, origins, state, layouts: None, reads })
     }
 
     /// The blocking methods use no others, and close whatever they open. So they can run on a thread
     /// that has a table of descriptors of its own.
-    pub fn descriptors(&self) -> [BorrowedFd<'_>; 3] {
-        [self.disk.0.as_fd(), self.spool.as_fd(), self.clock.timer.as_fd()]
+    pub fn descriptors(&self) -> [BorrowedFd<'_>; 4] {
+        let Self { disk, spool, table, clock, .. } = self;
+        [disk.0.as_fd(), spool.as_fd(), table.device.as_fd(), clock.timer.as_fd()]
     }
 
     /// Takes the upper as it is for what the workspace has already. Mounting the overlay marks its
     /// directories, which is nothing to save. Call it before any program has run. Blocks.
     pub fn note_mounted(&mut self) -> io::Result<()> {
+        self.layouts = Some(HashMap::new());
         let changes = self.read()?;
-        if self.state.made + changes.made > 0 {
+        if changes.made > 0 {
             return Err(io::Error::other("the upper was written before its first cut"));
         }
         self.take_in(changes);
@@ -226,16 +261,13 @@ impl Upper {
     }
 
     /// Whether a cut could find anything. It sees every change that has finished, even while programs
-    /// run, provided that no page was mapped for stores when the last cut was read.
-    ///
-    /// It blocks. Never call it on a frozen disk, where closing a removed directory would wait.
+    /// run, provided that no page was mapped for stores when the last cut was read. Blocks.
     pub fn has_changed(&self) -> bool {
         let now = self.clock.now();
         let mut is_in_doubt = false;
-        let has_moved = self.has_moved(
-            |number| self.state.known.get(&number),
-            |ctime| is_in_doubt |= self.state.read_at.may_recur(ctime, &now),
-        );
+        let has_moved = self.has_moved(self.state.known.values(), |ctime| {
+            is_in_doubt |= self.state.read_at.may_recur(ctime, &now);
+        });
         has_moved
             || self.state.read_at.was_set_before(&now)
             || is_in_doubt && !scan::read(self, Spool::new(None)).is_ok_and(|it| it.is_empty())
@@ -251,13 +283,11 @@ impl Upper {
     }
 
     /// Whether nothing has changed since the reading of `changes` began. That can be told only if no
-    /// program was running then. It blocks, and the disk must not be frozen.
+    /// write was under way then, and no page mapped for stores. Blocks.
     pub fn still_shows(&self, changes: &Changes) -> bool {
         let mut newest = Timestamp::default();
-        let has_moved = self.has_moved(
-            |number| changes.seen.get(&number).or_else(|| self.state.known.get(&number)),
-            |ctime| newest = newest.max(ctime),
-        );
+        let all = changes.all_known(&self.state);
+        let has_moved = self.has_moved(all, |ctime| newest = newest.max(ctime));
         !has_moved
             && changes.began.is_after(newest)
             && !changes.began.was_set_before(&self.clock.now())
@@ -265,52 +295,42 @@ impl Upper {
 
     /// Gives `changes` to the workspace. Call it only from [`Mounted::capture`](crate::Mounted), so
     /// that no save holds half of them. If it fails or is dropped, so does the workspace.
-    pub async fn apply(&mut self, mut changes: Changes, files: &Workspace) -> io::Result<()> {
+    pub async fn apply(&mut self, mut changes: Changes, files: &Workspace) -> io::Result<Applied> {
         assert_eq!(changes.serial, *self.reads.get_mut(), "there has been a later read");
+        if !changes.wanted_layouts.is_empty() {
+            let mut layouts = HashMap::new();
+            for ino in changes.wanted_layouts {
+                let extents = files.inspect(|it| async move { it.extents(ino, WHOLE_FILE).await });
+                layouts.insert(ino, extents.await?);
+            }
+            self.layouts = Some(layouts);
+            return Ok(Applied::ReadAgain);
+        }
         apply::apply(files, &mut self.state.allocation, &mut changes.spool).await?;
         self.take_in(changes);
-        Ok(())
+        Ok(Applied::Whole)
     }
 
-    fn take_in(&mut self, Changes { seen, gone, ended, made, .. }: Changes) {
+    fn take_in(&mut self, Changes { seen, gone, ended, made, names, .. }: Changes) {
         let state = &mut self.state;
         for number in gone {
             state.known.remove(&number);
         }
         state.known.extend(seen);
-        state.known.shrink_to(2 * state.known.len());
-        (state.read_at, state.made) = (ended, state.made + made);
+        (state.read_at, state.made, state.names, self.layouts) = (ended, made, names, None);
     }
 
-    /// Whether any inode has another ctime than `known` gives. It shows `note` those that do not.
+    /// Whether any of `all` has gone or got another ctime. It shows `note` the ctimes that they had.
     fn has_moved<'a>(
         &self,
-        known: impl Fn(u32) -> Option<&'a Known>,
+        all: impl Iterator<Item = &'a Known>,
         mut note: impl FnMut(Timestamp),
     ) -> bool {
-        let mut is_unmoved = || {
-            let mut directories = self.state.tops.to_vec();
-            while let Some(number) = directories.pop() {
-                let directory = known(number)?;
-                let opened = self.disk.open_directory(directory.handle).ok()?;
-                let mut check = |name, number| {
-                    let stat = disk::stat(&opened, name).ok()?;
-                    note(stat.ctime);
-                    (stat.number == number && stat.ctime == known(number)?.ctime).then_some(())
-                };
-                check(c"", number)?;
-                for Name { name, child } in directory.content.names() {
-                    match child {
-                        Some(Child { number, kind: Kind::Directory, .. }) => {
-                            directories.push(*number);
-                        }
-                        Some(child) => check(name, child.number)?,
-                        None => {}
-                    }
-                }
-            }
-            Some(())
-        };
-        is_unmoved().is_none()
+        let mut has_moved = false;
+        let looked = self.table.look_up(all.map(|it| (it.handle, it.ctime)), |old, new| {
+            note(old);
+            has_moved |= new != Some(old);
+        });
+        has_moved || looked.is_err()
     }
 }

@@ -1,6 +1,9 @@
-//! Walks an upper, and writes down how it differs from the last cut.
+//! Writes down how an upper differs from the last cut.
+//!
+//! Only the inodes whose ctimes have moved are read again. A new inode is found by its name, since the
+//! directory that has got the name is one of those.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ffi::CStr;
 use std::fs::File;
 use std::io;
@@ -9,117 +12,109 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
-use forklog_tree::Kind;
+use forklog_tree::{Ino, Kind};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::clock::Reading;
 use super::disk::{self, Stat};
 use super::spool::{Attributes, Change, Spool};
-use super::{Changes, Child, Content, Id, Known, Name, Upper};
+use super::{Changes, Child, Content, Id, Known, Name, Upper, blocks};
 
-/// A file's data is hashed, and copied if the hash is new, in blocks of this size.
-const BLOCK_BYTES: u64 = 64 << 10;
+/// A smaller copy of an inherited file is spooled whole, and compared with the tree when it is applied.
+const LARGE_COPY_BYTES: u64 = 16 << 20;
 
 struct Scan<'a> {
     upper: &'a Upper,
-    began: Reading,
-    spool: Spool,
-    seen: HashMap<u32, Known>,
-    /// Every inode that has a name.
-    reached: HashSet<u32>,
-    /// Those whose names are yet to be visited.
+    changes: Changes,
+    /// Those that have been read but for their names.
     directories: Vec<u32>,
-    made: u64,
     has_new_copies: bool,
-    names: u64,
-    buffer: Vec<u8>,
 }
 
 pub fn read(upper: &Upper, spool: Spool) -> io::Result<Changes> {
-    let state = &upper.state;
-    let mut scan = Scan {
-        upper,
-        began: upper.clock.now(),
+    let (state, began) = (&upper.state, upper.clock.now());
+    let (mut moved, mut gone, mut names) = (Vec::new(), BTreeSet::new(), state.names);
+    upper.table.look_up(state.known.values().map(|it| (it.handle, it)), |known, ctime| {
+        match ctime {
+            Some(ctime) if ctime == known.ctime && !state.read_at.may_recur(ctime, &began) => {
+                return;
+            }
+            Some(_) => moved.push(known),
+            None => drop(gone.insert(known.handle.number)),
+        }
+        names -= known.content.names().len() as u64;
+    })?;
+    let changes = Changes {
         spool,
-        seen: HashMap::new(),
-        reached: HashSet::with_capacity(state.known.len()),
-        directories: Vec::new(),
-        made: 0,
-        has_new_copies: false,
-        names: 0,
-        buffer: Vec::new(),
+        seen: BTreeMap::new(),
+        gone,
+        wanted_layouts: Vec::new(),
+        began,
+        ended: began,
+        serial: 0,
+        made: state.made,
+        names,
     };
-    // A hard link's copy may have no name but that in the index, while lower names still show it.
-    for top in state.tops {
-        scan.visit(&upper.disk.open_directory(state.known[&top].handle)?, c".")?;
+    let mut scan = Scan { upper, changes, directories: Vec::new(), has_new_copies: false };
+    for known in moved {
+        // It has a name, so closing it on a frozen disk cannot be what deletes it.
+        let inode = upper.disk.open(known.handle, known.kind)?;
+        scan.read_inode(inode, Some(known))?;
     }
     while let Some(number) = scan.directories.pop() {
-        scan.visit_names(number)?;
+        scan.read_names(number)?;
     }
     scan.check_copies()?;
-    let Scan { began, spool, seen, reached, made, .. } = scan;
-    let gone = state.known.keys().copied().filter(|it| !reached.contains(it)).collect();
-    Ok(Changes { spool, seen, gone, began, ended: upper.clock.now(), serial: 0, made })
+    Ok(Changes { ended: upper.clock.now(), ..scan.changes })
 }
 
 impl<'a> Scan<'a> {
-    /// What is known by now of an inode that has been reached.
-    fn current(&self, number: u32) -> &Known {
-        self.seen.get(&number).unwrap_or_else(|| &self.upper.state.known[&number])
+    /// What the last cut saw of the inode that has this number now.
+    fn earlier(&self, number: u32) -> Option<&'a Known> {
+        self.upper.state.known.get(&number).filter(|_| !self.changes.gone.contains(&number))
     }
 
-    /// What the last cut saw of the same inode, and not of an earlier one with its number.
-    fn earlier(&self, handle: disk::Handle) -> Option<&'a Known> {
-        self.upper.state.known.get(&handle.number).filter(|it| it.handle == handle)
-    }
-
-    /// Reads the inode that `name` stands for, unless it is unchanged or has been reached already.
-    fn visit(&mut self, dir: &OwnedFd, name: &CStr) -> io::Result<Option<Child>> {
-        let stat = disk::stat(dir, name)?;
-        if stat.is_whiteout() {
+    /// What a name stands for. An inode that no cut has seen is read.
+    fn child(&mut self, dir: &OwnedFd, found: &disk::Found) -> io::Result<Option<Child>> {
+        let disk::Found { ref name, number, kind } = *found;
+        if let Some(known) = self.changes.seen.get(&number).or_else(|| self.earlier(number)) {
+            return Ok(Some(Child { id: known.id, kind: known.kind }));
+        }
+        if kind == Kind::CharDevice && disk::stat(dir, name)?.is_whiteout() {
             return Ok(None);
         }
-        let (Stat { number, kind, ctime, .. }, state) = (stat, &self.upper.state);
-        if self.reached.insert(number) {
-            let is_unchanged = state.known.get(&number).is_some_and(|it| it.ctime == ctime)
-                && !state.read_at.may_recur(ctime, &self.began);
-            if !is_unchanged {
-                let known = self.read_inode(disk::open(dir, name, kind)?, stat)?;
-                self.seen.insert(number, known);
-            }
-            self.directories.extend((kind == Kind::Directory).then_some(number));
-        }
-        Ok(Some(Child { number, id: self.current(number).id, kind }))
+        self.read_inode(disk::open(dir, name, kind)?, None).map(Some)
     }
 
     /// Reads all of it but a directory's names.
-    fn read_inode(&mut self, inode: OwnedFd, stat: Stat) -> io::Result<Known> {
-        let handle = disk::handle_of(&inode)?;
-        if handle.number != stat.number {
-            return Err(io::Error::other("a name moved while it was read"));
-        }
-        let (xattrs, earlier) = (disk::xattrs_of(&inode, stat.kind)?, self.earlier(handle));
-        let id = match earlier {
-            Some(earlier) => earlier.id,
-            None => self.identify(xattrs.origin, stat)?,
+    fn read_inode(&mut self, inode: OwnedFd, earlier: Option<&Known>) -> io::Result<Child> {
+        let stat = disk::stat(&inode, c"")?;
+        let (kind, xattrs) = (stat.kind, disk::xattrs_of(&inode, stat.kind)?);
+        let (handle, id) = match earlier {
+            Some(earlier) => (earlier.handle, earlier.id),
+            None => (disk::handle_of(&inode)?, self.identify(xattrs.origin, stat)?),
         };
-        let target = (stat.kind == Kind::Symlink)
+        let target = (kind == Kind::Symlink)
             .then(|| rustix::fs::readlinkat(&inode, c"", []).map(|it| it.into_bytes().into()))
             .transpose()?;
         let attributes = Box::new(Attributes { stat, xattrs: xattrs.carried, target });
         let hash = self.hash(&postcard::to_stdvec(&attributes).expect("a vector has room"));
         let (mut content, mut differs) =
             (Content::None, earlier.is_none_or(|it| it.attributes != hash));
-        if stat.kind == Kind::File {
+        if kind == Kind::File {
             let old = earlier.map(|it| it.content.blocks());
             let blocks = self.read_data(id, inode, stat.size, old)?;
             differs |= old != Some(&blocks);
             content = Content::Blocks(blocks.into());
         }
         if differs && id != Id::Index {
-            self.spool.push(Change::Attributes { id, attributes })?;
+            self.changes.spool.push(Change::Attributes { id, attributes })?;
         }
-        Ok(Known { handle, id, ctime: stat.ctime, attributes: hash, content })
+        let known = Known { handle, id, kind, ctime: stat.ctime, attributes: hash, content };
+        if self.changes.seen.insert(handle.number, known).is_some() {
+            return Err(io::Error::other("a name moved while it was read"));
+        }
+        self.directories.extend((kind == Kind::Directory).then_some(handle.number));
+        Ok(Child { id, kind })
     }
 
     fn identify(&mut self, origin: Option<u64>, stat: Stat) -> io::Result<Id> {
@@ -127,9 +122,9 @@ impl<'a> Scan<'a> {
             self.has_new_copies = true;
             return Ok(Id::Inherited(ino));
         }
-        let id = Id::Made(self.upper.state.made + self.made);
-        self.made += 1;
-        self.spool.push(Change::Made { id, stat: Box::new(stat) }).map(|()| id)
+        let id = Id::Made(self.changes.made);
+        self.changes.made += 1;
+        self.changes.spool.push(Change::Made { id, stat: Box::new(stat) }).map(|()| id)
     }
 
     /// Copies the blocks whose hashes are not among the `old` ones, and returns the new hashes.
@@ -140,56 +135,79 @@ impl<'a> Scan<'a> {
         size: u64,
         old: Option<&[(u64, u128)]>,
     ) -> io::Result<Vec<(u64, u128)>> {
+        let fresh_copy = if let (Id::Inherited(ino), None) = (id, old) { Some(ino) } else { None };
+        self.want_layout(fresh_copy, size);
+        if !self.changes.wanted_layouts.is_empty() {
+            return Ok(Vec::new());
+        }
         // Reading ahead turns reserved space into data, so the runs are all found before any is read.
         let (runs, file) = (disk::data_runs(&file, size)?, File::from(file));
-        let mut hashes = Vec::new();
-        self.buffer.resize(BLOCK_BYTES as usize, 0);
-        for Range { start, end } in runs.iter().cloned().flat_map(blocks_in) {
-            let len = (end - start) as usize;
-            file.read_exact_at(&mut self.buffer[..len], start)?;
-            let block = (start, self.hash(&self.buffer[..len]));
-            if old.is_none_or(|old| old.binary_search(&block).is_err()) {
-                let bytes = Bytes::copy_from_slice(&self.buffer[..len]);
-                self.spool.push(Change::Data { id, offset: start, bytes })?;
+        let layout =
+            self.upper.layouts.as_ref().zip(fresh_copy).and_then(|(all, ino)| all.get(&ino));
+        let inherited = layout.map(|it| blocks::stretches_like(&file, size, it)).transpose()?;
+        let (blocks, seed) = (blocks::blocks_in(&runs), self.upper.state.seed);
+        let is_saved = |block: &Range<u64>, hash| match (old, &inherited) {
+            (Some(old), _) => old.binary_search(&(block.start, hash)).is_ok(),
+            (None, inherited) => inherited.as_ref().is_some_and(|it| blocks::covers(it, block)),
+        };
+        // Most of a large file that is not new is likely to be saved, and need only be hashed.
+        let mut first_look = Vec::new();
+        if blocks.len() > blocks::BLOCKS_PER_THREAD_MIN && (old.is_some() || inherited.is_some()) {
+            let hash = |_: &_, bytes: &_| xxh3_128_with_seed(bytes, seed);
+            first_look = blocks::digest_all(&file, &blocks, Clone::clone, hash)?;
+        }
+        let mut hashes = Vec::with_capacity(blocks.len());
+        for (index, block) in blocks.iter().enumerate() {
+            if let Some(&hash) = first_look.get(index).filter(|hash| is_saved(block, **hash)) {
+                hashes.push((block.start, hash));
+                continue;
             }
-            hashes.push(block);
+            let mut bytes = vec![0; (block.end - block.start) as usize];
+            file.read_exact_at(&mut bytes, block.start)?;
+            let (offset, hash) = (block.start, self.hash(&bytes));
+            if !is_saved(block, hash) {
+                self.changes.spool.push(Change::Data { id, offset, bytes: bytes.into() })?;
+            }
+            hashes.push((offset, hash));
         }
         // The hashes say where the data lies too, so with the same ones no data has become a hole.
-        if old.map_or(matches!(id, Id::Inherited(_)), |old| old != hashes) {
-            let starts = [0].into_iter().chain(runs.iter().map(|run| run.end));
-            let ends = runs.iter().map(|run| run.start).chain([size]);
-            for (start, end) in starts.zip(ends).filter(|(start, end)| start < end) {
-                self.spool.push(Change::Hole { id, start, end })?;
+        if fresh_copy.is_some() || old.is_some_and(|old| old != hashes) {
+            for range in blocks::holes_among(&runs, size) {
+                self.changes.spool.push(Change::Hole { id, range })?;
             }
         }
         Ok(hashes)
     }
 
-    fn visit_names(&mut self, number: u32) -> io::Result<()> {
-        let Known { handle, id, .. } = *self.current(number);
-        let dir = self.upper.disk.open_directory(handle)?;
-        let old = self.earlier(handle).map_or(&[][..], |it| it.content.names());
-        let room = self.upper.state.names_max.checked_sub(self.names);
-        let room = room.ok_or_else(disk::too_many_names)?;
-        if !self.seen.contains_key(&number) {
-            self.names += old.len() as u64;
-            for Name { name, .. } in old.iter().filter(|it| it.child.is_some()) {
-                self.visit(&dir, name)?;
-            }
-            return Ok(());
+    /// The hashes of the tree's chunks show what a large copy has kept. A read cannot wait for them, so
+    /// it asks for them and is done again. The second read makes do with those that it has.
+    fn want_layout(&mut self, fresh_copy: Option<Ino>, size: u64) {
+        if size >= LARGE_COPY_BYTES && self.upper.layouts.is_none() {
+            self.changes.wanted_layouts.extend(fresh_copy);
         }
+    }
+
+    fn read_names(&mut self, number: u32) -> io::Result<()> {
+        let Known { handle, id, .. } = self.changes.seen[&number];
+        let dir = self.upper.disk.open(handle, Kind::Directory)?;
+        let room = self.upper.state.names_max.saturating_sub(self.changes.names);
         let mut new = Vec::new();
-        for name in disk::list(&dir, room)? {
+        for found in disk::list(&dir, room)? {
+            // A hard link's copy may have no name but that in the index, while lower names still show it.
             // The index also holds overlayfs's scratch files, whose names start with `#`.
-            if id != Id::Index || !name.to_bytes().starts_with(b"#") {
-                new.push(Name { child: self.visit(&dir, &name)?, name });
+            if id != Id::Index || !found.name.to_bytes().starts_with(b"#") {
+                new.push(Name { child: self.child(&dir, &found)?, name: found.name });
             }
         }
-        self.names += new.len() as u64;
+        self.changes.names += new.len() as u64;
         if id != Id::Index {
-            self.compare_names(id, old, &new)?;
+            self.compare_names(
+                id,
+                self.earlier(number).map_or(&[], |it| it.content.names()),
+                &new,
+            )?;
         }
-        self.seen.entry(number).and_modify(|it| it.content = Content::Names(new.into()));
+        self.changes.seen.entry(number).and_modify(|it| it.content = Content::Names(new.into()));
         Ok(())
     }
 
@@ -203,14 +221,14 @@ impl<'a> Scan<'a> {
         let set = new.iter().filter(|it| find(old, &it.name) != Some(it.child));
         for (name, child) in gone.chain(set.map(|it| (&it.name, it.child))) {
             let name = Bytes::copy_from_slice(name.to_bytes());
-            self.spool.push(Change::Name { dir, name, child })?;
+            self.changes.spool.push(Change::Name { dir, name, child })?;
         }
         Ok(())
     }
 
     /// Overlayfs would make two copies of one inode if it lost its index. One would hide the other.
     fn check_copies(&self) -> io::Result<()> {
-        let mut ids = self.reached.iter().map(|number| self.current(*number).id);
+        let mut ids = self.changes.all_known(&self.upper.state).map(|it| it.id);
         let mut copied = HashSet::new();
         if self.has_new_copies && !ids.all(|id| matches!(id, Id::Made(_)) || copied.insert(id)) {
             return Err(io::Error::other("the upper has two copies of one inode"));
@@ -221,10 +239,4 @@ impl<'a> Scan<'a> {
     fn hash(&self, bytes: &[u8]) -> u128 {
         xxh3_128_with_seed(bytes, self.upper.state.seed)
     }
-}
-
-/// Cuts a run at each multiple of the size of a block.
-fn blocks_in(run: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-    (run.start / BLOCK_BYTES..run.end.div_ceil(BLOCK_BYTES))
-        .map(move |at| run.start.max(at * BLOCK_BYTES)..run.end.min((at + 1) * BLOCK_BYTES))
 }

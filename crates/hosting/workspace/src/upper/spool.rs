@@ -34,8 +34,7 @@ pub enum Change {
     },
     Hole {
         id: Id,
-        start: u64,
-        end: u64,
+        range: Range<u64>,
     },
     /// It follows the changes to the inode's data.
     Attributes {

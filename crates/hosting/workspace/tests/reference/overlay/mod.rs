@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use forklog_core::{Change, Position};
 use forklog_tree::{Ino, Key, Kind};
 use forklog_workspace::testing::{FakeSession, OWNER};
-use forklog_workspace::{Limits, XattrMode};
+use forklog_workspace::{Applied, Limits, XattrMode};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
 
@@ -187,7 +187,7 @@ async fn a_frozen_disk_is_saved_as_it_stands_among_busy_programs() {
             });
             for _ in 0..4 {
                 let changes = overlay.frozen(|| overlay.upper.read()).unwrap();
-                overlay.upper.apply(changes, &overlay.files).await.unwrap();
+                assert_eq!(overlay.apply(changes).await, Applied::Whole);
                 overlay.files.save().await.unwrap();
                 // It checks that the tree is whole. The overlay cannot be listed while it is frozen,
                 // since a writer may wait with a directory's lock.
@@ -250,7 +250,7 @@ async fn a_cut_is_read_while_the_store_and_the_servers_are_away() {
     // This thread is the runtime's only one, so nothing that the read waited for could happen.
     let changes = overlay.upper.read().unwrap();
     overlay.sh("echo later >new; rm inherited");
-    overlay.upper.apply(changes, &overlay.files).await.unwrap();
+    assert_eq!(overlay.apply(changes).await, Applied::Whole);
     overlay.files.save().await.unwrap();
     assert_saved(&session, &kernel, "at the read").await;
     save_and_check(&session, &mut overlay).await;
@@ -267,6 +267,21 @@ async fn an_edit_in_a_large_file_saves_only_its_page() {
         let Some(Change::Edits(edits)) = session.records().pop() else { panic!("it was folded") };
         assert!(edits.bytes() < 5000 && overlay.files.uploaded_bytes() == 0, "{}", edits.bytes());
     }
+}
+
+#[tokio::test]
+async fn a_large_copy_is_told_from_its_origin_by_hashes_alone() {
+    isolate();
+    let session = FakeSession::new(&[("large", &noise(20 * MIB))]).await;
+    let mut overlay = Overlay::resume(&session).await;
+    overlay.sh("echo edit | dd of=large bs=1 seek=9999999 conv=notrunc; truncate -s -99999 large");
+    assert_eq!(overlay.apply(overlay.upper.read().unwrap()).await, Applied::ReadAgain);
+    overlay.sh("fallocate -p -o 8192 -l 4096 large");
+    let changes = overlay.upper.read().unwrap();
+    let spool = rustix::fs::fstat(overlay.upper.descriptors()[1]).unwrap();
+    assert_eq!((spool.st_size, overlay.apply(changes).await), (0, Applied::Whole));
+    overlay.files.save().await.unwrap();
+    assert_saved(&session, &shown_by_kernel(&overlay.root), "").await;
 }
 
 #[tokio::test]

@@ -12,10 +12,11 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
-use forklog_core::Timestamp;
+use async_trait::async_trait;
+use forklog_core::{Result, Timestamp};
 use forklog_tree::{Ino, Kind, Tree};
 use forklog_workspace::testing::{FakeSession, OWNER};
-use forklog_workspace::{Limits, Upper, Workspace};
+use forklog_workspace::{Applied, Changes, Health, Limits, Mounted, Upper, Workspace};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, Timespec, Timestamps, XattrFlags};
 use rustix::mount::{MountPropagationFlags, UnmountFlags, mount_change, unmount};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
@@ -26,7 +27,34 @@ pub struct Overlay {
     pub upper: Upper,
     /// What programs see.
     pub root: PathBuf,
+    mount: Arc<Mount>,
     dir: TempDir,
+}
+
+/// Keeps the saver's cuts waiting while changes are applied.
+#[derive(Default)]
+struct Mount(tokio::sync::Mutex<()>);
+
+#[async_trait]
+impl Mounted for Mount {
+    fn path(&self) -> String {
+        String::new()
+    }
+
+    async fn capture(&self) -> Result<()> {
+        drop(self.0.lock().await);
+        Ok(())
+    }
+
+    async fn report_syncs(&self) -> Result<()> {
+        Ok(())
+    }
+
+    fn health(&self) -> Health {
+        Health::default()
+    }
+
+    async fn unmount(&self) {}
 }
 
 /// Gives this thread mounts of its own, which end with the process however that ends.
@@ -52,7 +80,7 @@ impl Overlay {
         sh(dir.path(), "mount -t tmpfs scratch .");
         sh(
             dir.path(),
-            "mkdir lower disk root; truncate -s 1G image; \
+            "mkdir lower disk root; truncate -s 2G image; \
              PATH=$PATH:/usr/sbin mkfs.ext4 -q -b 4096 -I 256 -O ^has_journal,ea_inode image; \
              mount -o loop,noatime image disk",
         );
@@ -66,7 +94,9 @@ impl Overlay {
              -o lowerdir=lower,upperdir=disk/upper,workdir=disk/work",
         );
         upper.note_mounted().unwrap();
-        Self { files, upper, root: at("root"), dir }
+        let mount = Arc::new(Mount::default());
+        files.attach(&(mount.clone() as _));
+        Self { files, upper, root: at("root"), mount, dir }
     }
 
     pub fn sh(&self, script: &str) {
@@ -74,8 +104,12 @@ impl Overlay {
     }
 
     pub async fn cut(&mut self) {
-        let changes = self.upper.read().unwrap();
-        self.upper.apply(changes, &self.files).await.unwrap();
+        while self.apply(self.upper.read().unwrap()).await == Applied::ReadAgain {}
+    }
+
+    pub async fn apply(&mut self, changes: Changes) -> Applied {
+        let _applying = self.mount.0.lock().await;
+        self.upper.apply(changes, &self.files).await.unwrap()
     }
 
     pub async fn save(&mut self) {
@@ -98,7 +132,7 @@ impl Overlay {
 
     /// Does to the upper what an upgrade in place does.
     pub fn hand_over(&mut self, origins: forklog_workspace::Origins) {
-        let [disk, spool, _] = self.upper.descriptors().map(|it| it.try_clone_to_owned().unwrap());
+        let [disk, spool, ..] = self.upper.descriptors().map(|it| it.try_clone_to_owned().unwrap());
         self.upper = Upper::inherit(disk, spool.into(), origins, &self.upper.state()).unwrap();
     }
 }
