@@ -29,6 +29,8 @@ pub struct View {
     pub cut: Cut,
     /// Whether `live` has changed since the last cut.
     pub dirty: bool,
+    /// Whether a part of this cut is in `live.saved` already, which then is no state of the log.
+    pub has_spilled: bool,
     /// Whether the last cut was the final one.
     pub closed: bool,
     /// The number of the last inode made under this lease. The tree's count leaves out inodes that
@@ -91,6 +93,7 @@ impl View {
             orphans: OrdMap::new(),
             cut: Cut::default(),
             dirty: false,
+            has_spilled: false,
             closed: false,
             last_number: 0,
             growth: Growth::default(),
@@ -198,7 +201,13 @@ impl View {
     /// Ends the current cut. Changes from now on belong to the next one.
     pub fn end_cut(&mut self) {
         self.cut.0 += 1;
-        self.dirty = false;
+        (self.dirty, self.has_spilled) = (false, false);
+    }
+
+    /// Takes `stored`, which has all the live files, in their place. Returns those, which are slow to drop.
+    pub fn spill_to(&mut self, stored: Tree) -> Files {
+        self.has_spilled = true;
+        self.replace_live(Rebased { live: Files::new(stored), edit_bytes: 0 })
     }
 
     /// The same view over `saved`, which holds the same files as `earlier` and what the cuts up to

@@ -167,7 +167,9 @@ impl Log {
         let rewritten = self.place_data(cut, for_fork).await?;
         let next = persist(|| flatten(&cut.live, &rewritten)).await?;
         let writer = &self.uploader.writer;
-        if let Some(edits) = persist(|| net_edits(&cut.live.saved, &next)).await? {
+        if !cut.has_spilled
+            && let Some(edits) = persist(|| net_edits(&cut.live.saved, &next)).await?
+        {
             if edits.0.is_empty() {
                 return Ok(None);
             }

@@ -3,7 +3,7 @@
 //! The [`Saver`] decides when, `gate` orders changes and mapped pages, `uploader` sends file data
 //! ahead, `record` says what a cut changed, `rewrites` keeps that small, and `log` appends it and
 //! keeps the tail short. `rotation` lets the lease's garbage be collected. `output_gate` holds what a
-//! sealed lease sends out until the syncs before it are saved.
+//! sealed lease sends out until the syncs before it are saved. `spill` bounds the memory of one cut.
 
 mod gate;
 mod log;
@@ -13,6 +13,7 @@ mod record;
 mod rewrites;
 mod rotation;
 mod saver;
+mod spill;
 mod uploader;
 
 pub use gate::Touches;

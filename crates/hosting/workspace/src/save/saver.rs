@@ -21,6 +21,7 @@ use super::output_gate::{Held, Output, OutputGate};
 use super::record::data_fits_inline;
 use super::rewrites::may_fit;
 use super::rotation::Garbage;
+use super::spill::spill;
 use super::uploader::{AHEAD_BYTES, Uploader};
 use crate::budget::{Account, Charge};
 use crate::fault::{ensure, persist, persist_call};
@@ -650,6 +651,21 @@ impl Saver {
             });
         }
         Ok(cut)
+    }
+
+    /// A capture that brings many changes calls this between them, since no cut can make room for it.
+    pub async fn spill_if_full(&self) -> Result<()> {
+        // Spilling little would free little, and each time rewrites some of the tree's nodes.
+        let is_large = self.metadata.lock().bytes() > self.resources.limits.memory_bytes / 32;
+        if is_large && !self.account.has_room() && self.gate.is_shut() {
+            tokio::select! {
+                biased;
+                cause = self.shared.failure.wait() => return Err(cause.clone()),
+                spilled = Box::pin(spill(&self.shared, &self.uploader)) => spilled?,
+            }
+            self.charge_metadata();
+        }
+        Ok(())
     }
 
     fn charge_metadata(&self) {

@@ -122,6 +122,8 @@ impl<'a> Applier<'a> {
             txn.allow_growth_to(i64::MAX as u64);
             plan(txn)
         };
+        let saver = self.files.leased().or(Err(Errno::ROFS))?;
+        saver.spill_if_full().await.map_err(|cause| self.files.fail(cause)).or(Err(Errno::IO))?;
         self.files.change(Touches::MappedPages, unlimited).await
     }
 

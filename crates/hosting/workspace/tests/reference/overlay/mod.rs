@@ -256,6 +256,23 @@ async fn a_cut_is_read_while_the_store_and_the_servers_are_away() {
     save_and_check(&session, &mut overlay).await;
 }
 
+#[tokio::test]
+async fn a_cut_of_many_files_stays_within_the_memory_and_is_one_record() {
+    isolate();
+    let session = FakeSession::new(&[("dir/inherited", b"old")]).await;
+    let limits = Limits { memory_bytes: MIB as u64 / 4, ..Limits::default() };
+    let mut overlay = Overlay::resume_with(&session, limits).await;
+    for (position, script) in [(1, "cd dir; seq 2000 | split -l 1"), (2, "mv dir/xaa .; rm -r dir")]
+    {
+        overlay.sh(script);
+        overlay.cut().await;
+        let held = overlay.files.unsaved_bytes();
+        assert!(held < limits.memory_bytes, "{held}");
+        save_and_check(&session, &mut overlay).await;
+        assert_eq!(session.position(), Position(position));
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_edit_in_a_large_file_saves_only_its_page() {
     isolate();
