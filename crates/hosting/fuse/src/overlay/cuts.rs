@@ -88,7 +88,7 @@ impl Cutter {
         outwait_tick();
         self.come_to_rest().then_some(())?;
         // A failure may only mean that something has moved. If not, the frozen reading meets it too.
-        self.upper.read().ok().filter(|changes| self.upper.still_shows(changes))
+        self.upper.read_unfrozen().ok().filter(|changes| self.upper.still_shows(changes))
     }
 
     /// Also says for how long writers were stopped.

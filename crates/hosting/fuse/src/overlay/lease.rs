@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use forklog_core::{Error, LeaseId, Result};
-use forklog_workspace::{Health, Mounted, Upper, Workspace};
+use forklog_workspace::{Applied, Health, Mounted, Upper, Workspace};
 use tokio::sync::{Mutex, OwnedMappedMutexGuard, OwnedMutexGuard, SetOnce};
 use tokio::time::{Instant, sleep};
 
@@ -186,15 +186,17 @@ impl Overlay {
         if !self.is_in_use() {
             return Ok(());
         }
-        let mut cutter = self.lock().await?;
-        let mending = self.git_hook.get().expect("it comes with the cutter").prepare_cut().await;
-        let (cut, mut cutter) = blocking(move || ((cutter.cut(), mending).0, cutter)).await;
-        *self.last_cut.lock() = Instant::now();
-        match cut.map_err(|cause| self.give_up(&cause))? {
-            Some(changes) => {
-                cutter.upper.apply(changes, &self.files).await.map_err(|it| self.give_up(&it))
+        loop {
+            let mut cutter = self.lock().await?;
+            let git_hook = self.git_hook.get().expect("it comes with the cutter");
+            let mending = git_hook.prepare_cut().await;
+            let (cut, mut cutter) = blocking(move || ((cutter.cut(), mending).0, cutter)).await;
+            *self.last_cut.lock() = Instant::now();
+            let Some(changes) = cut.map_err(|cause| self.give_up(&cause))? else { return Ok(()) };
+            let applied = cutter.upper.apply(changes, &self.files).await;
+            if applied.map_err(|cause| self.give_up(&cause))? == Applied::Whole {
+                return Ok(());
             }
-            None => Ok(()),
         }
     }
 

@@ -23,6 +23,8 @@ use crate::ops::kind_of;
 /// Overlayfs's index is in its work directory. It has the copy of each file that had several names.
 const INDEX_DIR: &str = "work/index";
 const ORIGIN_XATTR: &[u8] = b"trusted.overlay.origin";
+/// It is in no namespace that any file system has.
+const BARRIER_XATTR: &str = "forklog.barrier";
 /// Overlayfs's header takes this much of an origin. A FUSE file handle of 12 bytes follows.
 const ORIGIN_HEADER_BYTES: usize = 21;
 /// Linux allows no longer value or list of names.
@@ -137,6 +139,19 @@ fn flags_for(kind: Kind) -> OFlags {
         }
 }
 
+/// Returns once the calls that are changing `inode` have ended. It would wait for ever on a frozen disk.
+pub fn outwait_calls(inode: &OwnedFd) {
+    // Linux takes the inode's exclusive lock before it finds that no such attribute can exist.
+    if fs::fremovexattr(inode, BARRIER_XATTR) == Err(Errno::BADF) {
+        let _ = fs::removexattr(path_of(inode), BARRIER_XATTR);
+    }
+}
+
+/// The calls for extended attributes refuse a descriptor that only names its inode, but take this.
+fn path_of(inode: &OwnedFd) -> String {
+    format!("/proc/thread-self/fd/{}", inode.as_raw_fd())
+}
+
 pub fn handle_of(inode: &OwnedFd) -> io::Result<Handle> {
     let (mut raw, mut mount) = ([8_u32, 0, 0, 0], 0_i32);
     let (fd, flags) = (inode.as_raw_fd(), libc::AT_EMPTY_PATH);
@@ -214,9 +229,7 @@ pub struct Xattrs {
 pub fn xattrs_of(inode: &OwnedFd, kind: Kind) -> io::Result<Xattrs> {
     let (mut names, mut value) =
         ([MaybeUninit::uninit(); XATTR_BYTES_MAX], [MaybeUninit::uninit(); XATTR_BYTES_MAX]);
-    // A descriptor that only names its inode is refused by the calls that take one.
-    let path = (!matches!(kind, Kind::File | Kind::Directory))
-        .then(|| format!("/proc/thread-self/fd/{}", inode.as_raw_fd()));
+    let path = (!matches!(kind, Kind::File | Kind::Directory)).then(|| path_of(inode));
     let mut list = |names: &mut [MaybeUninit<u8>]| match &path {
         Some(path) => fs::listxattr(path, names).map(|(names, _)| names.to_vec()),
         None => fs::flistxattr(inode, names).map(|(names, _)| names.to_vec()),

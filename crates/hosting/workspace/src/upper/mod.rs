@@ -270,20 +270,32 @@ impl Upper {
         });
         has_moved
             || self.state.read_at.was_set_before(&now)
-            || is_in_doubt && !scan::read(self, Spool::new(None)).is_ok_and(|it| it.is_empty())
+            || is_in_doubt
+                && !scan::read(self, Spool::new(None), false).is_ok_and(|it| it.is_empty())
     }
 
     /// Finds and copies what has changed since the last cut. It blocks, but only for local disks.
-    ///
-    /// The result is a true instant if the disk was frozen or no program ran throughout, or else if
-    /// [`still_shows`](Self::still_shows) says so. Beside a program it may also fail.
+    /// The result is a true instant if the disk is frozen, or if no program runs.
     pub fn read(&self) -> io::Result<Changes> {
-        let serial = self.reads.fetch_add(1, SeqCst) + 1;
-        Ok(Changes { serial, ..scan::read(self, Spool::new(Some(self.spool.clone())))? })
+        self.read_into_spool(false)
     }
 
-    /// Whether nothing has changed since the reading of `changes` began. That can be told only if no
-    /// write was under way then, and no page mapped for stores. Blocks.
+    /// As [`read`](Self::read), for a disk that is not frozen. It first lets the calls end that are
+    /// changing an inode. The result is a true instant only if [`still_shows`](Self::still_shows) says so,
+    /// and it may fail merely because something has moved.
+    pub fn read_unfrozen(&self) -> io::Result<Changes> {
+        self.read_into_spool(true)
+    }
+
+    fn read_into_spool(&self, outwaits_calls: bool) -> io::Result<Changes> {
+        let serial = self.reads.fetch_add(1, SeqCst) + 1;
+        let spool = Spool::new(Some(self.spool.clone()));
+        Ok(Changes { serial, ..scan::read(self, spool, outwaits_calls)? })
+    }
+
+    /// Whether nothing has changed since the [unfrozen](Self::read_unfrozen) reading of `changes` began.
+    /// That can be told only if no page was mapped for stores then, and no asynchronous write was under
+    /// way. Blocks.
     pub fn still_shows(&self, changes: &Changes) -> bool {
         let mut newest = Timestamp::default();
         let all = changes.all_known(&self.state);

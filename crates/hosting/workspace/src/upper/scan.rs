@@ -28,9 +28,10 @@ struct Scan<'a> {
     /// Those that have been read but for their names.
     directories: Vec<u32>,
     has_new_copies: bool,
+    outwaits_calls: bool,
 }
 
-pub fn read(upper: &Upper, spool: Spool) -> io::Result<Changes> {
+pub fn read(upper: &Upper, spool: Spool, outwaits_calls: bool) -> io::Result<Changes> {
     let (state, began) = (&upper.state, upper.clock.now());
     let (mut moved, mut gone, mut names) = (Vec::new(), BTreeSet::new(), state.names);
     upper.table.look_up(state.known.values().map(|it| (it.handle, it)), |known, ctime| {
@@ -54,7 +55,8 @@ pub fn read(upper: &Upper, spool: Spool) -> io::Result<Changes> {
         made: state.made,
         names,
     };
-    let mut scan = Scan { upper, changes, directories: Vec::new(), has_new_copies: false };
+    let mut scan =
+        Scan { upper, changes, directories: Vec::new(), has_new_copies: false, outwaits_calls };
     for known in moved {
         // It has a name, so closing it on a frozen disk cannot be what deletes it.
         let inode = upper.disk.open(known.handle, known.kind)?;
@@ -87,6 +89,9 @@ impl<'a> Scan<'a> {
 
     /// Reads all of it but a directory's names.
     fn read_inode(&mut self, inode: OwnedFd, earlier: Option<&Known>) -> io::Result<Child> {
+        if self.outwaits_calls {
+            disk::outwait_calls(&inode);
+        }
         let stat = disk::stat(&inode, c"")?;
         let (kind, xattrs) = (stat.kind, disk::xattrs_of(&inode, stat.kind)?);
         let (handle, id) = match earlier {
