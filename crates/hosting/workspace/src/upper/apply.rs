@@ -144,7 +144,7 @@ impl<'a> Applier<'a> {
             Some(allocation) => allocation,
             None => self.allocate().await.inspect(|it| *self.allocation = Some(*it))?,
         };
-        let ino = self.ino(id)?;
+        let (ino, owner) = (self.ino(id)?, self.files.owner());
         self.change(|mut txn| async move {
             let number = match era {
                 Some(era) => era << 32 | u64::from(stat.number),
@@ -157,6 +157,8 @@ impl<'a> Applier<'a> {
             };
             let mut inode = Inode { number: Some(number), ..Inode::new(stat.kind, 0, stat.btime) };
             inode.nlink -= u32::from(stat.kind != Kind::Directory);
+            inode.uid = stored_id(&txn, stat.uid, owner.uid).await?;
+            inode.gid = stored_id(&txn, stat.gid, owner.gid).await?;
             txn.push(Step::MadeInode { number });
             txn.put(ino, &inode);
             txn.done(())
