@@ -1,6 +1,7 @@
 """A local cluster, driven through the command line."""
 
 import json
+import os
 import subprocess
 import tempfile
 from collections.abc import Iterator
@@ -15,6 +16,9 @@ from rig import BINARY, PATIENCE, sh
 
 if TYPE_CHECKING:
     from .scene import Scene
+
+FILE_SYSTEM = os.environ.get("FORKLOG_TEST_FILE_SYSTEM")
+"""With `overlay` or `fuse`, each `container` is of a sealed session that works on that."""
 
 
 @dataclass
@@ -107,12 +111,16 @@ class Cluster(rig.Cluster):
     def resume(self, session: str | None = None, *flags: str, host: str = "host-0") -> Mount:
         session = session or self.create()
         answer = self.call("resume", session, f"--host={host}", *flags)
-        return Mount(session, answer["lease"], Path(answer["path"]))
+        # No program can reach a sealed lease's files there, but its shim is found by that path.
+        place = self.directory / "mounts" / answer["host"] / answer["lease"] / "files"
+        return Mount(session, answer["lease"], Path(answer.get("path", place)))
 
     def container(self, script: str = "", *limits: str, **config: object) -> Mount:
         """Mounts a new session of a new `image`, and waits for its container to run."""
-        mount = self.resume(self.create(self.image(script, **config), *limits))
-        self.exec(mount, "true").ok()
+        sealed = ["--sealed", f"--file-system={FILE_SYSTEM}"] if FILE_SYSTEM else []
+        mount = self.resume(self.create(self.image(script, **config), *limits, *sealed))
+        check = f"grep -q '^[^ ]* / {FILE_SYSTEM}' /proc/mounts" if FILE_SYSTEM else "true"
+        self.exec(mount, check).ok()
         return mount
 
     def pid(self, node: str) -> int:
