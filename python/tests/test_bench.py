@@ -4,16 +4,27 @@ import json
 import subprocess
 import sys
 from pathlib import Path
+from typing import Any
 
 from rig import BINARY, REPOSITORY
 
 
+def rollouts_of(tasks: Path, *flags: str) -> list[dict[str, Any]]:
+    subprocess.run([REPOSITORY / "scripts/rollout-tasks", tasks, "small"], check=True)
+    command = [BINARY, "bench", "rollout", "--json", "--seed=7", f"--tasks={tasks}"]
+    command += [f"--python={sys.executable}", *flags]
+    return list(json.loads(subprocess.check_output(command))["rollouts"])
+
+
 def test_every_episode_is_right_with_nodes_lost_on_the_way(tmp_path: Path) -> None:
-    subprocess.run([REPOSITORY / "scripts/rollout-tasks", tmp_path, "small"], check=True)
     cases = ["warm", "lone", "host-killed", "host-frozen", "server-lost"]
-    command = [BINARY, "bench", "rollout", "--json", "--seed=7", f"--tasks={tmp_path}"]
-    command += [f"--python={sys.executable}", f"--case={','.join(cases)}"]
-    rollouts = json.loads(subprocess.check_output(command))["rollouts"]
+    rollouts = rollouts_of(tmp_path, "--sessions=open", f"--case={','.join(cases)}")
     assert [it["case"] for it in rollouts] == ["cold", *cases]
     assert [it["forklog"]["episode"]["count"] for it in rollouts] == [16, 16, 1, 16, 16, 16]
     assert [it["heard"]["count"] > 0 for it in rollouts] == [False] * 3 + [True, True, False]
+
+
+def test_every_episode_is_right_on_both_data_paths_of_sealed_sessions(tmp_path: Path) -> None:
+    rollouts = rollouts_of(tmp_path, "--sessions=overlay,fuse", "--case=first")
+    played = [(it["case"], it["sessions"], it["forklog"]["episode"]["count"]) for it in rollouts]
+    assert played == [("cold", "overlay", 16), ("first", "overlay", 16), ("first", "fuse", 16)]

@@ -24,10 +24,13 @@ async def answer(client: forklog.AsyncClient, call: dict[str, Any]) -> object:
             return (await client.sync(lease)).model_dump()
         case {"spawn": at, "count": count}:
             forks = await client.spawn(at, count)
-            return [fork.resumed.model_dump() for fork in forks]
+            return [fork.resumed.model_dump(exclude_none=True) for fork in forks]
         case {"run": words, "in": resumed}:
             mount = forklog.models.Resumed(**resumed)
             return printed(await forklog.AsyncWorkspace(client, mount, None, "wait").run(*words))
+        case {"exec": words, "lease": lease, "then": "sync"}:
+            done = await client.exec(lease, *words, sync=True)
+            return [printed(done), done.checkpoint and done.checkpoint.model_dump()]
         case {"exec": words, "lease": lease}:
             return printed(await client.exec(lease, *words))
         case {"merge": source, "into": target}:

@@ -103,6 +103,7 @@ pub async fn router(
     router.on(move |call| runner.clone().get_ready(call));
     router.on(|PrepareRoot(root)| compute(move || steps::prepare_root(&root)));
     router.on(|call| compute(move || steps::run_step(&call)));
+    router.on(|call| compute(move || steps::set_container(&call)));
     overlay::Host::register(&mut router, dir, store);
     Ok(router)
 }

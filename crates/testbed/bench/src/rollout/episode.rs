@@ -6,30 +6,43 @@ use forklog_core::Result;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 
+use super::Case;
 use super::tasks::Task;
 use crate::crew::steps::Step;
 use crate::system::check;
 
 pub const FORKS: u32 = 16;
 pub const STEPS: [&str; 5] = ["status", "search", "load", "test", "edit"];
-/// How long an agent waits for its model before a step, in seconds.
-const THINKING: std::ops::Range<f64> = 1.0..5.0;
 
 /// A parent and its children. Both sides get the same.
 pub struct Family<'a> {
     pub task: &'a Task,
     /// The parent's own edit, which no child repeats.
     edit: u32,
+    case: Case,
     pub children: Vec<Episode>,
 }
 
 pub struct Episode {
     pub steps: [Step; STEPS.len()],
     pub pauses: [Duration; STEPS.len()],
+    pub has_terminal: bool,
+}
+
+impl Episode {
+    pub fn words(&self, step: Step) -> Vec<String> {
+        if self.has_terminal { step.typed() } else { step.words() }
+    }
 }
 
 impl<'a> Family<'a> {
-    pub fn plan(task: &'a Task, children: u32, thinks: bool, rng: &mut SmallRng) -> Self {
+    pub fn plan(task: &'a Task, children: u32, case: Case, rng: &mut SmallRng) -> Self {
+        // This is how long an agent waits for its model before a step, in seconds.
+        let thinking = match case {
+            Case::Waiting => 1.0..=5.0,
+            Case::Dense => 10.0..=30.0,
+            _ => 0.0..=0.0,
+        };
         let first = rng.random_range(0..80);
         let children = (first + 1..=first + children).map(|number| Episode {
             steps: [
@@ -40,16 +53,21 @@ impl<'a> Family<'a> {
                 Step::Edit(number),
             ],
             pauses: std::array::from_fn(|step| {
-                let seconds = if thinks && step > 0 { rng.random_range(THINKING) } else { 0.0 };
+                let seconds = if step > 0 { rng.random_range(thinking.clone()) } else { 0.0 };
                 Duration::from_secs_f64(seconds)
             }),
+            has_terminal: case == Case::Shell,
         });
-        Self { task, edit: first, children: children.collect() }
+        Self { task, edit: first, case, children: children.collect() }
     }
 
     /// What the parent has done by its checkpoint. It leaves the caches that a real one would.
-    pub fn parent_steps(&self) -> [Step; 4] {
-        [Step::Status, Step::Load, Step::Test(self.edit), Step::Edit(self.edit)]
+    pub fn parent_steps(&self) -> Vec<Step> {
+        match self.case {
+            // Installing is left to the children.
+            Case::Install => vec![Step::Status, Step::Edit(self.edit)],
+            _ => vec![Step::Status, Step::Load, Step::Test(self.edit), Step::Edit(self.edit)],
+        }
     }
 
     /// The children that are merged back.
@@ -66,8 +84,8 @@ pub struct Played {
     /// These two count from the start of the clock.
     pub ready: Duration,
     pub done: Duration,
+    /// On forklog each has its save in it.
     pub commands: [Duration; STEPS.len()],
-    pub syncs: Duration,
     pub outputs: Vec<String>,
     pub longest_call: Duration,
     /// When it heard that its host was lost and when it was mounted again, by the same clock.

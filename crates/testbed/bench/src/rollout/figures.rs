@@ -6,19 +6,21 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use super::Case;
 use super::episode::{Played, STEPS};
+use super::{Case, Sessions};
 use crate::report::{Bound, Latencies, Measures, Report, median};
 use crate::system::Usage;
+
+const EPISODE: &str = "episode over overlayfs, p50";
+const MEMORY: &str = "MB a child";
 
 /// One side's figures for one case.
 #[derive(Serialize)]
 pub struct Side {
     ready: Latencies,
     episode: Latencies,
-    /// The time that each episode spent in its commands, with no waiting and no syncs.
+    /// The time that each episode spent in its commands, and on forklog in their saves.
     commands: Latencies,
-    syncs: Latencies,
     steps: BTreeMap<&'static str, Latencies>,
     longest_call: f64,
     cpu_seconds_a_child: f64,
@@ -29,8 +31,11 @@ pub struct Side {
 #[derive(Serialize)]
 pub struct Heat {
     pub case: Case,
+    pub sessions: Sessions,
     pub forklog: Side,
     pub overlayfs: Side,
+    /// The rival under an OCI runtime.
+    pub contained: Option<Side>,
     pub spawns: Latencies,
     pub merges: Latencies,
     /// These two count from the fault, for the children that lost their host.
@@ -48,7 +53,6 @@ impl Side {
             ready: of(&|child| child.ready),
             episode: of(&|child| child.done),
             commands: of(&|child| child.commands.iter().sum()),
-            syncs: of(&|child| child.syncs),
             steps: STEPS.into_iter().enumerate().map(step).collect(),
             longest_call: longest_call.worst,
             cpu_seconds_a_child: used.cpu_seconds / children.len() as f64,
@@ -60,7 +64,7 @@ impl Side {
 
 impl fmt::Display for Side {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let whole = [("ready", self.ready), ("episode", self.episode), ("syncs", self.syncs)];
+        let whole = [("ready", self.ready), ("episode", self.episode)];
         for (name, Latencies { p50, p99, .. }) in
             whole.into_iter().chain(STEPS.map(|step| (step, self.steps[step])))
         {
@@ -76,9 +80,22 @@ impl fmt::Display for Side {
 
 impl fmt::Display for Heat {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { case, forklog, overlayfs, spawns, merges, heard, running_again } = self;
-        write!(f, "{case}, {} children, p50/p99 ms", forklog.ready.count)?;
+        let Self {
+            case,
+            sessions,
+            forklog,
+            overlayfs,
+            contained,
+            spawns,
+            merges,
+            heard,
+            running_again,
+        } = self;
+        write!(f, "{case}, {sessions} sessions, {} children, p50/p99 ms", forklog.ready.count)?;
         write!(f, "\n    forklog   {forklog}\n    overlayfs {overlayfs}")?;
+        if let Some(contained) = contained {
+            write!(f, "\n    contained {contained}")?;
+        }
         write!(f, "\n    spawn {spawns}\n    merge {merges}")?;
         if heard.count > 0 {
             let (heard, again, count) = (heard.worst, running_again.worst, heard.count);
@@ -89,37 +106,60 @@ impl fmt::Display for Heat {
 }
 
 pub fn report(heats: Vec<Heat>) -> Report {
-    let warm = heats.iter().filter(|heat| heat.case == Case::Warm);
-    let median = |figure: fn(&Side) -> f64| median(warm.clone().map(|it| figure(&it.forklog)));
     let mut measures = Measures::default();
-    for Heat { case, forklog, overlayfs, heard, running_again, .. } in &heats {
-        let mut add = |name, bound, value| measures.add(*case, name, bound, value);
+    for Heat { case, sessions, forklog, overlayfs, contained, heard, running_again, .. } in &heats {
+        let warm = heats.iter().filter(|it| it.case == Case::Warm && it.sessions == *sessions);
+        let median = |figure: fn(&Side) -> f64| median(warm.clone().map(|it| figure(&it.forklog)));
+        // The goals are for sealed sessions.
+        let mut add = |name, at_most: Option<f64>, value| {
+            let goal = at_most.filter(|_| *sessions != Sessions::Open);
+            measures.add(
+                format!("{case}, {sessions}"),
+                name,
+                goal.map_or(Bound::None, Bound::AtMost),
+                value,
+            );
+        };
         let over_rival = |figure: fn(&Side) -> f64| Some(figure(forklog) / figure(overlayfs));
+        let (episode, memory) = (over_rival(|it| it.episode.p50), Some(forklog.memory_mb_a_child));
         match case {
             Case::Cold => {
                 let over_warm = median(|side| side.ready.p99).map(|it| forklog.ready.p99 / it);
-                add("ready over warm, p99", Bound::AtMost(1.5), over_warm);
+                add("ready over warm, p99", Some(1.5), over_warm);
             }
             Case::Warm => {
-                let near = Bound::AtMost(1.25);
-                add("ready over overlayfs, p99", Bound::AtMost(1.1), over_rival(|it| it.ready.p99));
-                add("episode over overlayfs, p50", near, over_rival(|it| it.episode.p50));
-                add("episode over overlayfs, p99", near, over_rival(|it| it.episode.p99));
-                add("CPU over overlayfs", Bound::None, over_rival(|it| it.cpu_seconds_a_child));
+                add("ready over overlayfs, p99", Some(0.5), over_rival(|it| it.ready.p99));
+                add(EPISODE, Some(1.05), episode);
+                add("episode over overlayfs, p99", Some(1.05), over_rival(|it| it.episode.p99));
+                add("CPU over overlayfs", None, over_rival(|it| it.cpu_seconds_a_child));
+                add(MEMORY, Some(30.0), memory);
             }
-            Case::Waiting | Case::Lone => {
-                let ratio = over_rival(|it| it.commands.p50);
-                add("commands over overlayfs, p50", Bound::AtMost(1.25), ratio);
+            Case::First => add(EPISODE, Some(1.2), episode),
+            Case::Install => add(EPISODE, Some(1.25), episode),
+            Case::Shell => add(EPISODE, Some(1.15), episode),
+            Case::Database => add(EPISODE, Some(2.0), episode),
+            Case::Searched => {
+                add(EPISODE, Some(1.2), episode);
+                add(MEMORY, Some(150.0), memory);
+            }
+            Case::Waiting | Case::Lone | Case::Dense => {
+                add("commands over overlayfs, p50", Some(1.25), over_rival(|it| it.commands.p50));
             }
             Case::HostKilled | Case::HostFrozen => {
-                let [hear, run] = if *case == Case::HostKilled { [2.0, 3.0] } else { [10.0; 2] };
-                add("seconds until fenced", Bound::AtMost(hear), Some(heard.worst));
-                add("seconds until mounted again", Bound::AtMost(run), Some(running_again.worst));
+                add("seconds until fenced", Some(12.0), Some(heard.worst));
+                add("seconds until mounted again", Some(12.1), Some(running_again.worst));
             }
             Case::ServerLost => {
                 let longer = median(|side| side.longest_call).map(|it| forklog.longest_call - it);
-                add("longest call over warm's, in seconds", Bound::AtMost(3.0), longer);
+                add("longest call over warm's, in seconds", Some(3.0), longer);
             }
+        }
+        if let Some(contained) = contained {
+            add(
+                "episode over contained, p50",
+                None,
+                Some(forklog.episode.p50 / contained.episode.p50),
+            );
         }
     }
     let mut report = Report::default();

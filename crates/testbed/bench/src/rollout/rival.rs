@@ -1,5 +1,5 @@
-//! The same commands in overlayfs mounts over the unpacked image, with no container, and with
-//! nothing to fetch or save while the clock runs.
+//! The same commands in overlayfs mounts over the unpacked image, with nothing to fetch or save while
+//! the clock runs. They run with no container, or else under the runtime that forklog's hosts use.
 
 use std::path::PathBuf;
 use std::time::Instant;
@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use super::episode::{Episode, Family, Model, Played};
 use crate::crew::Crew;
 use crate::crew::overlay::{Layer, MountLayers, SaveUpper};
-use crate::crew::steps::{PrepareRoot, RunStep, Step};
+use crate::crew::steps::{PrepareRoot, RunStep, SetContainer, Step};
 
 pub struct Overlay {
     host: usize,
@@ -44,18 +44,38 @@ impl Rival<'_> {
         Ok(Mounted { parent, children: try_join_all(children).await?, keys })
     }
 
-    pub async fn play(&self, child: &Overlay, episode: &Episode, clock: Instant) -> Result<Played> {
+    pub async fn play(
+        &self,
+        child: &Overlay,
+        episode: &Episode,
+        runtime: Option<&str>,
+        clock: Instant,
+    ) -> Result<Played> {
         let mut played = Played { host: child.host, ..Played::default() };
-        for (index, (step, pause)) in episode.steps.into_iter().zip(episode.pauses).enumerate() {
-            sleep(pause).await;
+        self.set_container(child, runtime, true).await?;
+        for (index, step) in episode.steps.into_iter().enumerate() {
+            sleep(episode.pauses[index]).await;
             let started = Instant::now();
-            played.outputs.push(self.run(child, step).await?);
+            played.outputs.push(self.run_in(child, episode.words(step), runtime).await?);
             played.commands[index] = started.elapsed();
             if step == Step::Status {
                 played.ready = clock.elapsed();
             }
         }
         Ok(Played { done: clock.elapsed(), ..played })
+    }
+
+    /// Ends whatever an episode has left running.
+    pub async fn end(
+        &self,
+        child: &Overlay,
+        episode: &Episode,
+        runtime: Option<&str>,
+    ) -> Result<()> {
+        if episode.has_terminal && runtime.is_none() {
+            self.run(child, Step::EndTerminal).await?;
+        }
+        self.set_container(child, runtime, false).await
     }
 
     pub async fn model(&self, family: &Family<'_>, mounted: &Mounted) -> Result<Model> {
@@ -76,6 +96,26 @@ impl Rival<'_> {
     }
 
     async fn run(&self, overlay: &Overlay, step: Step) -> Result<String> {
-        self.0.call(overlay.host, &RunStep { root: overlay.root.clone(), step }).await
+        self.run_in(overlay, step.words(), None).await
+    }
+
+    async fn run_in(
+        &self,
+        at: &Overlay,
+        words: Vec<String>,
+        runtime: Option<&str>,
+    ) -> Result<String> {
+        let (root, runtime) = (at.root.clone(), runtime.map(String::from));
+        self.0.call(at.host, &RunStep { root, words, runtime }).await
+    }
+
+    async fn set_container(
+        &self,
+        at: &Overlay,
+        runtime: Option<&str>,
+        is_running: bool,
+    ) -> Result<()> {
+        let Some(runtime) = runtime.map(String::from) else { return Ok(()) };
+        self.0.call(at.host, &SetContainer { root: at.root.clone(), runtime, is_running }).await
     }
 }

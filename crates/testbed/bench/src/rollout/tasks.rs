@@ -18,6 +18,7 @@ use crate::system::{Context, output};
 
 const SUFFIX: &str = ".tar.zst";
 
+#[derive(Clone)]
 pub struct Task {
     pub name: String,
     pub base: String,

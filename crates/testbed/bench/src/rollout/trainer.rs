@@ -1,17 +1,19 @@
-//! forklog's side: a trainer that uses the Python client and `exec`.
+//! forklog's side: a trainer that uses the Python client, and saves with each `exec`.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use forklog_client::Client;
 use forklog_core::{Error, ErrorKind, LeaseId, Result};
-use forklog_protocol::api::{Resumed, Saved};
+use forklog_protocol::api::{Create, FileSystem, Limits, Resumed, Saved};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde_json::json;
 use tokio::time::sleep;
 
+use super::Sessions;
 use super::episode::{Episode, Family, Model, Played, same};
+use super::tasks::Task;
 use crate::crew::Crew;
 use crate::crew::python::Python;
 use crate::crew::steps::Step;
@@ -41,11 +43,36 @@ impl<'a> Trainer<'a> {
         Self { crew, client, python, leases: Mutex::default() }
     }
 
+    /// The same task on a base that no host has mounted, though hosts may have cached its data.
+    pub async fn renew(&self, task: &Task, number: u64) -> Result<Task> {
+        let mount = self.mount(&task.base, Sessions::Open, 0).await?;
+        self.exec(&mount, Step::Mark(number)).await?;
+        let base = self.client.commit(mount.lease.into(), &format!("rollout-{number}")).await?;
+        Ok(Task { base: base.to_string(), ..task.clone() })
+    }
+
+    async fn mount(&self, base: &str, sessions: Sessions, host: usize) -> Result<Resumed> {
+        let (sealed, file_system) = match sessions {
+            Sessions::Overlay => (true, Some(FileSystem::Overlay)),
+            Sessions::Fuse => (true, Some(FileSystem::Fuse)),
+            Sessions::Open => (false, None),
+        };
+        let limits = Limits { sealed: Some(sealed), file_system, ..Limits::default() };
+        let session =
+            self.client.call(&Create { limits, ..Client::create_call(base) }).await?.session;
+        let mount = self.client.resume(session, Some(&self.crew.hosts[host])).await?;
+        self.leases.lock().push(mount.lease);
+        Ok(mount)
+    }
+
     /// A mounted parent, whose last writes are not saved yet.
-    pub async fn raise(&self, family: &Family<'_>, host: usize) -> Result<Resumed> {
-        let session = self.client.create(&family.task.base).await?;
-        let parent = self.client.resume(session, Some(&self.crew.hosts[host])).await?;
-        self.leases.lock().push(parent.lease);
+    pub async fn raise(
+        &self,
+        family: &Family<'_>,
+        sessions: Sessions,
+        host: usize,
+    ) -> Result<Resumed> {
+        let parent = self.mount(&family.task.base, sessions, host).await?;
         for step in family.parent_steps() {
             self.exec(&parent, step).await?;
         }
@@ -72,7 +99,7 @@ impl<'a> Trainer<'a> {
             vec![Saved { session: mount.session, position: mount.position, draining: false }];
         while let Some(&step) = episode.steps.get(played.outputs.len()) {
             sleep(episode.pauses[played.outputs.len()]).await;
-            match self.take_step(&mount, step, &mut played, clock).await {
+            match self.take_step(&mount, episode.words(step), &mut played, clock).await {
                 Ok(saved) => checkpoints.push(saved),
                 Err(error) if is_ours(&error) && played.recoveries.len() < RECOVERIES_MAX => {
                     let heard = clock.elapsed();
@@ -93,27 +120,29 @@ impl<'a> Trainer<'a> {
     async fn take_step(
         &self,
         mount: &Resumed,
-        step: Step,
+        words: Vec<String>,
         played: &mut Played,
         clock: Instant,
     ) -> Result<Saved> {
         let started = Instant::now();
-        let output = self.exec(mount, step).await?;
-        let ran = started.elapsed();
-        if step == Step::Status {
+        let call = json!({ "exec": words, "lease": mount.lease, "then": "sync" });
+        let (output, saved) = self.python.call(call).await?;
+        if played.outputs.is_empty() {
             played.ready = clock.elapsed();
         }
-        let saved = self.python.call(json!({ "sync": mount.lease })).await?;
-        let synced = started.elapsed() - ran;
-        played.commands[played.outputs.len()] = ran;
-        played.syncs += synced;
-        played.longest_call = played.longest_call.max(ran).max(synced);
+        played.commands[played.outputs.len()] = started.elapsed();
+        played.longest_call = played.longest_call.max(started.elapsed());
         played.outputs.push(output);
         Ok(saved)
     }
 
     /// Mounts each state that a child saved, and compares it with the model.
-    pub async fn check_saves(&self, child: &Finished, parent: &str, edited: &str) -> Result<()> {
+    pub async fn check_saves(
+        &self,
+        child: &Finished,
+        sessions: Sessions,
+        (parent, edited): (&str, &str),
+    ) -> Result<()> {
         let (last, earlier) = child.checkpoints.split_last().expect("an episode has steps");
         let distinct =
             BTreeMap::from_iter(earlier.iter().map(|it| ((it.session, it.position), it)));
@@ -123,6 +152,9 @@ impl<'a> Trainer<'a> {
             self.client.pause(copy.lease).await?;
         }
         let copy = self.fork_of(last).await?;
+        let root = self.exec(&copy, Step::NameFileSystem).await?;
+        let is_right = (root == "overlay\n") == (sessions == Sessions::Overlay);
+        check(is_right, format_args!("{sessions} sessions work on {root}"))?;
         match self.exec(&child.mount, Step::HashWrites).await {
             // A child that had finished before its host was lost has no mount to compare with.
             Err(error) if is_ours(&error) => {}
