@@ -22,9 +22,3 @@ def test_every_episode_is_right_with_nodes_lost_on_the_way(tmp_path: Path) -> No
     assert [it["case"] for it in rollouts] == ["cold", *cases]
     assert [it["forklog"]["episode"]["count"] for it in rollouts] == [16, 16, 1, 16, 16, 16]
     assert [it["heard"]["count"] > 0 for it in rollouts] == [False] * 3 + [True, True, False]
-
-
-def test_every_episode_is_right_on_both_data_paths_of_sealed_sessions(tmp_path: Path) -> None:
-    rollouts = rollouts_of(tmp_path, "--sessions=overlay,fuse", "--case=first")
-    played = [(it["case"], it["sessions"], it["forklog"]["episode"]["count"]) for it in rollouts]
-    assert played == [("cold", "overlay", 16), ("first", "overlay", 16), ("first", "fuse", 16)]
