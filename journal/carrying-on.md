@@ -62,10 +62,22 @@ At first every trial saved after each command, so that a death between turns cos
 
 ## Measured
 
-`scenarios/adapters/test_spot_machines.py` runs Harbor, Inspect and mini-swe-agent on a scripted model. With 4 trials on 3 hosts, a debug build and a store without added latency, a drain cost no score and repeated no command. A turn's median was 0.06 to 0.09 s both before and after it, and a move's was 0.04 s. With `carry_on`, a killed host cost no score, and its trials waited about 11.5 s. A trial with a live process was never moved, and its error named the process.
+`scenarios/adapters/test_spot_machines.py` runs Harbor, Inspect and mini-swe-agent on a scripted model. These are from one run each of 64 trials of 10 turns on 6 hosts, of which 2 are taken away. It was an unoptimised build on a busy machine, with a store that adds no latency. Every trial scored. A turn's time leaves out its command's own work.
+
+| | | moves | commands repeated | a move's median | a turn's median, before and after | the longest turn, before and after |
+|---|---|---|---|---|---|---|
+| drained | Harbor | 22 | 0 | 0.10 s | 0.08, 0.08 s | 0.36, 0.65 s |
+| | Inspect | 22 | 0 | 0.46 s | 1.09, 1.07 s | 1.8, 2.6 s |
+| | mini-swe-agent | 28 | 0 | 0.26 s | 0.07, 0.11 s | 0.15, 0.93 s |
+| killed, with `carry_on` | Harbor | 22 | 22 | 0.09 s | 0.10, 0.06 s | 0.56, 12.1 s |
+| | Inspect | 27 | 27 | 0.17 s | 1.12, 0.42 s | 1.9, 11.8 s |
+| | mini-swe-agent | 22 | 22 | 0.08 s | 0.09, 0.08 s | 0.24, 11.8 s |
+
+In a third job each trial kept a process. None was moved, and those on the drained hosts had errors that named it.
 
 ## What is next
 
+- A trial without `carry_on` is lost with its host, even between turns. Saving while the model thinks would cost its limits nothing.
 - A shell cannot move, so Terminus-2, SWE-ReX and Inspect's `bash_session` still lose their trials. That needs processes to be saved.
 - The next host fetches ahead only from its mount on, by the same hints as any resume. It could fetch the old lease's working set during the notice.
 - A host that restarts within a few seconds is never unheard, so its idle workspaces find out at their next command, which then needs `carry_on`.
