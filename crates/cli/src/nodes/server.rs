@@ -43,6 +43,9 @@ pub struct ServerArgs {
     #[arg(long, value_name = "N", default_value_t = Config::DEFAULT_SIBLINGS_PER_HOST)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     siblings_per_host: u16,
+    /// Send each small write of the log twice at once: commits take some 8 ms less, for 60 to 80% more PUTs
+    #[arg(long)]
+    twin_writes: bool,
     /// How long a family's changes gather before its garbage is collected [default: 30s]
     #[arg(long, value_name = "DURATION", value_parser = at_least_a_second)]
     gc_delay: Option<Duration>,
@@ -90,6 +93,7 @@ impl ServerArgs {
             cache_bytes: mebibytes(self.cache_memory_mib),
             work_bytes: mebibytes(self.work_memory_mib),
             log_bucket,
+            twin_writes: self.twin_writes,
             store_address: Some(self.buckets.address()?),
             default_limits: Limits {
                 cpus: self.default_cpus,

@@ -129,22 +129,30 @@ impl Driver {
     }
 
     /// Stores a slot and its [spare](crate::spares). `Unavailable` if another leader has the slot.
+    /// See [`crate::Backend::twin_writes`].
     #[tracing::instrument(name = "slot", skip_all, fields(shard = self.objects.shard.0))]
-    pub async fn append(&mut self, slot: Slot, nonce: Nonce, batch: Batch) -> Result<()> {
+    pub async fn append(
+        &mut self,
+        slot: Slot,
+        nonce: Nonce,
+        batch: Batch,
+        twin_writes: bool,
+    ) -> Result<()> {
         let body = SlotBody::new(slot, nonce, Some(batch.edits));
         self.outgoing = body.encode();
-        self.sends_twin = batch.transactions >= TWIN_TRANSACTIONS_MIN
+        self.sends_twin = (twin_writes || batch.transactions >= TWIN_TRANSACTIONS_MIN)
             && self.outgoing.len() <= TWIN_BYTES_MAX
             && self.pace.overdue_after(0) <= TWIN_OVERDUE_MAX;
         // Only the leader that won the slot before writes this key, so it needs no condition.
         let (key, bytes) = (format::spare_key(self.objects.shard, slot), self.outgoing.clone());
-        let (spare, started) =
-            (self.send(key.clone(), bytes.clone(), Condition::Always), Instant::now());
+        let send_spare = |_| self.send(key.clone(), bytes.clone(), Condition::Always);
+        let count = if twin_writes && self.sends_twin { 2 } else { 1 };
+        let (mut copies, started) = (Copies::from_iter((0..count).map(send_spare)), Instant::now());
         self.write(Write::slot(slot, body.stamp())).await?;
 
         // The slot has shown how long these bytes take, and earlier copies would only slow both.
         let overdue = self.pace.overdue_after(bytes.len() as u64).max(started.elapsed() * 5 / 4);
-        let (mut copies, mut backoff) = (Copies::from_iter([spare]), Backoff::default());
+        let mut backoff = Backoff::default();
         if let Ok(Some(Ok(Ok(PutOutcome::Stored(_))))) =
             timeout_at(started + overdue, copies.next()).await
         {

@@ -39,12 +39,22 @@ pub struct Backend {
     pub store: Arc<dyn Store>,
     pub chunks: Chunks,
     pub checkpoint_turns: CheckpointTurns,
+    /// Whether every small slot and its spare are each sent twice at once. That takes 7 to 10 ms off a
+    /// commit to S3. It is off since it costs 60 to 80% more PUTs, which are most of the store's bill. Turn
+    /// it on if callers mostly wait for saves. `journal/cost-of-a-turn.md` has the figures.
+    pub twin_writes: bool,
 }
 
 impl Backend {
     pub fn new(env: Env, store: Arc<dyn Store>, cache_bytes: u64) -> Self {
         let chunks = Chunks::new(Arc::new(StorePacks::new(store.clone())), cache_bytes);
-        Self { env, store, chunks, checkpoint_turns: CheckpointTurns::default() }
+        Self {
+            env,
+            store,
+            chunks,
+            checkpoint_turns: CheckpointTurns::default(),
+            twin_writes: false,
+        }
     }
 }
 
@@ -348,7 +358,8 @@ impl Shard {
             self.0.sent.notify_waiters();
             let groups = batch.bytes_by_group.keys().copied().collect();
             let (prompt, started) = (std::mem::take(&mut batch.prompt), Instant::now());
-            if let Err(error) = driver.append(slot, nonce, batch).await {
+            if let Err(error) = driver.append(slot, nonce, batch, self.0.backend.twin_writes).await
+            {
                 return error;
             }
             self.staging().linger.note_durable(groups, prompt, started.elapsed());

@@ -24,6 +24,7 @@ pub struct Node {
     pub packs: Arc<dyn Packs>,
     pub chunks: Chunks,
     pub net: Net,
+    pub twin_writes: bool,
     pub work: WorkBudget,
     /// Set it before the server takes calls.
     pub puller: std::sync::OnceLock<Puller>,

@@ -35,6 +35,8 @@ pub struct Config {
     pub store_address: Option<StoreAddress>,
     /// For new families. Whatever it leaves out is as the commonest kind of host has it.
     pub default_limits: Limits,
+    /// See [`forklog_log::Backend::twin_writes`].
+    pub twin_writes: bool,
 }
 
 impl Config {
@@ -54,6 +56,7 @@ impl Config {
             log_bucket: None,
             store_address: None,
             default_limits: Limits::default(),
+            twin_writes: false,
         }
     }
 }
@@ -93,6 +96,7 @@ impl Server {
             collection: config.collection,
             collectors_store: collector::bounded_store::BoundedStore::around(store.clone()),
             default_limits: config.default_limits,
+            twin_writes: config.twin_writes,
             store_address: config.store_address.clone(),
             hosts: Hosts::new(config.siblings_per_host),
             host_links: Default::default(),

@@ -40,6 +40,9 @@ pub struct Args {
     /// Another `forklog` binary to measure
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,
+    /// Give the server --twin-writes
+    #[arg(long)]
+    twin_writes: bool,
 }
 
 /// One shard, whose leases each have a container that has run a command.
@@ -61,6 +64,7 @@ impl Shard<'_> {
             servers: Some(1),
             shards: Some(1),
             host_args: Some(vec![format!("--runtime={}", args.runtime)]),
+            server_args: args.twin_writes.then(|| vec!["--twin-writes".to_owned()]),
             program: args.program.clone(),
             ..Options::default()
         };

@@ -189,6 +189,7 @@ impl Fleet {
         let config = forklog_server::Config {
             default_limits: Default::default(),
             log_bucket: None,
+            twin_writes: false,
             store_address: None,
             name: name.clone(),
             address,

@@ -138,6 +138,26 @@ fn only_a_small_slot_that_many_wait_for_is_sent_twice_and_that_costs_hardly_a_re
 }
 
 #[test]
+fn twin_writes_shorten_a_commit_for_twice_the_puts() {
+    let cost_of_400_commits = |twin_writes| {
+        World::run(0, async move |world| {
+            let process = Process::new(&world, "a");
+            let backend = Backend::new(process.env(), process.store(), 1 << 20);
+            let backend = Backend { twin_writes, ..backend };
+            let shard = Shard::take_over(&backend, ShardId(0)).await.unwrap();
+            let (before, started) = (world.store_counts.lock().writes, Instant::now());
+            for _ in 0..400 {
+                write(&shard, 0, 100).await.unwrap();
+            }
+            (started.elapsed(), world.store_counts.lock().writes - before)
+        })
+    };
+    let [(plain, plain_writes), (twinned, writes)] = [false, true].map(cost_of_400_commits);
+    assert!(twinned < plain * 85 / 100, "{twinned:?} against {plain:?}");
+    assert!(writes <= 2 * plain_writes, "{writes} writes against {plain_writes}");
+}
+
+#[test]
 fn a_caller_in_a_loop_gets_into_each_slot_of_a_busy_shard() {
     World::run(0, async |world| {
         let shard = lead(&Process::new(&world, "a")).await;

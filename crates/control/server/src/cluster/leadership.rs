@@ -113,6 +113,7 @@ impl Term<'_> {
             store: store.clone(),
             chunks: chunks.clone(),
             checkpoint_turns: cluster.checkpoint_turns.clone(),
+            twin_writes: self.node.twin_writes,
         };
         let shard = Shard::take_over_after(&backend, self.id, mend_log(self.node, self.id)).await?;
         self.shard = Some(shard.clone());

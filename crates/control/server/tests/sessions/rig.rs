@@ -132,6 +132,7 @@ impl Rig {
         let config = Config {
             default_limits: Default::default(),
             log_bucket: None,
+            twin_writes: false,
             store_address: None,
             name: "server".into(),
             address: Address("server".into()),
