@@ -13,7 +13,7 @@ A turn is `exec --sync` of a 4 KB edit. The goals are 45 ms on an idle shard, an
 | waiting for the store | 37–38.5 more | the `s3` profile: 48.3–50.6 in all |
 | the limit: the first row and one PUT | 36 | |
 
-So three quarters of a turn is one wait, and it is not one PUT of 30 ms. A commit waits for a slot and for its spare, and the slower of two PUTs takes 39 ms at the median. The confirmation's GET is hidden behind them. On a busy shard a turn also waits for the rest of the slot in flight, and takes 79 to 88 ms. Both are within twice their limits, of 36 and about 53.
+So three quarters of a turn is one wait, and it is not one PUT of 30 ms. A commit waits for a slot and for its spare, and the slower of two PUTs takes 39 ms at the median. The confirmation's GET is hidden behind them. On a busy shard a turn also waits for the rest of the slot in flight, and takes 79 to 88 ms. Both are within twice their limits, of 36 and about 51.
 
 ## Sending each write twice
 
@@ -44,4 +44,4 @@ It adds 9 to 12 ms, and 9 of those with no store at all: a process, its runtime 
 
 It spends 0.95 to 1.3 ms of CPU on a turn, against a goal of 0.3. A turn makes 790 Python calls. By `cProfile`, about 45% of the time is aiohttp's, and the rest is spread over retries, clocks, stalls and the command's handle, with no part above a tenth. A prototype with no HTTP library had saved 60% of a lighter client. So the goal needs the turn's loop outside Python, which the Rust client now has, behind a binding. That is not begun. Until then, 6,000 turns a second take seven processes or more.
 
-Python now sends a lease's calls to the leader that an earlier answer has named. With eight servers, seven in eight of its calls had been passed on. The gain is not measured here.
+Python now sends a lease's calls to the leader that an earlier answer has named. In a run on a cluster, seven in eight of its commands had been passed on. The gain is not measured here.

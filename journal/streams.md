@@ -45,8 +45,8 @@ The earlier 14 MB/s was measured on another machine. A busy shard no longer matt
 
 None of these is profiled yet. They are from the code, in the order in which I would try them.
 
-- **Input and output** cross a pipe of 64 KiB, with a trip to another thread for each read or write, since [a pipe can be locked](outcomes.md). 195 MB/s is 340 µs for each. The input's `cat` also writes to the mount in small pieces, so that row is partly the mount's.
-- **The command line's `get`** writes the file to `TMPDIR`, copies it, and syncs it. Python writes once, and is 40% quicker.
+- **Input and output** cross a pipe of 64 KiB, with a trip to another thread for each read or write, since [a pipe can be locked](bugs/splice-freezes-shim.md). 195 MB/s is 340 µs for each. The input's `cat` also writes to the mount in small pieces, so that row is partly the mount's.
+- **The command line's `get`** writes the file to `TMPDIR`, copies it, and syncs it. Python writes once, and is 30 to 60% quicker.
 - **`put`** goes at the pace at which the host chunks and uploads.
 - **A stream's sockets have 192 KiB,** which allows 190 MB/s at a round trip of 1 ms. Nothing was measured between machines.
 - A handle from Python's `start` uses a stream only in `wait`.
