@@ -60,3 +60,72 @@ The first three [have been fixed](one-rule-for-a-lapse.md#what-failed). With tha
 - **[A late copy with no number](bugs/replayed-first-copy-applies.md)** holds, given that plain HTTP is served and that a refused key stays free. Its last remark, that a numbered copy can apply after a day, is a choice and no limit, since an `attempt` could carry its time.
 - **[A `create` after a day](bugs/create-applies-again-after-a-day.md)** holds, given that a key is any text. It proves that there must be some horizon. That this is one day is a choice.
 - **[`held` after a change of leader](bugs/fork-during-failing-resume.md)** holds. No further commit or message closes the gap, since the last one can always be lost.
+
+## The second record: both data paths, moves and streams
+
+Again the checking was done by somebody who had written none of these mechanisms. The machine's load was 60 to 330 on 32 cores, and a build took up to ten minutes. So **no run was of the last commit.** Each used a build that had the mechanism under test, from 3d8c0893 to 86d6a3cf, or one of the overlay, the moves, the streams, the time limits or the unfrozen cuts from before they landed.
+
+### What was recorded
+
+| run | runs | calls | faults that struck | what was checked |
+|---|---|---|---|---|
+| [`--sealed`](../docs/history-checker.md#sealed-sessions), on FUSE | 4 | 1,616 | 219 | 322 leases left a prefix of their work, and each of the 294 that had told of a step had it |
+| `--sealed`, on the overlay | 5 | 1,568 | 234 | 318 and 286 |
+| [`--moves`](../docs/history-checker.md#moves-and-roll-backs), on FUSE | 2 | 425 | 10 | 1,498 turns found just the turns before them; 96 roll-backs |
+| `--moves`, on the overlay | 2 | 684 | 51 | 2,888 turns; 160 roll-backs |
+| the usual run, of 6e04825e | 1 | 2,191 | 32 | every line of its summary, with 2,075 file operations and 4,249 in races |
+| `--outages` | 1 | 975 | 20 | every line of its summary |
+| the recorder of the first record, on 6e04825e | 1 | 4,324 | 35 | its list of promises, with 839 file operations, 66 late copies and 34 roll-backs |
+
+The calls of the first four rows leave out those of the listeners and the trainers. The faults were kills, wipes, freezes, drains and takeovers of hosts, and full disks; kills, wipes and freezes of one server or all; and errors, corrupt replies, outages and narrow links at the store. The last two rows also had partitions and upgrades in place.
+
+**None of these runs lost a write or gave a wrong answer.** The last row's judge flagged one `gc` that was `unavailable` for 90 s of faults, as in the first record, and the other five succeeded. With the gate opened on purpose, a loss showed on each of the 16 gated ways out.
+
+Three more runs failed, and are not in the table.
+- One was the checker's fault: it expected one line of error at a full quota, and `cat` prints one for each file.
+- Two runs of `--moves` gave up on trainers that took no turn for two minutes. Containers then took 30 to 170 s to start on the whole machine, with dozens of `runc` waiting for the kernel's lock on cgroups. One trainer was `interrupted` for that. The second run also found the fourth fault below, and its seed passed after the fix. Since this run demands progress, CI does not play it.
+
+### Beside the record
+
+| tried | result |
+|---|---|
+| 57 stories of links, moved directories, attributes, holes, mappings, git, SQLite, `make`, a virtual environment and `dpkg` on the overlay. After each step, a fork on each path was compared with the live container, and that with FUSE | Every fork was exact, but for the first fault below. The overlay refuses `splice`, a device 0:0, `RENAME_WHITEOUT`, and `copy_file_range` from an inherited file, and it allows the punches that FUSE refuses |
+| [The comparison with plain runc](../docs/exec-twin.md), on the overlay | 267 commands agreed, 15 differed as the manual says, and 20,786 paths were alike. The plain side's root was a directory, and no overlayfs |
+| 30 ways to sync on the overlay, each followed by a line of output | All were saved by then. An `fsync` of an unchanged file was not, which is the known exception |
+| Siblings that read one lower through an outage, or kill their readers; deleting, trimming and collecting under a reader; a takeover and a time limit in a copy-up; killed hosts | No wrong byte or outcome, and no loop device was left |
+| Five programs that try to turn their time-out into a stall, on each path | All were `timed_out`, with no outage |
+| `exec --sync` in 20 situations, sealed and open, such as a time limit, a kill for memory, a repeated key, an outage, and a takeover in the save | No fault |
+| Streams: sizes around 512 KiB, cut archives, reused keys, a full quota, and 26 round trips of 12 MB while servers were killed and frozen | No fault |
+| 18 kinds of state in a container, and then a drain | The third fault below. A move also changes `st_dev`, and on the overlay a new file's `st_ino` |
+
+### Found
+
+| fault | harm | state |
+|---|---|---|
+| On the overlay a program could make a file named like git's hook. No fork on an overlay could then be made | an agent could void its score | fixed in 8ace7945 |
+| A drain's fresh survey was paired with an older checkpoint. If a background job had ended in between and the host then died, `carry_on` went on without the job's writes | a silent loss | fixed in 86d6a3cf |
+| A move undoes a mode or a link in `/dev`, or the mode of `/etc/hosts` | a wrong answer | [open](bugs/a-move-undoes-modes-outside-the-workspace.md) |
+| With `carry_on`, a host that died between a `put` and its save ended the trial | a lost trial, with an error | fixed in 86d6a3cf |
+
+The second was found by reading the client and then confirmed. Random faults did not find it, since it needs a job that ends, a drain with no room, and a death, in that order.
+
+### Not checked
+
+- The adapters' moves and a trial's `merge`, `--drain-on-sigterm`, `--host-timeout`, and a move's place in a full cluster.
+- The mended time limits on a full link or behind a cut, and the pacing of resumes and the routing to leaders at any scale.
+- crun, gVisor, any kernel or kind of cgroups but this machine's, `--image` on the overlay, and an upgrade in place beside an overlay.
+- On the overlay: the checker's usual workload, which needs a path, damage in a lower, and a clock that is set back.
+- Builds, zones under faults, and any real object store.
+
+### Replaced tests
+
+These were judged by reading.
+
+| change | verdict |
+|---|---|
+| Proxies lose `/v1/roll-back` in place of `/v1/resume`; a cached page is locked (67736bff) | As strict |
+| The tests of `get`'s versions, unfinished `put`s and live downloads use streams (b2b1ff2e) | As strict |
+| `test_late_exits.py` stands for an earlier test under gVisor | As strict. Its doubt is injected, so it no longer shows that a real outage leads there |
+| Two tests of limits become expected failures again | Stricter |
+| In `test_full_links.py` the case of drops went from 1 Mbit/s with a queue of 50 ms, which failed, to 8 Mbit/s and 20 ms | **Narrower.** The first form is an open bug, and had no test when this was read |
+| A test of git's hook no longer counts the disk's writes (ab4ae394) | **Looser,** though write-back made the count unsound. Nothing now shows that the hook causes no freeze |
