@@ -73,7 +73,7 @@ A copy that its caller did not number has only the guards that need no series. A
 | `mount/set-draining` | As `cluster/drain`. | The same. `mount/drain`, which earlier releases use, has no series. |
 | `mount/rehearse` | Makes a hidden mount, which goes after 2 s. | The same. It names no lease. |
 | `mount/prepare`, `mount/start-containers` | Hints. | Hints. |
-| `mount/held-calls` | A late copy counts a real cut as if it had been later. | The host counts no moment twice. |
+| `mount/held-calls` | The host counts no moment twice. | It counts a real cut as if that had been later. |
 | `mount/probe`, `mount/status` | Read. | Read. |
 
 ## Between servers, and between hosts

@@ -64,3 +64,10 @@ These lost by reasoning, and were not built.
 - Harbor's uploads and downloads count against its limits, as `docker cp` does.
 - Every command makes one more exchange with its host, on a Unix socket, for the lease's total. That was not measured.
 - A lost lease is noticed at the trial's next call, and no longer within half a second.
+
+## What is next
+
+1. Give a container's `sync` only its own mounts, which ends [the wait for another frozen host](bugs/sync-waits-for-other-host-and-times-out.md).
+2. Have a host remember the rate of a narrow link, and have uploads give way as reads do, for [the queues that still void a score](bugs/waits-that-the-rule-of-stalls-misjudges.md#own-reads-on-a-narrow-link).
+3. Let somebody who wrote none of it try to fake [a cut before a host](bugs/a-short-cut-before-a-host-is-scored.md), with bursts into a long queue.
+4. Judge a silence once its probe has returned, and not while it lasts. A cut of the store that answers no connection would then count from 1 s too.
