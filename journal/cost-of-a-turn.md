@@ -17,7 +17,7 @@ So three quarters of a turn is one wait, and it is not one PUT of 30 ms. A commi
 
 ## Sending each write twice
 
-The three variants ran side by side, on cores of their own.
+The three variants ran side by side, on cores of their own. A variable of the environment chose among them, and the switch below was written afterwards, with the same rule as the third.
 
 | | as it was | each slot twice | each slot and each spare twice |
 |---|---|---|---|
@@ -45,3 +45,10 @@ It adds 9 to 12 ms, and 9 of those with no store at all: a process, its runtime 
 It spends 0.95 to 1.3 ms of CPU on a turn, against a goal of 0.3. A turn makes 790 Python calls. By `cProfile`, about 45% of the time is aiohttp's, and the rest is spread over retries, clocks, stalls and the command's handle, with no part above a tenth. A prototype with no HTTP library had saved 60% of a lighter client. So the goal needs the turn's loop outside Python, which the Rust client now has, behind a binding. That is not begun. Until then, 6,000 turns a second take seven processes or more.
 
 Python now sends a lease's calls to the leader that an earlier answer has named. In a run on a cluster, seven in eight of its commands had been passed on. The gain is not measured here.
+
+## Not done
+
+- Only open sessions on the FUSE mount were timed. A sealed turn, one on an overlay, and one with TLS were not.
+- The 6 ms between the command's end and its PUT are not split further.
+- The other calls have not been timed again. Their known gaps are `pause` with unsaved writes (two commits), the import of an image with its git index (a GET for each tracked file), and Python's `export` (the client's CPU).
+- Python does not act on the header `forklog-busy`, and learns no leader from calls that share an HTTP/2 connection.

@@ -49,4 +49,7 @@ None of these is profiled yet. They are from the code, in the order in which I w
 - **The command line's `get`** writes the file to `TMPDIR`, copies it, and syncs it. Python writes once, and is 30 to 60% quicker.
 - **`put`** goes at the pace at which the host chunks and uploads.
 - **A stream's sockets have 192 KiB,** which allows 190 MB/s at a round trip of 1 ms. Nothing was measured between machines.
+- The Rust client has the loops for files and for output. The loop that feeds a command's input, and compares it with a repeat's, is still the command line's, around the client's `InputStream`.
+- `_streams.connect` repeats `Servers.stream`, which forwarded ports still use.
+- Streams are bounded by count, and no test of overload opens them yet.
 - A handle from Python's `start` uses a stream only in `wait`.
