@@ -51,6 +51,24 @@ int main(int count, char **words) {
     } while (write(1, "\\n", 1) > 0 && read(0, &byte, 1) > 0);
 }
 """
+# It fills two files in turn, each in one long call, and maps neither.
+FILLER = """
+#include <fcntl.h>
+#include <string.h>
+#include <unistd.h>
+
+int main(void) {
+    static char bytes[2 << 20];
+    int first = creat("first", 0644), second = creat("second", 0644);
+    for (int round = 0;; round++) {
+        memset(bytes, round, sizeof bytes);
+        if (pwrite(first, bytes, sizeof bytes, 0) < 0) return 1;
+        if (pwrite(second, bytes, sizeof bytes, 0) < 0) return 1;
+        if (round == 0 && write(1, "\\n", 1) < 0) return 1;
+        usleep(round % 4 * 10000);
+    }
+}
+"""
 SPLICER = """
 #define _GNU_SOURCE
 #include <errno.h>
@@ -65,11 +83,15 @@ int main(void) {
 """
 
 
-def saved_number(cluster: Cluster, at: str, name: str) -> int:
-    into = Path("number")
+def saved(cluster: Cluster, at: str, name: str) -> bytes:
+    into = Path("saved")
     with into.open("wb") as output:
         assert cluster.start("cat", at, f"work/{name}", stdout=output).wait() == 0
-    return struct.unpack("l", into.read_bytes())[0]
+    return into.read_bytes()
+
+
+def saved_number(cluster: Cluster, at: str, name: str) -> int:
+    return struct.unpack("l", saved(cluster, at, name))[0]
 
 
 def sync(cluster: Cluster, mount: Mount) -> str:
@@ -118,6 +140,17 @@ def test_a_cut_beside_a_busy_writer_is_one_instant(cluster: Cluster) -> None:
     assert len(seen) > 1
 
 
+def test_a_cut_has_no_part_of_a_write(cluster: Cluster) -> None:
+    """The writer has little of a core, so it is often held up in the middle of a call."""
+    mount = start(cluster, compiled(FILLER), "--cpus=0.05")
+    background(cluster, mount, "/program")
+    for _ in range(8):
+        at = sync(cluster, mount)
+        first, second = (set(saved(cluster, at, it)) for it in ("first", "second"))
+        promise(len(first) == len(second) == 1, (first, second))
+        promise((min(first) - min(second)) % 256 <= 1, (first, second))
+
+
 @pytest.mark.parametrize("argument", ["", "read-only"])
 def test_a_store_to_a_page_that_was_dirty_is_saved(cluster: Cluster, argument: str) -> None:
     mount = start(cluster, compiled(HEADER + SLEEPER))
@@ -130,10 +163,13 @@ def test_a_store_to_a_page_that_was_dirty_is_saved(cluster: Cluster, argument: s
         assert sleeper.stdout.readline()
 
 
-def test_a_cut_beside_sleeping_processes_needs_no_freeze(cluster: Cluster) -> None:
+@pytest.mark.parametrize("then", ["sleep 999", "while :; do :; done"])
+def test_a_cut_beside_processes_that_write_nothing_needs_no_freeze(
+    cluster: Cluster, then: str
+) -> None:
     """A freeze writes to the disk. So may the kernel at any time, but not for every cut."""
     mount = start(cluster)
-    background(cluster, mount, "exec 3> log; echo; sleep 999")
+    background(cluster, mount, f"exec 3> log; echo; {then}")
     disk = Disk.of(mount)
 
     def saves_unwritten() -> bool:

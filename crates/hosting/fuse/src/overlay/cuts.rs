@@ -1,8 +1,9 @@
 //! Reads an upper layer as it was at one instant.
 //!
 //! A freeze gives an instant at any time, but stops every writer for three of the kernel's grace periods,
-//! about 100 ms. So a cut first tries without one. If the processes are [at rest](super::rest), each change
-//! from then on moves a ctime. If none has moved once all is read, then nothing has changed meanwhile.
+//! about 100 ms. So a cut first tries without one. It reads each changed inode only once the calls in
+//! flight on it have ended, and any later change moves a ctime, unless the [processes](super::processes)
+//! say otherwise. If no ctime has moved once all is read, then nothing has changed meanwhile.
 //!
 //! A program can hold a lock of the disk's while it waits for this process to serve the lower layer. A
 //! thread that waits for that lock must not keep a killed host's FUSE devices open, so all of this runs
@@ -14,17 +15,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use forklog_workspace::{Changes, Upper};
-use rustix::fs::{Dev, fstat, syncfs};
+use rustix::fs::{fstat, syncfs};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::disk::Disk;
-use super::rest::are_at_rest;
+use super::processes::Processes;
 use super::syncs::SyncWatch;
 use crate::self_calls::with_own_descriptors;
 
-/// A process is often caught in a moment's work, such as the init's after a command has ended.
-const REST_ATTEMPTS: u32 = 4;
-const REST_PAUSE: Duration = Duration::from_millis(1);
+/// A process is often caught while it changes its mappings, such as the init after a command has ended.
+const LOOK_ATTEMPTS: u32 = 4;
+const LOOK_PAUSE: Duration = Duration::from_millis(1);
 const TICK_MAX: Duration = Duration::from_millis(25);
 const TICK_PAUSE: Duration = Duration::from_micros(200);
 /// Between two freezes writers run for as long as the first has stopped them, up to this.
@@ -39,12 +40,19 @@ pub struct Assembly {
     pub processes: OwnedFd,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Outlook {
+    Unchanged,
+    Calm,
+    Busy,
+}
+
 pub struct Cutter {
     pub upper: Upper,
     disk: Arc<Disk>,
     syncs: Arc<SyncWatch>,
     /// `None` before the first shim, and between two.
-    assembly: Option<(Assembly, [Dev; 2])>,
+    assembly: Option<(Processes, OwnedFd)>,
     next_freeze: Instant,
 }
 
@@ -55,18 +63,25 @@ impl Cutter {
 
     pub fn set_assembly(&mut self, assembly: Option<Assembly>) -> io::Result<()> {
         // A mapping names the overlay's device or the disk's, depending on the kernel.
-        let with_devices = |it: Assembly| {
-            let devices = [fstat(&it.root)?.st_dev, fstat(&self.disk.top)?.st_dev];
-            io::Result::Ok((it, devices))
+        let take = |Assembly { root, processes }| {
+            let devices = [fstat(&root)?.st_dev, fstat(&self.disk.top)?.st_dev];
+            io::Result::Ok((Processes::new(processes, devices), root))
         };
-        self.assembly = assembly.map(with_devices).transpose()?;
+        self.assembly = assembly.map(take).transpose()?;
         Ok(())
     }
 
-    /// Whether there is anything to cut, and with `only_at_rest` whether that would need no freeze. Blocks.
-    pub fn is_due(&self, only_at_rest: bool) -> bool {
-        let look = || Ok(self.upper.has_changed() && (!only_at_rest || self.come_to_rest()));
-        self.apart(look).unwrap_or(false)
+    /// Whether there is anything to cut, and if so, whether that would probably need a freeze. Blocks.
+    pub fn look(&self) -> Outlook {
+        let is_calm = |it: &Processes| !it.seem_busy() && it.stamp_every_change();
+        let look = || {
+            Ok(match self.upper.has_changed() {
+                false => Outlook::Unchanged,
+                true if self.holds_soon(is_calm) => Outlook::Calm,
+                true => Outlook::Busy,
+            })
+        };
+        self.apart(look).unwrap_or(Outlook::Busy)
     }
 
     /// What has changed since the last cut, if anything has. It waits for no store or server. Blocks.
@@ -75,7 +90,7 @@ impl Cutter {
         let (changes, stall) = self.apart(|| {
             if !self.upper.has_changed() {
                 return Ok((None, Duration::ZERO));
-            } else if let Some(changes) = self.read_at_rest() {
+            } else if let Some(changes) = self.read_unfrozen() {
                 return Ok((Some(changes), Duration::ZERO));
             }
             self.read_frozen().map(|(changes, stall)| (Some(changes), stall))
@@ -84,9 +99,9 @@ impl Cutter {
         self.syncs.check().map(|()| changes)
     }
 
-    fn read_at_rest(&self) -> Option<Changes> {
+    fn read_unfrozen(&self) -> Option<Changes> {
         outwait_tick();
-        self.come_to_rest().then_some(())?;
+        self.holds_soon(Processes::stamp_every_change).then_some(())?;
         // A failure may only mean that something has moved. If not, the frozen reading meets it too.
         self.upper.read_unfrozen().ok().filter(|changes| self.upper.still_shows(changes))
     }
@@ -103,18 +118,18 @@ impl Cutter {
         Ok((changes?, began.elapsed()))
     }
 
-    fn come_to_rest(&self) -> bool {
-        let Some((Assembly { processes, .. }, devices)) = &self.assembly else { return false };
-        (0..REST_ATTEMPTS).any(|attempt| {
-            std::thread::sleep(REST_PAUSE * attempt);
-            are_at_rest(processes.as_fd(), *devices)
+    fn holds_soon(&self, is_so: impl Fn(&Processes) -> bool) -> bool {
+        let Some((processes, _)) = &self.assembly else { return false };
+        (0..LOOK_ATTEMPTS).any(|attempt| {
+            std::thread::sleep(LOOK_PAUSE * attempt);
+            is_so(processes)
         })
     }
 
     fn apart<T: Send>(&self, work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
         let mut kept = self.upper.descriptors().to_vec();
         kept.extend(self.disk.descriptors());
-        kept.extend(self.assembly.as_ref().map(|(it, _)| it.processes.as_fd()));
+        kept.extend(self.assembly.as_ref().map(|(it, _)| it.proc.as_fd()));
         with_own_descriptors(&kept, work)
     }
 }

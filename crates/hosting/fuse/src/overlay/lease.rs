@@ -12,7 +12,7 @@ use forklog_workspace::{Applied, Health, Mounted, Upper, Workspace};
 use tokio::sync::{Mutex, OwnedMappedMutexGuard, OwnedMutexGuard, SetOnce};
 use tokio::time::{Instant, sleep};
 
-use super::cuts::{Assembly, Cutter};
+use super::cuts::{Assembly, Cutter, Outlook};
 use super::disk::{Disk, abandon_disk};
 use super::syncs::SyncWatch;
 use crate::connection::Connection;
@@ -25,7 +25,7 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 /// A large upper is searched less often, so that this takes at most one part in so many of a core.
 const LOOK_SHARE: u32 = 100;
 /// For how long such changes wait for the programs to come to rest, before they are frozen instead.
-const BUSY_INTERVAL: Duration = Duration::from_secs(10);
+const BUSY_INTERVAL: Duration = Duration::from_secs(7);
 
 /// What a shim needs to mount the overlay.
 pub struct Parts {
@@ -163,20 +163,23 @@ impl Overlay {
     }
 
     async fn save_in_background(&self) {
-        let mut pause = LOOK_INTERVAL;
+        let (mut pause, mut busy_since) = (LOOK_INTERVAL, None);
         loop {
             sleep(pause).await;
             let Ok(cutter) = self.lock().await else { return };
-            let (is_in_use, is_overdue) =
-                (self.is_in_use(), self.last_cut.lock().elapsed() > BUSY_INTERVAL);
+            if !self.is_in_use() {
+                continue;
+            }
             let look = move || {
                 let began = Instant::now();
-                let is_due = is_in_use && cutter.is_due(!is_overdue);
-                (is_due, began.elapsed())
+                (cutter.look(), began.elapsed())
             };
-            let (is_due, took) = blocking(look).await;
-            if is_due {
-                self.files.save_soon();
+            let (outlook, took) = blocking(look).await;
+            let since = busy_since.take().unwrap_or_else(Instant::now).max(*self.last_cut.lock());
+            match outlook {
+                Outlook::Unchanged => {}
+                Outlook::Busy if since.elapsed() < BUSY_INTERVAL => busy_since = Some(since),
+                Outlook::Calm | Outlook::Busy => self.files.save_soon(),
             }
             pause = (took * LOOK_SHARE).clamp(LOOK_INTERVAL, BUSY_INTERVAL.max(took * 10));
         }

@@ -14,7 +14,7 @@
 //! | `disk` | making, freezing and dropping the upper's disk |
 //! | `disks` | making disks ahead, and freeing those of a dead host |
 //! | `cuts` | reading the upper at one instant |
-//! | `rest` | when that needs no freeze |
+//! | `processes` | when that needs no freeze |
 //! | `syncs` | hearing of sync calls and of lost writes |
 //! | `lease` | one lease's overlay, from its grant to its end |
 
@@ -22,7 +22,7 @@ mod cuts;
 mod disk;
 mod disks;
 mod lease;
-mod rest;
+mod processes;
 mod syncs;
 
 use std::collections::HashMap;
