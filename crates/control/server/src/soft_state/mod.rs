@@ -5,7 +5,6 @@ mod hosts;
 mod in_flight;
 mod merge_reads;
 mod mounts;
-mod pacer;
 mod pages;
 mod pulled_names;
 mod waiting_forks;

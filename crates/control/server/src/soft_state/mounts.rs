@@ -12,7 +12,6 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::pacer::Pacer;
 use crate::Node;
 
 /// A session is on its way for a commit and a call, so this allows some 30,000 resumes a second.
@@ -32,9 +31,6 @@ const REHEARSAL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Mounts {
     room: Semaphore,
-    pacer: Pacer,
-    /// Has one more reference for each resume that waits for the pacer.
-    paced: Arc<()>,
     /// How long a host took to answer a ping or a mount, and when.
     slowest_answer: Mutex<(Duration, Instant)>,
 }
@@ -43,8 +39,6 @@ impl Default for Mounts {
     fn default() -> Self {
         Self {
             room: Semaphore::new(SESSIONS_MAX as usize),
-            pacer: Pacer::default(),
-            paced: Arc::default(),
             slowest_answer: Mutex::new((Duration::ZERO, Instant::now())),
         }
     }
@@ -52,15 +46,8 @@ impl Default for Mounts {
 
 impl Mounts {
     pub async fn admit(&self, sessions: u32) -> Result<SemaphorePermit<'_>> {
-        let turn = async {
-            // A spawn's children share most of their cost.
-            if sessions == 1 {
-                let _counted = self.paced.clone();
-                self.pacer.wait().await;
-            }
-            // Even the largest spawn leaves room for others.
-            self.room.acquire_many(sessions.min(SESSIONS_MAX / 2)).await
-        };
+        // Even the largest spawn leaves room for others.
+        let turn = self.room.acquire_many(sessions.min(SESSIONS_MAX / 2));
         match timeout(TIMEOUT, turn).await {
             Ok(admitted) => Ok(admitted.expect("it is never closed")),
             Err(_) => Err(Error::unavailable("too many sessions are being resumed at once")
@@ -70,8 +57,7 @@ impl Mounts {
 
     /// Hints, pings and needless moves would then only lengthen the queues.
     pub fn is_heavy(&self) -> bool {
-        let paced = Arc::strong_count(&self.paced) - 1;
-        SESSIONS_MAX as usize - self.room.available_permits() + paced > HEAVY
+        SESSIONS_MAX as usize - self.room.available_permits() > HEAVY
     }
 
     /// Returns if the host seems dead, sooner than the connection to it would time out.
