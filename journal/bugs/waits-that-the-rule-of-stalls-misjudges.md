@@ -37,12 +37,12 @@
 | 8 Mbit/s, shared by all | 2 s | 1 of 2 | 10 of 10 |
 | 1 Mbit/s, the host's | 2 s | 1 of 2 | 9 of 9 |
 | 8 Mbit/s, the host's | 20 ms | 1 of 1 | 4 of 4 |
-| 1 Mbit/s, the host's | 50 ms, or four packets | 1 of 2 | 0 of 6, if drops made reads give way too |
+| 1 Mbit/s, the host's | 50 ms, or four packets | 1 of 2 | 2 of 10, and 0 of 6 if drops made reads give way too |
 | 1 Mbit/s, shared by all | 2 s | 0 of 2 | 0 of 5 |
 | 256 kbit/s, the host's | 3 s | 0 of 1 | not run |
 | 64 kbit/s, the host's | 30 s | 0 of 1, with the lease lost | not run |
 
-**What failed.** In the first five runs of each case we also had reads give way when a tenth of the segments were lost. Drops fell from about 150 a second to 12, and yet the queue of four packets got worse. The one connection that was left kept it exactly full, with 6,056 of its 6,250 bytes, so we infer that no call's packet ever fitted. That trigger was taken out, and the case is open. It comes and goes, so it has no test of its own.
+**What failed.** In the first five runs of each case we also had reads give way when a tenth of the segments were lost. Drops fell from about 150 a second to 12, and yet the queue of four packets got worse. The one connection that was left kept it exactly full, with 6,056 of its 6,250 bytes, so we infer that no call's packet ever fitted. That trigger was taken out, and the case is open. It is in no test: it broke the promise in only 8 of 10 runs, so it cannot be a strict expected failure. `read_through(scene, 1000, 0.05)` in `test_full_links.py` shows it. That was the case `drops` at first. The case of that name now has 8 Mbit/s and 13 packets, which is easier, and only guards against a lossy link passing for a stall.
 
 So the line is at a round trip of about 3 s, after which nodes give a connection up. It is open past that, and `test_own_reads_into_a_queue_of_many_seconds_are_no_outage` is its expected failure.
 

@@ -284,9 +284,8 @@ def test_a_commands_own_reads_do_not_pass_for_an_outage(
 
 @known_issue(
     harm="wrong answer",
-    text="If a command's own reads fill a queue that stretches a round trip to over 3 s, or one of"
-    " only a few packets, calls really fail. It then gets `outage_seconds` or loses its lease, and"
-    " so has no score.",
+    text="If a command's own reads fill a queue that stretches a round trip to over 3 s, calls"
+    " really fail. It then gets `outage_seconds` or loses its lease, and so has no score.",
 )
 @pytest.mark.parametrize("queue", ["rate 1mbit latency 2s", "rate 64kbit latency 30s"])
 def test_own_reads_into_a_queue_of_many_seconds_are_no_outage(scene: Scene, queue: str) -> None:
