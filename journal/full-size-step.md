@@ -101,3 +101,7 @@ were queued behind its requests. Between 40 s and 64 s it refused 15,881 saves, 
 1. A container's start, and the pages that siblings do not share.
 2. A saturated server must keep its commits ahead of its requests, and give a shard away.
 3. Placement cannot know a machine's speed in a storm beforehand, so the last children should be placed as the first become ready.
+
+## The next question
+
+Does the overlay, with the first changes to the servers, cut a child's cost at this density? Two host machines answer that for the hosts.
