@@ -5,13 +5,15 @@ the bugs that checks found. Entries describe the code as it was when they were w
 [docs/](../docs) describes it as it is. Commit `41cd7a3`, the *baseline commit*, is the first working version.
 
 [bugs/](bugs) has one entry for each bug that was found in `9e01e68` or in a fix of it: who found it, how it showed,
-its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-fixes](cost-of-the-fixes.md) times them together, and [cost-of-0.6](cost-of-0.6.md) does so for the fixes of release 0.6.
-[documents-against-the-product](documents-against-the-product.md) says what became of each contradiction in that release's manual.
+its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-fixes](cost-of-the-fixes.md) times them together, and [cost-of-0.6](cost-of-0.6.md) and [cost-of-0.7](cost-of-0.7.md) do so for those releases.
+[documents-against-the-product](documents-against-the-product.md) says what became of each contradiction in that release's manual, and [changes-until-0.7](changes-until-0.7.md) lists every change of the earlier releases.
 
 ## The log and its servers
 
 - [coming-back-under-load](coming-back-under-load.md): why 3,000 hosts kept their servers down, and what each cure gained
 - [bad-day](bad-day.md): seven faults under 120,000 simulated sessions, and the goals that they miss
+- [servers-cpu](servers-cpu.md): what a call costs a server, and what each change saves
+- [busy-servers](busy-servers.md): floods, mass takeovers, and one slow server
 - [shorter-takeover](shorter-takeover.md): halving a new leader's trips to the store
 - [one-release-at-a-time](one-release-at-a-time.md): refusing earlier nodes, and the drained restart
 - [log-on-the-store](log-on-the-store.md): group commits as create-only objects, and what a slot holds
@@ -32,7 +34,8 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 - [sharing-a-cluster](sharing-a-cluster.md): quotas and a queue that no one process counts
 - [how-sessions-start](how-sessions-start.md): recorded variables and services, with no secret
-- [carrying-on](carrying-on.md): checkpoints with commands and moves between hosts, which are only a patch
+- [carrying-on](carrying-on.md): sessions that move between turns, and what a drain's notice is
+- [rolling-back](rolling-back.md): a roll-back as one commit that hands its place on
 - [why-leases-end](why-leases-end.md): recording each ending's cause
 - [forking-processes](forking-processes.md): a CRIU prototype, and why it was not built
 - [fencing-hosts](fencing-hosts.md): epochs, heartbeats, and a host that dies during a resume
@@ -57,6 +60,7 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 ## Fork storms
 
 - [storm](storm.md): the storm from fork to ready, and what made it faster
+- [full-size-step](full-size-step.md): where the time goes with 3,000 real hosts and 120,000 containers
 - [storm-admission](storm-admission.md): why a storm queues in the server and not in the network
 - [figures-of-3345043](figures-of-3345043.md): every figure of that release
 - [earlier-figures](earlier-figures.md): every figure of `06c1d01`, with spare mounts and the first git hook
@@ -91,6 +95,9 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 - [shared-lower](shared-lower.md): one lazy mount of an image for all of a host's leases
 - [overlay-data-path](overlay-data-path.md): two prototypes that match overlayfs, and what a kill does to one
+- [overlay-layers](overlay-layers.md): an overlay's shared lower, pins, xattrs, git's hook and the first storm
+- [overlay-cuts](overlay-cuts.md): an overlay's cuts, gate and disk
+- [reading-an-upper](reading-an-upper.md): finding an overlay's changes, and what each way costs
 - [kind-of-mount](kind-of-mount.md): one write-through FUSE mount for each lease
 - [fuse-assumptions](fuse-assumptions.md): what the mount assumes of the kernel, and where that was wrong
 - [fuse-latency](fuse-latency.md): cutting the cost of a round trip to the host
@@ -100,6 +107,8 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 - [syncfs](syncfs.md): making `syncfs` reach the host
 - [fixed-path](fixed-path.md): one path for every lease, and a namespace that is quick to make
 - [lease-sandbox](lease-sandbox.md): keeping siblings apart, and telling a preemption from a failure
+- [streams](streams.md): bytes as streams that resume by offset
+- [cost-of-a-turn](cost-of-a-turn.md): where the time of `exec --sync` goes
 - [remote-commands](remote-commands.md): `exec` as calls with offsets, and a shim for each lease
 - [git-hook](git-hook.md): telling git what changed, and the habits of git's that made that wrong
 - [git-hook](git-hook.md): why the hook checks git's index against the tree, after a journal of changes gave wrong answers

@@ -105,3 +105,27 @@ were queued behind its requests. Between 40 s and 64 s it refused 15,881 saves, 
 ## The next question
 
 Does the overlay, with the first changes to the servers, cut a child's cost at this density? Two host machines answer that for the hosts.
+
+**Hardly, for so small a task.** 54 hosts and 2,160 containers, one run of each, on different machines, so only large differences count. The overlay's build is `0be148a8`.
+The first run on FUSE lost 70 children to the client's bug, and its machines lost 1% to the hypervisor where the overlay's lost 9%.
+
+| | FUSE | overlay |
+|---|---|---|
+| the step, s | 58 | 61 |
+| hosts' CPU for each child, ms | 520 | 430 |
+| `spawn`, p50, s | 4.5 | **12.4** |
+| the container's start and `git status` | 21 | 22 |
+| search | 9.5 | **0.5** |
+| edit; checksum | 0.9; 0.6 | 0.3; 0.2 |
+| pause | 3.3 | 3.1 |
+| hosts' idle time | 15% | 27% |
+
+The commands got nearly free: git and the shell fell from 13% of a profile to 4%. But a mount now makes a disk, and the start is as dear as it was, so **the start is now the whole step**.
+It is also more serial than before, with a quarter of the cores idle. We suspect the kernel's locks, which one host to a machine would meet far less. A run at full size would only repeat that, so it waits until starts are cheaper.
+
+Then the server was restarted, and a third of the hosts were killed. All 2,160 sessions had their last confirmed turn, 707 of them after a takeover. The dead hosts left no loop device.
+
+## What stands in the way of twice the limit
+
+A child may cost 50 ms, and costs over 400. A container's start alone is 50 to 100 ms of CPU [on an idle machine](figures-on-separate-machines.md#release-04-beside-03), so no tuning of today's steps gets there.
+It takes containers, or at least their namespaces, cgroups and filters, that are made before the fork, and a shim that is not a process of its own with a new root.

@@ -1,6 +1,6 @@
 # Brief stalls count against a command's time limit
 
-**Found by** reading the rule for [outages](../../docs/outcomes.md#outages).
+**Found by** reading the rule for [outages](../../docs/outcomes.md).
 
 **How it showed.** A `cat` with a limit of 3 s was sent ten lines, and its server was frozen for half a second at each. It timed out. With no stall it does not.
 
