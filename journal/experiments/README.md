@@ -6,6 +6,7 @@ named, or else the one that last changed it. [The journal](../README.md) has the
 | patch | tries |
 |---|---|
 | `drop-behind.patch` | Giving pages back behind a scan when memory is short, with [its results](../dropping-behind-scans.md). It applies to `b2afbdc`. |
+| `first-storm-switches.patch` | Switches for each cure of an overlay's [first storm](../overlay-layers.md), which `first_storm.py` times. It applies to `8ace7945`. |
 | `flowing-pipes.patch` | Several reads of a command's pipe on one trip to a thread, for [its output's speed](../streams.md#what-stands-in-the-way). It applies to `cb53030e`, and has been neither compiled nor measured. |
 | `follower-waits.patch` | Other ways for a worker to wait on its caller's core. Set `FOLLOWER_WAITS` to `poll`, `sleep` or `yield`. |
 | `hybrid-overlay.patch` | A lease's mount as the computed upper layer of an overlay on its shared base, with [its results and the kernel's fault that stops it](../overlay-data-path.md#the-hybrid-with-a-computed-upper-layer). It applies to `d48f8a2f`. Give hosts `--overlay-images`, and run `scenarios/mounts/test_overlay.py`. |
