@@ -26,7 +26,7 @@ A reply says `draining`, but an agent can think for longer than a notice of 20 s
 | A long poll for each lease. | A connection and a task on a leader for each of 120,000 leases. |
 | One call a second for each client, which names its hosts. | **Kept.** Any server answers from its table of hosts, with no commit. |
 
-The same call says which hosts are unheard. That is one server's view, so the client asks the lease's leader before it acts. `show-lease` says `silent` once the lease would have lapsed with the shortest timeout. So every trial can ask for a minute's patience, and one that can move still leaves after 8 s. We first meant to choose the timeout by `carry_on`, but whether a trial can move changes from turn to turn.
+The same call says which hosts are unheard. That is one server's view, so the client asks the lease's leader before it acts. `show-lease` says `silent` once the lease would have lapsed with the shortest timeout. So every trial can ask for more's patience, and one that can move still leaves after 8 s. We first meant to choose the timeout by `carry_on`, but whether a trial can move changes from turn to turn.
 
 ## Whether a refused command had begun
 
@@ -77,6 +77,7 @@ In a third job each trial kept a process. None was moved, and those on the drain
 
 ## What is next
 
+- A trial that cannot move waits 20 s for a silent host, and a minute would save more of them. But calls give up after 30 s, so at a minute a dead host showed as `unavailable` and not as `fenced`. Calls must first learn to wait for a silent lease's verdict.
 - A trial without `carry_on` is lost with its host, even between turns. Saving while the model thinks would cost its limits nothing.
 - A shell cannot move, so Terminus-2, SWE-ReX and Inspect's `bash_session` still lose their trials. That needs processes to be saved.
 - The next host fetches ahead only from its mount on, by the same hints as any resume. It could fetch the old lease's working set during the notice.
