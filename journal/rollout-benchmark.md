@@ -58,3 +58,44 @@ Eight hosts of 8 cores, 224 children, p50 / p99 in seconds, the first of two war
 
 Hosts are short of CPU throughout, so a step's time also shows what its neighbours' steps cost. Cold, ready
 took 4.7 s at p99 and the episode 18.0 / 28.6.
+
+## Both data paths
+
+The benchmark now plays each case on sealed sessions with an overlay, on sealed ones with FUSE and on open ones, and
+saves with each command. Each kind has its own run of the rival right after it, since the rival's time wanders by a fifth.
+
+These are single runs of the Django image with 32 children on two hosts. The servers, the store and the trainer
+shared the same 8 cores of an EPYC. Times are in seconds, and the rival's are in brackets.
+
+```sh
+taskset -c 0-7 forklog bench rollout --scale full --hosts 2 --parents 2 --tasks DIR --python python3 \
+    --runtime crun --case first,shell --sessions overlay,fuse
+```
+
+| crun | ready, p99 | the episode, p50 | over the rival |
+|---|---|---|---|
+| cold, overlay | 1.41 (1.17) | 6.58 (6.13) | 1.07 |
+| `first`, overlay | 0.72 (1.18) | 7.13 (5.96) | 1.20 |
+| `first`, FUSE | 0.45 (1.12) | 8.08 (5.02) | 1.61 |
+| `shell`, overlay | 0.71 (1.23) | 5.97 (5.82) | 1.03 |
+
+The next table is worth less. Three clusters ran side by side on 8 cores each, with runc and `--contained-rival`. The machine
+waited 119 s for its cores, and a time limit ended the runs after one or two rollouts each.
+
+| runc | ready, p99 | the episode, p50 | over the rival | over the rival under runc |
+|---|---|---|---|---|
+| cold, overlay | 1.50 (1.46) | 9.26 (6.59) | 1.40 | 1.10 |
+| warm, overlay | 1.55 (1.45) | 11.80 (6.63) | 1.78 | 1.33 |
+| cold, FUSE | 1.78 (1.91) | 14.72 (7.91) | 1.86 | 1.36 |
+| cold, open | 1.65 (2.14) | 15.62 (7.43) | 2.10 | 1.42 |
+
+That the warm rollout was slower than the cold one is unexplained. Run `warm` alone on a quiet machine before trusting either.
+No run has given a child's memory, which is counted for the whole machine.
+
+| not working, or not run | what is known |
+|---|---|
+| `install` | Its image fails at `npm ci --offline` with `ENOTCACHED`, if it was built against another registry than npm's default. Ship the packages as tarballs |
+| `database` | Its image has no `/var/run/postgresql`, so the server cannot start. Give it `-k /tmp`, and the clients `PGHOST` |
+| `searched`, `dense` | They have never been run |
+| `--contained-rival` with crun | crun refused to start the rival's container, probably for the machine's hybrid cgroups, which hosts hide from it |
+| how long a writer stands still in `install` | Nothing measures it yet |
