@@ -26,7 +26,7 @@ A reply says `draining`, but an agent can think for longer than a notice of 20 s
 | A long poll for each lease. | A connection and a task on a leader for each of 120,000 leases. |
 | One call a second for each client, which names its hosts. | **Kept.** Any server answers from its table of hosts, with no commit. |
 
-The same call says which hosts are unheard. That is one server's view, so the client asks the lease's leader before it acts. `show-lease` says `silent` once the lease would have lapsed with the shortest timeout. So every trial can ask for more's patience, and one that can move still leaves after 8 s. We first meant to choose the timeout by `carry_on`, but whether a trial can move changes from turn to turn.
+The same call says which hosts are unheard. That is one server's view, so the client asks the lease's leader before it acts. `show-lease` says `silent` once the lease would have lapsed with the shortest timeout. So every trial can ask for more patience, and one that can move still leaves after 8 s. We first meant to choose the timeout by `carry_on`, but whether a trial can move changes from turn to turn.
 
 ## Whether a refused command had begun
 

@@ -93,7 +93,7 @@ async fn roll_back(
     let mount = match request.carry_out(txn, plan, admission).await {
         Ok((_, mut mounts)) => mounts.remove(0),
         Err(error) => {
-            if error.queued.is_some() && !call.same_session && !request.awaits_hosts() {
+            if error.queued.is_some() && !call.same_session && leader.node.hosts.has_full(wanted) {
                 make_room(leader, call.lease).await?;
             }
             return Err(error);

@@ -86,6 +86,17 @@ impl Hosts {
         open.map(|it| (it.hash, HostRoom { places: it.places(), free: it.room() as u64 })).collect()
     }
 
+    /// Whether one of the `wanted` hosts would take a session if a lease of its own ended.
+    pub fn has_full(&self, wanted: Wanted<'_>) -> bool {
+        let is_wanted = |host: &Host| match wanted {
+            Wanted::Anywhere => true,
+            Wanted::Machine(machine) => host.beat.machine == machine,
+            Wanted::Named(names) => names.contains(&host.beat.host.name),
+        };
+        let is_full = |host: &Host| host.is_live() && !host.beat.draining && host.room() == 0;
+        self.state.lock().by_name.values().any(|host| is_wanted(host) && is_full(host))
+    }
+
     pub fn survey(&self, wanted: Wanted<'_>, demand: &Demand) -> Survey {
         let place = match wanted {
             Wanted::Anywhere => (None, &[][..]),

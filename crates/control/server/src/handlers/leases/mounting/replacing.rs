@@ -24,11 +24,6 @@ impl Request<'_> {
         Ok(plan)
     }
 
-    /// Whether the call waits for hosts of which none takes sessions, so that no free place would help.
-    pub fn awaits_hosts(&self) -> bool {
-        self.pass.awaits_hosts
-    }
-
     /// Call it once a host has been found, since a refusal must leave the old lease as it was.
     pub(super) async fn take_over_place(&self, txn: &mut Txn, heir: SessionId) -> Result<()> {
         let Some((old, _)) = self.replaced.as_ref().filter(|(old, _)| old.session != heir) else {
