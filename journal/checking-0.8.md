@@ -129,3 +129,7 @@ These were judged by reading.
 | Two tests of limits become expected failures again | Stricter |
 | In `test_full_links.py` the case of drops went from 1 Mbit/s with a queue of 50 ms, which failed, to 8 Mbit/s and 20 ms | **Narrower.** The first form is an open bug, and had no test when this was read |
 | A test of git's hook no longer counts the disk's writes (ab4ae394) | **Looser,** though write-back made the count unsound. Nothing now shows that the hook causes no freeze |
+
+### More seeds of the queue
+
+On de5e972c, `trials_that_need_one_host_end_through_every_fault` of `sim/sharing` was run with the seeds 2 to 45, by `QUEUE_SEEDS`. Seed 2 passed a team's limit. **Seeds 16 and 19 hang, and nobody has looked into why.** A build from before roll-backs and the changes to busy servers passed the seeds 2 to 15, which is too few to say whether the hang is new. Any change of timing reshuffles the seeds, so sweep them again to find it.
