@@ -1,7 +1,7 @@
 //! Tells the other servers of this one's leases and waiting calls.
 //!
-//! A report is whole, and its parts are read at one moment. So a late one shows a state that its
-//! server really had, and a lost one is made good by the next.
+//! A report is whole, and its parts are read at one moment, so a lost one is made good by the next. A late
+//! one is ignored, since its counts may lack leases and nothing would correct them for two seconds.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,7 +31,15 @@ pub struct Report {
     ages: Ages,
     line: Summary,
 }
-call!(Report => (), "server/places", Binary, Admin);
+
+/// A run of a server numbers its reports in the order in which it makes them.
+#[derive(Serialize, Deserialize)]
+pub struct NumberedReport {
+    run: u64,
+    number: u64,
+    report: Arc<Report>,
+}
+call!(NumberedReport => (), "server/places", Binary, Admin);
 
 /// Asks for the counts that a server's next report would have.
 #[derive(Serialize, Deserialize)]
@@ -51,9 +59,15 @@ impl Node {
     }
 }
 
-pub async fn receive(node: Arc<Node>, report: Report) -> Result<()> {
-    let Report { server, mut shards, ages, line } = report;
+pub async fn receive(node: Arc<Node>, call: NumberedReport) -> Result<()> {
+    let NumberedReport { run, number, report } = call;
+    let Report { server, mut shards, ages, line } = Arc::unwrap_or_clone(report);
     let (roster, mut view) = (node.cluster.roster(), node.sharing.view.lock());
+    if view.newest_reports.get(&server).is_some_and(|it| it.0 == run && it.1 >= number) {
+        return Ok(());
+    }
+    view.newest_reports.retain(|name, _| roster.members.contains_key(name));
+    view.newest_reports.insert(server.clone(), (run, number));
     shards.retain(|(shard, _)| roster.leader_name(*shard) == Some(&server));
     view.hear_counts(&server, &shards, &line);
     view.hear_line(server, line, ages);
@@ -86,14 +100,15 @@ pub async fn send(node: &Node) {
         sleep(INTERVAL).await;
         let (report, peers) = (Arc::new(advance(node, tick)), node.peers());
         sent.retain(|peer, _| peers.contains(peer));
-        // One call at a time goes to each server, so that reports arrive in order.
+        // One call at a time goes to each server, so that none pile up behind a slow link.
         let is_due = |last: &Sent| {
             last.call.is_finished() && (last.report != report || last.at.elapsed() > REPEAT_AFTER)
         };
         for peer in peers {
             if sent.get(&peer).is_none_or(is_due) {
-                let (net, to, body) = (node.net.clone(), peer.clone(), report.clone());
-                let call = async move { drop(timeout(REPEAT_AFTER, net.call(&to, &*body)).await) };
+                let (net, to, run) = (node.net.clone(), peer.clone(), node.cluster.me.run);
+                let body = NumberedReport { run, number: tick, report: report.clone() };
+                let call = async move { drop(timeout(REPEAT_AFTER, net.call(&to, &body)).await) };
                 let call = AbortOnDropHandle::new(tokio::spawn(call));
                 sent.insert(peer, Sent { report: report.clone(), at: Instant::now(), call });
             }

@@ -33,6 +33,8 @@ pub struct View {
     pub line: Line,
     /// Until a new leader has counted its leases, its predecessor's counts stand.
     pub shards: BTreeMap<ShardId, Tally>,
+    /// The run and the number of the newest report from each server.
+    pub newest_reports: BTreeMap<String, (u64, u64)>,
     peers: BTreeMap<String, Peer>,
     last_reports: BTreeMap<ShardId, LastReport>,
     plan: Option<Plan>,
