@@ -77,7 +77,7 @@ In a third job each trial kept a process. None was moved, and those on the drain
 
 ## What is next
 
-- A trial that cannot move waits 20 s for a silent host, and a minute would save more of them. But calls give up after 30 s, so at a minute a dead host showed as `unavailable` and not as `fenced`. Calls must first learn to wait for a silent lease's verdict.
+- A trial that cannot move waits 13 s for a silent host, and a minute would save more of them. But calls give up after 30 s, and a lapse can take 16 s more than its timeout. At a minute a dead host showed as `unavailable` and not as `fenced`. Calls must first learn to wait for a silent lease's verdict.
 - A trial without `carry_on` is lost with its host, even between turns. Saving while the model thinks would cost its limits nothing.
 - A shell cannot move, so Terminus-2, SWE-ReX and Inspect's `bash_session` still lose their trials. That needs processes to be saved.
 - The next host fetches ahead only from its mount on, by the same hints as any resume. It could fetch the old lease's working set during the notice.

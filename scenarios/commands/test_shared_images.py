@@ -1,6 +1,7 @@
 """An `--image` is a lazy mount, and the leases that name the same one do not hold each other up."""
 
 import hashlib
+import json
 import os
 import re
 import subprocess
@@ -76,17 +77,27 @@ def test_an_image_is_kept_from_collection_until_its_users_are_deleted(scene: Sce
 def test_a_stall_in_an_image_stops_the_clock_and_outlasts_an_upgrade(scene: Scene) -> None:
     cluster, proxy = scene.up_behind_proxy("--runtime=runc")
     image, mark, digest = image_with_data(scene, cluster)
-    proxy.rule, is_held, may_go = holding(scene, mark, refuses=True)
+    hold, is_held, may_go = holding(scene, mark, refuses=True)
+
+    def refuse_the_host(request: Request) -> Reply:
+        # A store that still answered the host's small requests would be in no stall.
+        is_hosts = "packs/" in request.path or request.headers.get("range") == "bytes=0-0"
+        is_refused = request.method == "GET" and is_held.is_set() and not may_go.is_set()
+        return Reply(503) if is_hosts and is_refused else hold(request)
+
+    proxy.rule = refuse_the_host
     reader, sibling, flag = cluster.resume(), cluster.resume(), f"--image={image}"
     cluster.exec(sibling, "echo own > /etc/passwd; rm /data", flag).ok()
-    script = "cat /data > /copy"
-    reading = cluster.start("exec", reader.lease, flag, "--time-limit=15", "--", "sh", "-c", script)
+    words = ("--json", "--time-limit=15", "--", "sh", "-c", "cat /data > /copy")
+    reading = cluster.start("exec", reader.lease, flag, *words)
     eventually(is_held.is_set)
     cluster.call("cluster", "restart", "host-0", "--keep-mounts")
     # The sibling is served meanwhile, and outlasts the reader's limit.
     assert cluster.exec(sibling, "sleep 16; cat /etc/passwd").ok().out == "own\n"
     may_go.set()
-    promise(reading.wait() == 0, reading.communicate())
+    promise(reading.wait() == 0, outcome := reading.communicate())
+    # The stall lasted for all of the sibling's sleep.
+    promise(json.loads(outcome[0])["waited_seconds"] >= 15, outcome)
     done = cluster.exec(reader, "md5sum /copy; grep -c ann /etc/passwd")
     promise(done.out == f"{digest}  /copy\n1\n", done)
     promise(cluster.exec(cluster.resume(), "md5sum /data", flag).out.startswith(digest))

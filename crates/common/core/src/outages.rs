@@ -33,8 +33,9 @@ const SILENCE_MAX: Duration = Duration::from_secs(2);
 const DOUBT_AFTER: Duration = Duration::from_millis(500);
 const TICK: Duration = Duration::from_millis(100);
 const SETTLE_INTERVAL: Duration = Duration::from_millis(10);
-/// Longer than any backoff, so that the pauses between failed attempts count too.
-const RETRY_GAP_MAX: Duration = Duration::from_secs(1);
+/// Longer than any backoff, and than the 2 s by which refusals space requests out, so that the pauses
+/// between failed attempts count too.
+const RETRY_GAP_MAX: Duration = Duration::from_millis(2500);
 
 /// What can fail by itself, while the rest works.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
