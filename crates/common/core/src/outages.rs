@@ -33,9 +33,10 @@ const SILENCE_MAX: Duration = Duration::from_secs(2);
 const DOUBT_AFTER: Duration = Duration::from_millis(500);
 const TICK: Duration = Duration::from_millis(100);
 const SETTLE_INTERVAL: Duration = Duration::from_millis(10);
-/// Longer than any backoff, and than the 2 s by which refusals space requests out, so that the pauses
-/// between failed attempts count too.
-const RETRY_GAP_MAX: Duration = Duration::from_millis(2500);
+/// Longer than any backoff, so that the pauses between failed attempts count too.
+const RETRY_GAP_MAX: Duration = Duration::from_secs(1);
+/// Longer than the 2 s by which refusals space requests out.
+const REFUSED_GAP_MAX: Duration = Duration::from_millis(2500);
 
 /// What can fail by itself, while the rest works.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -108,6 +109,14 @@ struct Health {
 }
 
 impl Health {
+    /// Whether a request that began now would continue the failed ones.
+    ///
+    /// Only a refusal earns the longer gap. A program can fill the link and so make requests fail late,
+    /// and the pauses between those must not add up to a stall.
+    fn is_between_attempts(&self, now: Instant) -> bool {
+        now - self.last_ended < if self.was_refused { REFUSED_GAP_MAX } else { RETRY_GAP_MAX }
+    }
+
     fn is_doubted(&self) -> bool {
         self.requests > 0 && !self.was_refused && self.quiet_since.elapsed() >= DOUBT_AFTER
     }
@@ -169,7 +178,7 @@ impl Outages {
         let now = Instant::now();
         let State { services, link_was_clear, .. } = &*self.0.state.lock();
         let of = |it: &Health| {
-            let awaits_retry = it.is_failing && now - it.last_ended < RETRY_GAP_MAX;
+            let awaits_retry = it.is_failing && it.is_between_attempts(now);
             let until = match it.requests {
                 0 => awaits_retry.then_some(it.last_ended)?,
                 _ => now,
@@ -416,8 +425,7 @@ impl<'a> Request<'a> {
         };
         let services = &mut outages.state.lock().services;
         let health = services.entry(service).or_insert_with(fresh);
-        let is_retry =
-            (health.is_failing || health.was_starved) && now - health.last_ended < RETRY_GAP_MAX;
+        let is_retry = (health.is_failing || health.was_starved) && health.is_between_attempts(now);
         if health.requests == 0 && !is_retry {
             *health = fresh();
         }
@@ -537,5 +545,18 @@ mod tests {
         sleep(60 * SECOND).await;
         request(&outages, Service::StoreReads, SECOND, Ok(())).await;
         assert_eq!(outages.total(), 21 * TICK);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_refusals_join_attempts_that_are_seconds_apart() {
+        for (takes, counted) in [(TICK, 2 * SECOND + 2 * TICK), (3 * SECOND, 6 * SECOND)] {
+            let outages = Outages::default();
+            let fail =
+                || request(&outages, Service::StoreReads, takes, Err(Error::unavailable("")));
+            fail().await;
+            sleep(2 * SECOND).await;
+            fail().await;
+            assert_eq!(outages.total(), counted);
+        }
     }
 }
