@@ -69,9 +69,9 @@ Again the checking was done by somebody who had written none of these mechanisms
 
 | run | runs | calls | faults that struck | what was checked |
 |---|---|---|---|---|
-| [`--sealed`](../docs/history-checker.md#sealed-sessions), on FUSE | 4 | 1,616 | 219 | 322 leases left a prefix of their work, and each of the 294 that had told of a step had it |
+| [`--sealed`](checker-scenes.md#sealed-sessions), on FUSE | 4 | 1,616 | 219 | 322 leases left a prefix of their work, and each of the 294 that had told of a step had it |
 | `--sealed`, on the overlay | 5 | 1,568 | 234 | 318 and 286 |
-| [`--moves`](../docs/history-checker.md#moves-and-roll-backs), on FUSE | 2 | 425 | 10 | 1,498 turns found just the turns before them; 96 roll-backs |
+| [`--moves`](checker-scenes.md#moves-and-roll-backs), on FUSE | 2 | 425 | 10 | 1,498 turns found just the turns before them; 96 roll-backs |
 | `--moves`, on the overlay | 2 | 684 | 51 | 2,888 turns; 160 roll-backs |
 | the usual run, of 6e04825e | 1 | 2,191 | 32 | every line of its summary, with 2,075 file operations and 4,249 in races |
 | `--outages` | 1 | 975 | 20 | every line of its summary |
@@ -90,7 +90,7 @@ Three more runs failed, and are not in the table.
 | tried | result |
 |---|---|
 | 57 stories of links, moved directories, attributes, holes, mappings, git, SQLite, `make`, a virtual environment and `dpkg` on the overlay. After each step, a fork on each path was compared with the live container, and that with FUSE | Every fork was exact, but for the first fault below. The overlay refuses `splice`, a device 0:0, `RENAME_WHITEOUT`, and `copy_file_range` from an inherited file, and it allows the punches that FUSE refuses |
-| [The comparison with plain runc](../docs/exec-twin.md), on the overlay | 267 commands agreed, 15 differed as the manual says, and 20,786 paths were alike. The plain side's root was a directory, and no overlayfs |
+| [The comparison with plain runc](checker-scenes.md#exec-against-dockers-defaults), on the overlay | 267 commands agreed, 15 differed as the manual says, and 20,786 paths were alike. The plain side's root was a directory, and no overlayfs |
 | 30 ways to sync on the overlay, each followed by a line of output | All were saved by then. An `fsync` of an unchanged file was not, which is the known exception |
 | Siblings that read one lower through an outage, or kill their readers; deleting, trimming and collecting under a reader; a takeover and a time limit in a copy-up; killed hosts | No wrong byte or outcome, and no loop device was left |
 | Five programs that try to turn their time-out into a stall, on each path | All were `timed_out`, with no outage |

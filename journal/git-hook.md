@@ -2,7 +2,7 @@
 
 ## Problem
 
-`git status` looks at every file, and in a new mount the kernel must make an inode for each. On the Linux tree that is over a CPU-second for every child. The mount has every file's metadata, so it can be git's `core.fsmonitor`. [git.md](../docs/git.md) says what exists.
+`git status` looks at every file, and in a new mount the kernel must make an inode for each. On the Linux tree that is over a CPU-second for every child. The mount has every file's metadata, so it can be git's `core.fsmonitor`. [The manual](../docs/semantics.md#git) says what exists.
 
 ## The first design, and why it went
 

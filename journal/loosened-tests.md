@@ -38,4 +38,4 @@ These hide bugs that the README lists, or listed. Each is right to remove once i
 - The checker allowed an empty `fsync` after `fenced`, and took any failed takeover for a cause. It now allows only a `syncfs` or a call that was under way, and only a takeover whose key got the next lease, if one is known to have.
 - Its run with outages gives every host one `--owner` (49b2a8a), since files that differ only through that conflict.
 
-What the checker has never held, such as owners and quotas, was not loosened. [history-checker.md](../docs/history-checker.md#what-it-does-not-check) lists it. "A takeover fails no upgrade" has still not been seen to fail.
+What the checker has never held, such as owners and quotas, was not loosened. [checker-scenes](checker-scenes.md#what-it-does-not-check) lists it. "A takeover fails no upgrade" has still not been seen to fail.

@@ -73,4 +73,4 @@ outlive a lease and see the next session's files.
 
 FUSE with a mount for each lease stays. The fastest of the others lose saved writes or show stale bytes, and
 both faults are silent. A task that need not save changes to its image can already share the image's pages,
-with [`exec --image`](../docs/remote.md#exec).
+with [`exec --image`](../docs/commands.md#exec).

@@ -48,7 +48,7 @@ The prototype cut the upper before each answer, and so froze the writers. The ho
 
 The host cannot see an index being renamed into place, so it mends one when the next git starts and before each cut. It writes under a file lease, which is granted only if nobody has the file open, so no reader sees a wrong checksum or mtime.
 
-In 40 seeds of 60 random steps over four generations, `git status` agreed with plain git after every step, and had the hook each time. [The twin](../docs/git-twin.md), with its libraries and its second git, does not run on an overlay yet.
+In 40 seeds of 60 random steps over four generations, `git status` agreed with plain git after every step, and had the hook each time. [The twin](checker-scenes.md#comparing-git-with-plain-git), with its libraries and its second git, does not run on an overlay yet.
 
 ## The first storm
 

@@ -83,5 +83,5 @@ time between passes, so the mean follows the speed of the machine. The goal is n
 The last two runs came after the goal was changed. Their memory still rose 5 to 6% from the second quarter
 to the last, about 0.02 MB a step where it had been 0.6. We did not count the live heap in those runs.
 
-What does grow is a session's keys and paused leases, by [about 60 bytes a call](../docs/storage.md#what-is-kept),
+What does grow is a session's keys and paused leases, by [about 60 bytes a call](../docs/clean-up.md#what-is-kept),
 until the session is deleted.

@@ -3,7 +3,7 @@
 The Python package served only a trainer that sat on a host. `run` started `forklog enter`, and the guide
 wrote files with `(fork.path / "x").write_text()`, which follows a link that the agent left to anywhere on
 the host. Harbor and Inspect expect an image to go in, commands to run, and files to go up and down. This
-entry records the choices made in building that on [`exec`, `put` and `get`](../docs/remote.md).
+entry records the choices made in building that on [`exec`, `put` and `get`](../docs/commands.md).
 
 ## `exec` is a method of its own
 

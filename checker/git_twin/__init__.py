@@ -1,1 +1,1 @@
-"""Compares git in a workspace with plain git in a twin directory. See docs/git-twin.md."""
+"""Compares git in a workspace with plain git in a twin directory. See docs/testing.md."""

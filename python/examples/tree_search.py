@@ -1,7 +1,7 @@
 """A Harbor agent that tries 16 changes to a database at each step, and carries on from the best.
 
     PYTHONPATH=python/examples harbor run --path TASK --agent tree_search:TreeSearch \\
-        --env forklog.harbor:ForklogEnvironment --ek fsync=background \\
+        --env forklog.harbor:ForklogEnvironment \\
         --max-retries 3 --retry-include RuntimeRequestError
 
 The task's entrypoint starts PostgreSQL, whose table `events` has the columns `c0` to `c15`, and

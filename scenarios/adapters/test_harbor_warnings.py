@@ -48,7 +48,9 @@ def test_a_trial_that_its_job_has_repeated_gives_no_warning(cluster: Cluster) ->
     promise(to_train_on(cluster) == {"task": 1})
 
 
-@pytest.mark.parametrize("page", ["README.md", "docs/python.md", "python/examples/tree_search.py"])
+@pytest.mark.parametrize(
+    "page", ["README.md", "docs/adapters.md", "python/examples/tree_search.py"]
+)
 def test_each_example_repeats_disturbed_trials(page: str) -> None:
     text = (REPOSITORY / page).read_text().replace("\\\n", "")
     commands = re.findall(r"harbor run --path.*", text)

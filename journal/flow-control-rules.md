@@ -1,8 +1,6 @@
-# Overload
+# The rules of flow control, as of release 0.8
 
-A storm asks for more than some link can give. That costs time in proportion, and ends when the
-load does. There is nothing to set. [performance.md](performance.md#overload) has the measurements,
-and [operations.md](operations.md#watching) the metrics.
+[architecture.md](../docs/architecture.md#overload) has the idea, and [overload](overload.md) how it was found. This entry has each rule with its constants and its reason.
 
 ## Limits
 
@@ -79,8 +77,8 @@ from adding to the load.
 
 | rule | how |
 |---|---|
-| A busy server keeps its shards | Its pings have [their own thread and connections](architecture.md#failure-detection). |
-| A host [proves its store](architecture.md#one-store) once | A server checks 64 hosts' proofs at a time. A host shows the same object again to a server that was busy. |
+| A busy server keeps its shards | Its pings have [their own thread and connections](../docs/architecture.md#servers). |
+| A host [proves its store](../docs/architecture.md#one-store) once | A server checks 64 hosts' proofs at a time. A host shows the same object again to a server that was busy. |
 | A store that queues cannot keep a fleet from starting | A host never hedges the write of a proof or a trial. If one gets no answer, the host pauses for a random part of 4 s, doubling to 32 s, and then reads the object. A write that came late counts. |
 | Work in progress goes before new calls | A node lets in 256 saves, and 64 calls of each other kind, for each turn of its ready tasks. The others wait unread and at no cost, and are `unavailable` after 5 s. At most 20,000 of one kind wait or run. |
 | A flood waits at its source | A Rust client or command that is refused for want of room keeps at most three quarters as many calls of that kind in flight to that server, and at least 64, for the next 2 s. As many again wait in the client, and further ones are `unavailable` there. The refusal has the header `forklog-busy`. |
@@ -99,7 +97,7 @@ from adding to the load.
 A host that is asked for a block which it is still getting says so at once, and the asker waits for
 it without taking up its limit. If every host turned to the store whenever a peer was slow, the
 store would send each block once for each host. So a slow peer is passed over for the
-[next source](object-store.md#the-host-cache) only if a program is waiting, the asker finds the
+[next source](../docs/architecture.md#the-cache) only if a program is waiting, the asker finds the
 store quick, no other peer is waiting for the store, and the budget for hedges allows it. In an
 outage of the store, hosts keep to the owners of the blocks.
 
@@ -110,3 +108,91 @@ or within four times the slowest recent answer of any host, whichever is longer.
 
 A connection to another node is dropped, and its calls fail, when calls have waited on it for 4 s with no sign
 of life, even if each gave up sooner. Any byte that arrives is such a sign, and so is an upload that moves. A connection closes after a minute without a call.
+
+## The host cache
+
+A host caches [packs](../docs/format.md#packs) in blocks of 1,088 KiB.
+
+| flag | default | meaning |
+|---|---|---|
+| `--cache-memory-mib` | 256 | The newest blocks. Transfers under way come on top. |
+| `--cache-dir` | none | Keep blocks on disk too, across restarts. |
+| `--cache-disk-mib` | 16384 | The least recently used blocks go first. |
+
+The cache leaves a tenth of its file system free, up to 2 GiB, whatever its size is set to. It gives
+up old blocks to keep that room when it writes and when a session arrives.
+
+The directory may be deleted, damaged or filled at any time. Every chunk is checked against its
+hash, and a wrong one is fetched again from the store.
+
+A block that the host lacks is fetched once, however many mounts wait, from the first of these
+that delivers:
+
+1. the host that wrote it, if it is part of a session's recent changes;
+2. the block's owner, chosen among the live hosts by rendezvous hashing, which reads the store for
+   everyone, serves eight hosts and refers the rest to those;
+3. the owner's deputy;
+4. the store.
+
+A peer that is [busy](flow-control-rules.md) is waited for. One that is down, silent or wrong, or
+that a quick source has overtaken twice in a row, is avoided for 4 to 64 s.
+
+| when | the host fetches ahead |
+|---|---|
+| a session arrives | the newest 16 blocks of its changes that the host lacks |
+| a session arrives that has run on some host, or whose parent has | the next 64 blocks of that host's *working set*: the first 256 blocks of the base that were read there, in that order |
+| the third and each later session on a base arrives, less than a minute apart | another eighth of the base: once no read has missed for 3 s, or at once if there is no working set to be had |
+| a read misses | from the third miss in an import or a lease's writes, 2, 4, 8, 16 and then 32 blocks, at most that far from the miss |
+
+Guessing stops in an import or a lease's writes once 1.1 GB of it, or half the cache, has been
+fetched and not read. Guesses use only [capacity that is idle](flow-control-rules.md).
+
+## What a store's answers mean
+
+| the store says | forklog takes it as |
+|---|---|
+| 404 `NoSuchKey` | no proof. An object counts as lost only if a listing lacks it too; while it is listed, the read is `unavailable` and is repeated. No other answer means absence |
+| `NoSuchBucket`, a wrong region, 405, 501 | `invalid`; but for a pack `unavailable`, so that a save outlasts it |
+| 401, 403, an expired or invalid token | `denied`, and logged at most every 10 s; but a skewed clock is `unavailable` |
+| a listing that is cut off with no token, or is no listing | `unavailable` |
+| 409 or 412 to a conditional write | refused; only a read tells what is there |
+| anything else, or [silence](flow-control-rules.md) | `unavailable`; a write may still land at any time |
+
+The client never repeats a write by itself. Reads and writes of packs are safe to repeat, so they
+are [queued, retried and hedged](flow-control-rules.md).
+
+Each write carries a signed hash of its body, so the store refuses one that was damaged on the way. A
+server sends the cheapest hash that its start-up check saw the store enforce: CRC-64/NVME, else SHA-256, else
+MD5. A host makes no such check, and sends both SHA-256 and MD5 (SHA-256 alone to S3 Express).
+
+## What a node lets its callers hold
+
+A call past one of the following is `unavailable`, and may be retried.
+
+| | at most |
+|---|---|
+| calls of one name in flight on a node | 20,000 |
+| archives waiting for a server | 1,024, and over HTTP/2 only 256 MiB of them, each counted at up to 8 MiB. It moves 4 at once by default, of which 2 may be pulls, and one more pull for each registry |
+| replies of `ls`, `cat`, `diff`, `export`, `get` and the listings that callers have yet to read | 256 MiB on a server |
+| packs of imports that are arriving or being stored | 512 MiB on a server |
+| requests of over 4 KiB from clients | on a server, 64 MiB for `put`, `exec` and its input, 32 MiB for renewals, and 128 MiB for all others |
+| commands' output that a server has yet to confirm | 64 MiB |
+| commands' output and files that servers have yet to take from a host | 64 MiB |
+| calls that wait for one command's output | 32 |
+
+A server passes on one `get` at a time to each host, and 64 more among them all, of which one host may have 32. The others wait.
+
+A slow caller keeps its share of these only while nobody else is waiting. After that it is dropped once it is 10 s behind 256 KiB/s for an archive, or 32 KiB/s for a reply or a pack.
+
+A node closes a connection:
+
+| that | after |
+|---|---|
+| has sent no whole request head | 30 s |
+| has no call under way | 90 to 105 s |
+| moves under 16 KiB while a request or a reply waits for the caller | 30 to 45 s |
+| leaves one request or reply waiting, however busy its other calls are | 5 minutes |
+
+A node takes 100,000 connections, or three quarters of its descriptors if that is fewer. When it has no more, it closes at once those that have made no call in their first second or have been idle for 15 to 30 s, and new ones wait.
+
+A `fork` or `spawn` is one call, however many children it makes. Renewals have an allowance of their own, at the same rate, so a busy client keeps its mounts. Admin and host tokens have no rate, so no client can use up the allowance of heartbeats and appends. A node remembers 16,384 tokens; one that is pushed out, or that outlives a reload of the node's credentials, starts with a full burst.
