@@ -1,11 +1,15 @@
 """Each save of an overlay is one instant, and has every change that came before it."""
 
+import ctypes
+import os
+import select
 import struct
+import subprocess
 from pathlib import Path
 
 import pytest
 
-from harness import Cluster, Mount, Scene, eventually, promise
+from harness import PATIENCE, Cluster, Mount, Scene, eventually, promise
 
 from .leases import Disk, background, compiled, out, resume, start
 
@@ -69,6 +73,20 @@ int main(void) {
     }
 }
 """
+# It has many idle children, so a look for mappings goes on for long after it has been passed. It maps
+# its page at its first line of input, and stores once for each line.
+LATE_MAPPER = """
+int main(void) {
+    volatile long *stored = 0;
+    char byte;
+    for (int count = 0; count < 200; count++)
+        if (!fork()) pause();
+    while (write(1, "\\n", 1) > 0 && read(0, &byte, 1) > 0) {
+        if (!stored) stored = map("stored");
+        ++*stored;
+    }
+}
+"""
 SPLICER = """
 #define _GNU_SOURCE
 #include <errno.h>
@@ -96,6 +114,13 @@ def saved_number(cluster: Cluster, at: str, name: str) -> int:
 
 def sync(cluster: Cluster, mount: Mount) -> str:
     return f"{mount.session}@{cluster.call('sync', mount.lease)['position']}"
+
+
+def prompt(program: subprocess.Popen) -> None:
+    assert program.stdin and program.stdout
+    program.stdin.write(b"\n")
+    program.stdin.flush()
+    assert program.stdout.readline()
 
 
 @pytest.mark.parametrize("runtime", ["runc", "crun"])
@@ -155,12 +180,26 @@ def test_a_cut_has_no_part_of_a_write(cluster: Cluster) -> None:
 def test_a_store_to_a_page_that_was_dirty_is_saved(cluster: Cluster, argument: str) -> None:
     mount = start(cluster, compiled(HEADER + SLEEPER))
     sleeper = background(cluster, mount, f"/program {argument}")
-    assert sleeper.stdin and sleeper.stdout
     for count in range(1, 4):
         promise(saved_number(cluster, sync(cluster, mount), "stored") == count)
-        sleeper.stdin.write(b"\n")
-        sleeper.stdin.flush()
-        assert sleeper.stdout.readline()
+        prompt(sleeper)
+
+
+def test_a_page_that_is_mapped_during_a_cut_hides_no_later_store(cluster: Cluster) -> None:
+    mount = start(cluster, compiled(HEADER + LATE_MAPPER))
+    mapper = background(cluster, mount, "exec /program")
+    processes = Path(f"/proc/{Disk.of(mount).shim}/root/proc").glob("[0-9]*")
+    own = [it for it in processes if (it / "comm").read_text() == "program\n"]
+    first_child = sorted(own, key=lambda it: int(it.name))[1]
+    libc, is_opened = ctypes.CDLL(None), 0x20
+    with open(libc.inotify_init1(os.O_CLOEXEC), "rb") as looks:
+        assert libc.inotify_add_watch(looks.fileno(), bytes(first_child / "maps"), is_opened) > 0
+        saver = cluster.start("exec", mount.lease, "--sync", "--", "touch", "changed")
+        assert select.select([looks], [], [], PATIENCE)[0]
+    prompt(mapper)
+    assert saver.wait() == 0
+    prompt(mapper)
+    promise(saved_number(cluster, sync(cluster, mount), "stored") == 2)
 
 
 @pytest.mark.parametrize("then", ["sleep 999", "while :; do :; done"])

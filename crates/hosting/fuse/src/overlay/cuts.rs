@@ -101,9 +101,9 @@ impl Cutter {
 
     fn read_unfrozen(&self) -> Option<Changes> {
         outwait_tick();
-        self.holds_soon(Processes::stamp_every_change).then_some(())?;
         // A failure may only mean that something has moved. If not, the frozen reading meets it too.
-        self.upper.read_unfrozen().ok().filter(|changes| self.upper.still_shows(changes))
+        let changes = self.upper.read_unfrozen(|| self.holds_soon(Processes::stamp_every_change));
+        changes.filter(|changes| self.upper.still_shows(changes))
     }
 
     /// Also says for how long writers were stopped.

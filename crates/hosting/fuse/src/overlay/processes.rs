@@ -2,7 +2,8 @@
 //!
 //! Two kinds of change can. A store to a mapped page that is dirty enters no kernel code at all, and an
 //! asynchronous write goes on after its call has let go of the file's lock. Both show among a process's
-//! mappings. One that is made after this look is harmless, since its first use is stamped afresh.
+//! mappings. One that is made after this look has begun is harmless, since its first use is stamped afresh,
+//! and a cut without a freeze accepts no ctime from that moment on.
 
 use std::collections::BTreeSet;
 use std::fs::File;

@@ -283,8 +283,14 @@ impl Upper {
     /// As [`read`](Self::read), for a disk that is not frozen. It first lets the calls end that are
     /// changing an inode. The result is a true instant only if [`still_shows`](Self::still_shows) says so,
     /// and it may fail merely because something has moved.
-    pub fn read_unfrozen(&self) -> io::Result<Changes> {
-        self.read_into_spool(true)
+    ///
+    /// `stamps_every_change` must say whether no page is mapped for stores, and no asynchronous write can
+    /// be under way. The reading counts as begun before it is asked. A page that is mapped behind its back
+    /// then spoils this reading by its first store, and cannot go on to take more stores unseen.
+    pub fn read_unfrozen(&self, stamps_every_change: impl FnOnce() -> bool) -> Option<Changes> {
+        let began = self.clock.now();
+        let changes = stamps_every_change().then(|| self.read_into_spool(true))?.ok()?;
+        Some(Changes { began, ..changes })
     }
 
     fn read_into_spool(&self, outwaits_calls: bool) -> io::Result<Changes> {
@@ -294,8 +300,7 @@ impl Upper {
     }
 
     /// Whether nothing has changed since the [unfrozen](Self::read_unfrozen) reading of `changes` began.
-    /// That can be told only if no page was mapped for stores then, and no asynchronous write was under
-    /// way. Blocks.
+    /// Blocks.
     pub fn still_shows(&self, changes: &Changes) -> bool {
         let mut newest = Timestamp::default();
         let all = changes.all_known(&self.state);

@@ -232,11 +232,23 @@ async fn a_read_stands_only_while_nothing_has_changed_since_it_began() {
     let overlay = Overlay::resume(&FakeSession::new(&[("dir/file", b"old")]).await).await;
     for change in ["echo 1 >dir/file", "echo 2 >dir/file", "touch dir/new", "rm -r dir"] {
         // The last change may be in this tick, and a read then rightly vouches for nothing.
-        let mut reads = std::iter::repeat_with(|| overlay.upper.read_unfrozen().unwrap());
+        let mut reads = std::iter::repeat_with(|| overlay.upper.read_unfrozen(|| true).unwrap());
         let changes = reads.find(|changes| overlay.upper.still_shows(changes)).unwrap();
         overlay.sh(change);
         assert!(!overlay.upper.still_shows(&changes), "{change}");
     }
+}
+
+#[tokio::test]
+async fn a_change_behind_the_look_for_mappings_spoils_a_read() {
+    isolate();
+    let overlay = Overlay::resume(&FakeSession::new(&[("file", b"old")]).await).await;
+    // It stands for a mapping's first store. The sleep takes the clock to a later tick.
+    let look = || {
+        overlay.sh("echo new >file; sleep 0.05");
+        true
+    };
+    assert!(!overlay.upper.still_shows(&overlay.upper.read_unfrozen(look).unwrap()));
 }
 
 #[tokio::test]
