@@ -1,5 +1,6 @@
 """Each save of an overlay is one instant, and has every change that came before it."""
 
+import contextlib
 import ctypes
 import os
 import select
@@ -7,6 +8,7 @@ import struct
 import subprocess
 from pathlib import Path
 
+import forklog
 import pytest
 
 from harness import PATIENCE, Cluster, Mount, Scene, eventually, promise
@@ -84,6 +86,16 @@ int main(void) {
     while (write(1, "\\n", 1) > 0 && read(0, &byte, 1) > 0) {
         if (!stored) stored = map("stored");
         ++*stored;
+    }
+}
+"""
+# It keeps a list whose last byte is its only bracket, and lengthens it with one write at a time.
+LIST_KEEPER = """
+int main(void) {
+    int fd = creat("list", 0644);
+    for (long end = 0; pwrite(fd, ",,,,,,,]", 8, end) == 8; end += 7) {
+        if (end == 0 && write(1, "\\n", 1) < 0) return 1;
+        for (volatile int wait = 0; wait < 20000; wait++);
     }
 }
 """
@@ -239,3 +251,13 @@ def test_a_log_that_grows_can_be_fetched(cluster: Cluster) -> None:
     lines = Path("got").read_text().splitlines()
     assert lines[:300000] == [str(it + 1) for it in range(300000)]
     assert set(lines[300000:]) <= {"more"}
+
+
+def test_a_file_that_grows_as_it_is_rewritten_is_fetched_whole_or_refused(cluster: Cluster) -> None:
+    mount = start(cluster, compiled(HEADER + LIST_KEEPER))
+    background(cluster, mount, "/program")
+    with cluster.client() as client:
+        for _ in range(30):
+            with contextlib.suppress(forklog.Invalid):
+                got = client.read_file(mount.lease, "/work/list")
+                promise(got.lstrip(b",") == b"]", got[-16:])

@@ -12,7 +12,7 @@ use std::io::{self, BufWriter, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use blake3::Hash;
 use bytes::Bytes;
@@ -22,11 +22,9 @@ use parking_lot::Mutex;
 use rustix::fs::{Dir, FileType, OFlags, readlinkat};
 
 use super::paths::{LastLink, Paths, Root};
-use super::reading::{PIECE_BYTES, change};
+use super::reading::{CALL_TIME, PIECE_BYTES, change};
 
 const PIECE_LEN: usize = PIECE_BYTES as usize;
-/// Each file may have to be fetched, and a call should not wait for that.
-const CALL_TIME: Duration = Duration::from_secs(2);
 /// Bounds the names that one reading holds: those that wait for their turn, and those of hard links.
 const NAME_BYTES_MAX: usize = 64 << 20;
 const NAME_OVERHEAD_BYTES: usize = 64;

@@ -7,16 +7,22 @@
 //!
 //! A file that is written anew, and longer, must not pass for one that was appended to. So the mount
 //! gives an *edition* with the size, which changes when any of the file is overwritten or cut off.
+//!
+//! An overlay has no editions. There the first reading comes before any piece, and follows the file until
+//! it is at the end while no write is under way. Bytes that are the same before and after that moment
+//! were then the whole file, however it has grown since.
 
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use blake3::{Hash, hash};
 use forklog_protocol::api::PIECE_BYTES_MAX;
-use rustix::fs::OFlags;
+use rustix::fs::{OFlags, SeekFrom, seek};
+use rustix::io::Errno;
 
 use super::paths::{LastLink, Paths};
 use crate::mount::take_in_stores;
@@ -25,6 +31,8 @@ const EDITION_XATTR: &str = "system.forklog.edition";
 pub const PIECE_BYTES: u64 = PIECE_BYTES_MAX as u64;
 /// How often a file that is changing is read, for one call.
 pub const ATTEMPTS_MAX: usize = 4;
+/// Each file may have to be fetched, and a call should not wait for that.
+pub const CALL_TIME: Duration = Duration::from_secs(2);
 
 pub struct Reading {
     pub path: PathBuf,
@@ -34,10 +42,15 @@ pub struct Reading {
     edition: Option<u64>,
     pub size: u64,
     start: u64,
-    /// The hashes of the pieces that were given, from `start` on.
+    /// The hashes of the pieces that were given or read ahead, from `start` on.
     given: Vec<Hash>,
+    /// If it was read ahead to its end, this is its status from before that.
+    followed: Option<Status>,
     pub is_verified: bool,
 }
+
+/// A file's size and ctime.
+type Status = (u64, (i64, i64));
 
 impl Reading {
     pub fn open(paths: &Paths, path: &[u8], start: u64) -> io::Result<(Self, Metadata)> {
@@ -45,9 +58,17 @@ impl Reading {
         let path = root.resolve(path, LastLink::Follow)?;
         let file = root.open_file(&path, OFlags::RDONLY)?;
         // What is appended from now on is left out, or a busy log would never end.
-        let ((edition, size), found) = (edition_and_size(&file)?, file.metadata()?);
-        let (ino, file, given) = (found.ino(), Some(Arc::new(file)), Vec::new());
-        Ok((Self { path, file, ino, edition, size, start, given, is_verified: false }, found))
+        let ((edition, mut size), found) = (edition_and_size(&file)?, file.metadata()?);
+        let (mut given, mut followed) = (Vec::new(), None);
+        // A piece from the middle is never verified, so it needs no other.
+        if edition.is_none()
+            && (start == 0 || (start..=start.saturating_add(PIECE_BYTES)).contains(&size))
+            && let Some((hashes, end)) = follow_to_end(&file, start)?
+        {
+            (given, size, followed) = (hashes, end, Some(status_of(&found)));
+        }
+        let (ino, file, is_verified) = (found.ino(), Some(Arc::new(file)), false);
+        Ok((Self { path, file, ino, edition, size, start, given, followed, is_verified }, found))
     }
 
     pub fn close(&mut self) {
@@ -77,7 +98,10 @@ impl Reading {
 
     /// Succeeds if the file has the pieces that were given, and after them only what was appended.
     fn verify(&self, paths: &Paths, file: &File) -> io::Result<()> {
-        let status = || file.metadata().map(|it| (it.len(), (it.ctime(), it.ctime_nsec())));
+        let status = || file.metadata().map(|it| status_of(&it));
+        if self.followed == Some(status()?) {
+            return Ok(());
+        }
         for _ in 0..ATTEMPTS_MAX {
             let before = status()?;
             for (index, given) in self.given.iter().enumerate() {
@@ -92,8 +116,7 @@ impl Reading {
             take_in_stores(&paths.workspace)?;
             let is_same = match (self.edition, edition_and_size(file)?.0) {
                 (Some(first), now) => now == Some(first),
-                // Nothing there records a rewrite, so bytes that have been read twice alike must do.
-                (None, _) => after.0 > self.size,
+                (None, _) => self.followed.is_some() && after.0 > self.size,
             };
             if is_same {
                 return Ok(());
@@ -116,7 +139,7 @@ impl Reading {
         match file.read_exact_at(&mut data, offset) {
             Err(cause) if is_change(&cause) => {
                 // The size can count an append that cannot be read yet. This waits for it to end.
-                rustix::fs::seek(file, rustix::fs::SeekFrom::End(0))?;
+                seek(file, SeekFrom::End(0))?;
                 file.read_exact_at(&mut data, offset)?;
             }
             read => read?,
@@ -127,6 +150,30 @@ impl Reading {
     fn offset_of(&self, index: usize) -> u64 {
         self.start + index as u64 * PIECE_BYTES
     }
+}
+
+fn status_of(found: &Metadata) -> Status {
+    (found.len(), (found.ctime(), found.ctime_nsec()))
+}
+
+/// The hashes of the pieces from `start` on, and the size that the file had once they had all been read.
+/// `None` if that takes too long, and the file can then be given only if it does not grow.
+fn follow_to_end(file: &File, start: u64) -> io::Result<Option<(Vec<Hash>, u64)>> {
+    let (mut piece, mut len) = (vec![0; PIECE_BYTES as usize], 0);
+    let (mut hashes, mut end, deadline) = (Vec::new(), start, Instant::now() + CALL_TIME);
+    while Instant::now() < deadline {
+        let read = file.read_at(&mut piece[len..], end)?;
+        (len, end) = (len + read, end + read as u64);
+        if len == piece.len() {
+            hashes.push(hash(&piece));
+            len = 0;
+        // Ext4 answers this under the file's lock, so never in the middle of a write.
+        } else if seek(file, SeekFrom::Hole(end)) == Err(Errno::NXIO) {
+            hashes.extend((len > 0 || hashes.is_empty()).then(|| hash(&piece[..len])));
+            return Ok(Some((hashes, end)));
+        }
+    }
+    Ok(None)
 }
 
 /// An overlay has no editions.
