@@ -119,6 +119,31 @@ def test_a_write_that_the_hosts_disk_has_lost_ends_the_lease(scene: Scene) -> No
     promise(out(cluster, later, "ls; cat kept") == "kept\nroom\nsaved\n")
 
 
+@pytest.mark.parametrize("is_freed", [False, True])
+def test_no_program_is_blamed_for_a_direct_write_to_a_full_host(
+    scene: Scene, is_freed: bool
+) -> None:
+    """The host's disk is an ext4, which still counts some room as free when it is full."""
+    cluster = scene.up("--runtime=runc")
+    disks = cluster.directory / "nodes/host-0/disk"
+    sh(f"mkfs.ext4 -q ext4 128m; mount -o loop ext4 {disks}", scene.directory)
+    mount = start(cluster)
+    out(cluster, mount, "echo saved > kept", "--sync")
+    script = "echo; read line; dd if=/dev/zero of=new bs=1M count=4 oflag=direct 2>&-; read line"
+    writer = background(cluster, mount, script)
+    assert writer.stdin
+    sh(f"fallocate -l 1g {disks}/filler || cat /dev/zero >> {disks}/filler || :", scene.directory)
+    disk = Disk.of(mount)
+    before = disk.written_sectors()
+    writer.stdin.write(b"\n")
+    writer.stdin.flush()
+    eventually(lambda: disk.is_freed() or disk.written_sectors() > before)
+    if is_freed:
+        (disks / "filler").unlink()
+    _, told = writer.communicate()
+    promise(writer.returncode == 125, told)
+
+
 def test_an_upgrade_in_place_is_refused_until_the_host_is_drained(cluster: Cluster) -> None:
     mount, other = start(cluster), cluster.container()
     refused = cluster.run("cluster", "restart", "host-0", "--keep-mounts")

@@ -9,7 +9,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use rustix::fs::{Mode, OFlags, fstatvfs, openat};
+use rustix::fs::{Mode, OFlags, openat};
 use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_flag,
     fsconfig_set_string, fsmount, fsopen,
@@ -31,13 +31,10 @@ const WITHOUT_FLUSHING: u32 = 2;
 pub const THAW_SECTORS: u64 = BLOCK_BYTES / 512;
 /// The place of the written sectors among the numbers of a device's `stat`.
 const WRITTEN_FIELD: usize = 6;
-/// With less room than this, a write to the disk's file may have been refused.
-const HOST_ROOM_MIN: u64 = 1 << 20;
 
 pub struct Disk {
     pub top: OwnedFd,
     device: LoopDevice,
-    file: File,
     statistics: File,
 }
 
@@ -49,7 +46,7 @@ impl Disk {
         let statistics = File::open(device.path.replace("/dev/", "/sys/block/") + "/stat")?;
         let before = written_sectors(&statistics)?;
         let top = open_top(&mount(&device.path)?)?;
-        let disk = Self { top, device, file, statistics };
+        let disk = Self { top, device, statistics };
         // Mounting writes the superblock.
         if disk.written_sectors()? == before {
             return Err(io::Error::other("the kernel keeps no statistics for loop devices"));
@@ -62,8 +59,8 @@ impl Disk {
         mount(&self.device.path)
     }
 
-    pub fn descriptors(&self) -> [BorrowedFd<'_>; 3] {
-        [self.top.as_fd(), self.file.as_fd(), self.statistics.as_fd()]
+    pub fn descriptors(&self) -> [BorrowedFd<'_>; 2] {
+        [self.top.as_fd(), self.statistics.as_fd()]
     }
 
     /// The count moves before the call that caused the write returns.
@@ -77,16 +74,6 @@ impl Disk {
         let (fd, flags) = (self.device.open.as_raw_fd(), libc::SYNC_FILE_RANGE_WAIT_BEFORE);
         // SAFETY: the call takes only numbers.
         checked(unsafe { libc::sync_file_range(fd, 1 << 60, 1, flags) })
-    }
-
-    /// Only the writer hears that a direct write has failed, and it must not be blamed for the host.
-    pub fn check_host_has_room(&self) -> io::Result<()> {
-        let space = fstatvfs(&self.file)?;
-        // A file system that has no size reports no blocks.
-        match space.f_blocks > 0 && space.f_bfree.saturating_mul(space.f_frsize) < HOST_ROOM_MIN {
-            true => Err(io::Error::other("the host's disk is full")),
-            false => Ok(()),
-        }
     }
 
     /// Ends the calls that are changing it, holds back all later ones, and write-protects mapped pages.

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::cuts::{Assembly, Cutter, Outlook};
 use super::disk::{Disk, abandon_disk};
+use super::room::HostRoom;
 use super::syncs::SyncWatch;
 use crate::connection::Connection;
 use crate::git_hook::OverlayHook;
@@ -52,12 +53,13 @@ impl Overlay {
         lease: LeaseId,
         files: Workspace,
         disk: Disk,
+        room: Arc<HostRoom>,
         lowers: Arc<SharedLowers>,
         dir: PathBuf,
         control: Arc<Connection>,
     ) -> Arc<Self> {
         let disk = Arc::new(disk);
-        let syncs = Arc::new(SyncWatch::new(disk.clone(), files.clone()));
+        let syncs = Arc::new(SyncWatch::new(disk.clone(), room, files.clone()));
         let (layers, cutter, last_cut) = (SetOnce::new(), Arc::default(), Instant::now().into());
         let this = Arc::new(Self {
             lease,
@@ -169,6 +171,9 @@ impl Overlay {
             let Ok(cutter) = self.lock().await else { return };
             if !self.is_in_use() {
                 continue;
+            }
+            if let Err(cause) = self.syncs.check_room() {
+                return drop(self.give_up(&cause));
             }
             let look = move || {
                 let began = Instant::now();

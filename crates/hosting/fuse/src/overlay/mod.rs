@@ -16,6 +16,7 @@
 //! | `cuts` | reading the upper at one instant |
 //! | `processes` | when that needs no freeze |
 //! | `syncs` | hearing of sync calls and of lost writes |
+//! | `room` | noticing that the host's own disk is short of room |
 //! | `lease` | one lease's overlay, from its grant to its end |
 
 mod cuts;
@@ -23,6 +24,7 @@ mod disk;
 mod disks;
 mod lease;
 mod processes;
+mod room;
 mod syncs;
 
 use std::collections::HashMap;
@@ -39,6 +41,7 @@ pub use self::disk::abandon_disk;
 use self::disks::Disks;
 pub(crate) use self::lease::OverlayMount;
 pub use self::lease::{Overlay, Parts};
+use self::room::HostRoom;
 use crate::connection::Connection;
 use crate::context::MountContext;
 use crate::layers::SharedLowers;
@@ -47,6 +50,7 @@ use crate::layers::SharedLowers;
 pub struct Overlays {
     lowers: Arc<SharedLowers>,
     pub(crate) disks: Arc<Disks>,
+    room: Mutex<Weak<HostRoom>>,
     leases: Mutex<HashMap<LeaseId, Weak<Overlay>>>,
 }
 
@@ -56,7 +60,8 @@ impl Overlays {
         lowers: Arc<SharedLowers>,
         dir: PathBuf,
     ) -> Arc<Self> {
-        Arc::new(Self { lowers, disks: Disks::new(context, dir), leases: Mutex::default() })
+        let disks = Disks::new(context, dir);
+        Arc::new(Self { lowers, disks, room: Mutex::default(), leases: Mutex::default() })
     }
 
     pub fn of(&self, lease: LeaseId) -> Result<Arc<Overlay>> {
@@ -72,10 +77,12 @@ impl Overlays {
         disk: Disk,
         control: Arc<Connection>,
     ) -> Arc<Overlay> {
+        let room = HostRoom::share(&mut self.room.lock(), self.disks.dir.clone());
         let overlay = Overlay::start(
             lease,
             files,
             disk,
+            room,
             self.lowers.clone(),
             self.disks.dir.clone(),
             control,

@@ -12,9 +12,13 @@ use forklog_workspace::Workspace;
 use parking_lot::Mutex;
 
 use super::disk::{Disk, THAW_SECTORS};
+use super::room::HostRoom;
 
 pub struct SyncWatch {
     disk: Arc<Disk>,
+    room: Arc<HostRoom>,
+    /// The counts of written sectors and of the host's shortages, when they were last compared.
+    compared: Mutex<(u64, u64)>,
     files: Workspace,
     /// The count up to which the workspace has been told. The telling happens under this lock, so an
     /// output that finds no news can rely on the gate.
@@ -25,15 +29,16 @@ pub struct SyncWatch {
 }
 
 impl SyncWatch {
-    pub fn new(disk: Arc<Disk>, files: Workspace) -> Self {
+    pub fn new(disk: Arc<Disk>, room: Arc<HostRoom>, files: Workspace) -> Self {
         // No program runs before the overlay is mounted.
-        Self { disk, files, told: Mutex::new(u64::MAX), error_probe: OnceLock::new() }
+        let (told, compared) = (Mutex::new(u64::MAX), Mutex::new((u64::MAX, 0)));
+        Self { disk, room, compared, files, told, error_probe: OnceLock::new() }
     }
 
     /// Call it before the first program runs. What has been written so far is no sync call.
     pub fn begin(&self) -> io::Result<()> {
         *self.told.lock() = self.disk.written_sectors()?;
-        Ok(())
+        self.check_room()
     }
 
     /// Call it before an output passes the gate.
@@ -50,7 +55,20 @@ impl SyncWatch {
     /// a cut may be used unless this succeeds afterwards.
     pub fn check(&self) -> io::Result<()> {
         self.error_probe.get().map(rustix::fs::fsync).transpose()?;
-        self.disk.check_metadata()
+        self.disk.check_metadata().and_then(|()| self.check_room())
+    }
+
+    /// Fails if the disk has been written, and the host short of room, since the last call. A program
+    /// may then have been refused a direct write, for which it must not be blamed. Call it every few
+    /// seconds, so that a shortage is not held against writes that came long after it.
+    pub fn check_room(&self) -> io::Result<()> {
+        let compared = &mut *self.compared.lock();
+        let (written, shortages) = (self.disk.written_sectors()?, self.room.shortages());
+        if written > compared.0 && shortages != compared.1 {
+            return Err(io::Error::other("the host's disk is full"));
+        }
+        *compared = (written, shortages);
+        Ok(())
     }
 
     /// Thaws the disk. Were its own write taken for a sync call, each freeze would cause the next.
@@ -69,7 +87,6 @@ impl SyncWatch {
         let told = &mut *self.told.lock();
         let count = self.disk.written_sectors()?;
         if count > *told {
-            self.disk.check_host_has_room()?;
             note(&self.files);
             *told = count;
         }
