@@ -1,16 +1,34 @@
 """Under faults an overlay loses no synced write, and leaves nothing frozen or attached."""
 
 import os
+import re
 import signal
 import threading
+import time
 from pathlib import Path
 
-from harness import PATIENCE, Cluster, Mount, Request, Scene, eventually, promise, sh
+import pytest
+
+from harness import PATIENCE, Cluster, Mount, Request, Scene, eventually, promise, sh, within
 from harness.processes import kill_and_await
 
-from .leases import Disk, background, out, resume, start
+from .leases import Disk, background, compiled, out, resume, start
 
 WRITER = "echo; read line; echo > file"
+# Its page keeps every cut from doing without a freeze. It then writes bytes that it has never read.
+COLD_WRITER = """
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+int main(void) {
+    int own = open("own", O_RDWR | O_CREAT, 0644), cold = open("/cold", O_RDONLY);
+    char byte, *bytes = mmap(0, 4096, PROT_READ, MAP_PRIVATE, cold, 4 << 20);
+    mmap(0, 4096, PROT_WRITE, MAP_SHARED, own, 0);
+    int log = creat("log", 0644);
+    return write(1, "\\n", 1) < 0 || read(0, &byte, 1) < 0 || write(log, bytes, 4096) < 0;
+}
+"""
 
 
 def with_stuck_writer(cluster: Cluster, mount: Mount) -> Disk:
@@ -19,13 +37,13 @@ def with_stuck_writer(cluster: Cluster, mount: Mount) -> Disk:
     disk.freeze()
     assert writer.stdin
     writer.stdin.close()
-    processes = Path(f"/proc/{disk.shim}/root/proc")
-
-    def is_stuck() -> bool:
-        return any("(sh) D" in it.read_text() for it in processes.glob("[0-9]*/stat"))
-
-    eventually(is_stuck)
+    eventually(lambda: has_stuck_process(disk))
     return disk
+
+
+def has_stuck_process(disk: Disk) -> bool:
+    statuses = Path(f"/proc/{disk.shim}/root/proc").glob("[0-9]*/stat")
+    return any(re.search(r"\((sh|program)\) D", it.read_text()) for it in statuses)
 
 
 def test_a_host_that_dies_in_a_cut_leaves_no_disk(cluster: Cluster) -> None:
@@ -84,6 +102,34 @@ def test_writers_go_on_while_a_cut_waits_for_the_store(scene: Scene) -> None:
     assert saver.poll() is None
     released.set()
     assert saver.wait() == 0
+
+
+@pytest.mark.parametrize("then", ["exec /program", "echo; read line; echo >> /cold"])
+def test_writers_go_on_while_another_waits_for_the_store(scene: Scene, then: str) -> None:
+    cluster, proxy = scene.up_behind_proxy("--runtime=runc")
+    mount = start(cluster, f"head -c 9000000 /dev/urandom > cold; {compiled(COLD_WRITER)}")
+    stuck, released = background(cluster, mount, then), threading.Event()
+    scene.cleanup.callback(released.set)
+    background(cluster, mount, "echo; while :; do echo >> count; done")
+    upper = Disk.of(mount).upper
+
+    def hold(request: Request) -> None:
+        if request.method == "GET" and "/packs/" in request.path:
+            released.wait(PATIENCE * 2)
+
+    proxy.rule = hold
+    assert stuck.stdin
+    stuck.stdin.close()
+    eventually(lambda: has_stuck_process(Disk.of(mount)))
+    # A second is many times what a cut needs to begin its freeze, and what a wait needs to seem long.
+    time.sleep(1)
+    saver = cluster.start("sync", mount.lease)
+    time.sleep(1)
+    size = (upper / "work/count").stat().st_size
+    promise(within(PATIENCE / 4, lambda: (upper / "work/count").stat().st_size > size + 1))
+    assert stuck.poll() is None
+    released.set()
+    assert (saver.wait(), stuck.wait()) == (0, 0)
 
 
 def test_a_writer_past_the_quota_is_refused_and_the_lease_goes_on(scene: Scene) -> None:

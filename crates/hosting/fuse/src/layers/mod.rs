@@ -22,6 +22,7 @@ mod xattrs;
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::Arc;
+use std::time::Duration;
 
 use forklog_core::{ChunkRef, Error, LeaseId, Namespace, Result};
 use forklog_protocol::node::Files;
@@ -184,6 +185,11 @@ impl Layers {
     /// Adds the waits in the lower to those in the lease's `own` mount.
     pub fn waits(&self, own: Waits) -> Waits {
         self.waits.lock().add(own, self.mount.connection.waiting.waits())
+    }
+
+    /// The age of the oldest request that is waiting in the lower, for any of its leases.
+    pub fn longest_wait(&self) -> Option<Duration> {
+        self.mount.connection.waiting.waits().longest
     }
 
     fn layer(&self) -> &Layer {

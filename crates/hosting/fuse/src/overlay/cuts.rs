@@ -21,6 +21,7 @@ use rustix::time::{ClockId, clock_gettime};
 use super::disk::Disk;
 use super::processes::Processes;
 use super::syncs::SyncWatch;
+use crate::layers::Layers;
 use crate::self_calls::with_own_descriptors;
 
 /// A process is often caught while it changes its mappings, such as the init after a command has ended.
@@ -30,6 +31,9 @@ const TICK_MAX: Duration = Duration::from_millis(25);
 const TICK_PAUSE: Duration = Duration::from_micros(200);
 /// Between two freezes writers run for as long as the first has stopped them, up to this.
 const TURN_MAX: Duration = Duration::from_secs(1);
+/// A request that the lower has kept for this long may be kept for as long as an outage lasts.
+const LONG_WAIT: Duration = Duration::from_millis(250);
+const OUTAGE_PAUSE: Duration = Duration::from_millis(50);
 
 /// What a shim has made of the layers.
 pub struct Assembly {
@@ -51,14 +55,15 @@ pub struct Cutter {
     pub upper: Upper,
     disk: Arc<Disk>,
     syncs: Arc<SyncWatch>,
+    layers: Arc<Layers>,
     /// `None` before the first shim, and between two.
     assembly: Option<(Processes, OwnedFd)>,
     next_freeze: Instant,
 }
 
 impl Cutter {
-    pub fn new(upper: Upper, disk: Arc<Disk>, syncs: Arc<SyncWatch>) -> Self {
-        Self { upper, disk, syncs, assembly: None, next_freeze: Instant::now() }
+    pub fn new(upper: Upper, disk: Arc<Disk>, syncs: Arc<SyncWatch>, layers: Arc<Layers>) -> Self {
+        Self { upper, disk, syncs, layers, assembly: None, next_freeze: Instant::now() }
     }
 
     pub fn set_assembly(&mut self, assembly: Option<Assembly>) -> io::Result<()> {
@@ -84,7 +89,8 @@ impl Cutter {
         self.apart(look).unwrap_or(Outlook::Busy)
     }
 
-    /// What has changed since the last cut, if anything has. It waits for no store or server. Blocks.
+    /// What has changed since the last cut, if anything has. No writer is stopped while it waits for the
+    /// store. Blocks.
     pub fn cut(&mut self) -> io::Result<Option<Changes>> {
         self.syncs.report_in_cut()?;
         let (changes, stall) = self.apart(|| {
@@ -111,11 +117,22 @@ impl Cutter {
         std::thread::sleep(self.next_freeze.saturating_duration_since(Instant::now()));
         // Writers need not wait for this part of the write-back.
         syncfs(&self.disk.top)?;
+        while self.may_have_stuck_writer() {
+            std::thread::sleep(OUTAGE_PAUSE);
+        }
         let began = Instant::now();
         self.disk.freeze()?;
         let changes = self.syncs.report_in_cut().and_then(|()| self.upper.read());
         self.syncs.thaw()?;
         Ok((changes?, began.elapsed()))
+    }
+
+    /// A freeze stops all writers, and then waits for the calls in flight, with no way to give up. Such a
+    /// call can be waiting for the lower: a write whose bytes are mapped from it, or before Linux 6.8 a
+    /// copy-up.
+    fn may_have_stuck_writer(&self) -> bool {
+        self.layers.longest_wait() > Some(LONG_WAIT)
+            && self.assembly.as_ref().is_some_and(|(processes, _)| processes.seem_held_up())
     }
 
     fn holds_soon(&self, is_so: impl Fn(&Processes) -> bool) -> bool {

@@ -141,7 +141,8 @@ impl Overlay {
         let upper = Upper::create(top, spool, origins, &self.files).await.map_err(failed)?;
         let git_hook = OverlayHook::new(&control, layers.clone(), self.disk.top.as_fd());
         let _ = self.git_hook.set(git_hook.map_err(failed)?);
-        *self.cutter.lock().await = Some(Cutter::new(upper, self.disk.clone(), self.syncs.clone()));
+        let cutter = Cutter::new(upper, self.disk.clone(), self.syncs.clone(), layers.clone());
+        *self.cutter.lock().await = Some(cutter);
         Ok(layers)
     }
 

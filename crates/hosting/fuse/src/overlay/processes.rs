@@ -58,12 +58,21 @@ impl Processes {
 
     /// A guess at whether they are changing files just now. Blocks.
     pub fn seem_busy(&self) -> bool {
+        self.any_thread_is(&['R', 'D'])
+    }
+
+    /// Whether a thread is waiting for a page or a lock. Blocks.
+    pub fn seem_held_up(&self) -> bool {
+        self.any_thread_is(&['D'])
+    }
+
+    fn any_thread_is(&self, states: &[char]) -> bool {
         let processes =
             self.numbers_in(".").unwrap_or_default().into_iter().filter(|it| *it != SHIM);
         let threads = processes.flat_map(|it| self.numbers_in(&format!("{it}/task"))).flatten();
         let statuses =
             threads.take(LOOKS_MAX).flat_map(|it| self.read(&format!("{it}/task/{it}/stat")));
-        { statuses }.any(|it| it.rsplit_once(") ").is_some_and(|it| it.1.starts_with(['R', 'D'])))
+        { statuses }.any(|it| it.rsplit_once(") ").is_some_and(|it| it.1.starts_with(states)))
     }
 
     fn may_write_unseen(&self, process: u32) -> io::Result<bool> {
