@@ -12,7 +12,7 @@ from pathlib import Path
 from random import Random
 from typing import Protocol
 
-from . import moves_run, sealed_run, soak
+from . import churn_run, moves_run, sealed_run, soak
 from .bases import Bases
 from .checks import UNDER_OUTAGES
 from .client import Client, Refused, fresh_key
@@ -221,6 +221,12 @@ def _sealed(options: Options, client: Client, cluster: Path, servers: list[str])
     return True
 
 
+def _overlays(options: Options, client: Client, cluster: Path, servers: list[str]) -> bool:
+    with _cluster(options, client, *churn_run.prepare(options)):
+        churn_run.play(options, client, Faults(client, cluster, options.seed, [], servers, []))
+    return True
+
+
 def _run(options: Options) -> bool:
     if options.out.exists() and any(options.out.iterdir()):
         sys.exit(f"{options.out} is not empty")
@@ -235,6 +241,8 @@ def _run(options: Options) -> bool:
         play, required = _under_outages, UNDER_OUTAGES
     elif options.sealed or options.moves:
         play, required = _sealed, moves_run.REQUIRED if options.moves else sealed_run.REQUIRED
+    elif options.overlay:
+        play, required = _overlays, churn_run.REQUIRED
     try:
         finished = play(options, client, cluster, servers)
     except Refused as refusal:
@@ -311,6 +319,11 @@ def _parser() -> argparse.ArgumentParser:
         "--moves",
         action="store_true",
         help="in place of the usual work: drain and kill the hosts of workspaces that move",
+    )
+    run.add_argument(
+        "--overlay",
+        action="store_true",
+        help="in place of the usual work: random calls on overlays, against a plain directory",
     )
     run.add_argument("--file-system", help="with --sealed or --moves: the sessions' data path")
     run.add_argument(

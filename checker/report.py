@@ -5,7 +5,7 @@ from collections import Counter
 
 from .checks import PROMISES, UNDER_OWN_FAULTS, judge
 from .history import History
-from .record import Called, Fault, Overloaded, Planned, Raced, Sampled, Saved
+from .record import Called, Fault, Overloaded, Planned, Raced, Recovered, Sampled, Saved
 from .soak import levels_off
 
 _SHOWN_OF_A_KIND = 2
@@ -28,6 +28,9 @@ def report(history: History, required: tuple[str, ...] = ()) -> bool:
     for title, counts in (("calls", calls), ("file operations", taken), ("in races", raced)):
         print(f"{title}: {counts.total()}", end=" ")
         print(f"({', '.join(f'{count} {name}' for name, count in counts.most_common())})")
+    if recovered := history.all(Recovered):
+        steps = sum(it.steps - it.steps_before for it in recovered if it.steps)
+        print(f"steps that sealed leases saved: {steps}")
 
     promises = required or PROMISES + (UNDER_OWN_FAULTS if faults else ())
     checked: Counter[str] = Counter(dict.fromkeys(promises, 0))

@@ -38,6 +38,33 @@ _FULL_SECONDS = 3
 _BYSTANDER = "while :; do echo $$ > /other; sync /other; sleep 0.02; done"
 
 
+def strike(faults: Faults, host: str, blow: str, pid: int) -> None:
+    if blow == FULL_DISK:
+        fill_disk(faults, host)
+    elif blow != TAKEOVER:
+        os.kill(pid, signal.SIGKILL if blow == KILL else signal.SIGSTOP)
+
+
+@contextmanager
+def struck(
+    sessions: Sessions, faults: Faults, blow: str, pid: int, has_struck: bool, wipes: bool
+) -> Iterator[None]:
+    """Brings the host back once the block has ended, and gives a zombie time to speak."""
+    host, began = sessions.host, time.monotonic()
+    try:
+        yield
+    finally:
+        if blow == KILL:
+            faults.restart(host, *["--wipe"] * wipes)
+        elif blow == FULL_DISK:
+            fill_disk(faults, host).unlink()
+        else:
+            os.kill(pid, signal.SIGCONT)
+            time.sleep(_ZOMBIE_SECONDS)
+        seconds = time.monotonic() - began
+        sessions.record(Fault(f"host: {blow}", [host], seconds, has_struck, began))
+
+
 @dataclass
 class _Count:
     """A session, and what is known of its steps."""
@@ -77,22 +104,21 @@ class Sealed:
             pid, has_struck = self._faults.running([host])[host], Event()
             wanted = self._random.choice([1, 2, 5])
 
-            def strike() -> None:
+            def on_news() -> None:
                 if len(first.heard) == wanted:
-                    if blow == FULL_DISK:
-                        fill_disk(self._faults, host)
-                    elif blow != TAKEOVER:
-                        os.kill(pid, signal.SIGKILL if blow == KILL else signal.SIGSTOP)
+                    strike(self._faults, host, blow, pid)
                     has_struck.set()
 
-            listeners = [pool.submit(self._listen, first, tellers[0], strike)]
+            listeners = [pool.submit(self._listen, first, tellers[0], on_news)]
             listeners.append(pool.submit(self._listen, self._counts[1], tellers[1], lambda: None))
             listeners[0].add_done_callback(lambda _: has_struck.set())
             try:
                 has_struck.wait(PATIENCE_SECONDS)
                 if blow == FULL_DISK:
                     wait(listeners, _FULL_SECONDS)
-                with self._struck(blow, pid, len(first.heard) >= wanted):
+                has_hit = len(first.heard) >= wanted
+                wipes = blow == KILL and self._random.choice([False, True])
+                with struck(self._sessions, self._faults, blow, pid, has_hit, wipes):
                     mounts = list(pool.map(self._take_over, self._counts))
             finally:
                 is_over.set()
@@ -143,23 +169,6 @@ class Sealed:
             pass
         except Exception:
             self._record(Broken(f"{count.way} under {count.lease}: {traceback.format_exc()}"))
-
-    @contextmanager
-    def _struck(self, blow: str, pid: int, has_struck: bool) -> Iterator[None]:
-        """Brings the host back once the block has ended, and gives a zombie time to speak."""
-        host, began = self._sessions.host, time.monotonic()
-        try:
-            yield
-        finally:
-            if blow == KILL:
-                self._faults.restart(host, *self._random.choice([[], ["--wipe"]]))
-            elif blow == FULL_DISK:
-                fill_disk(self._faults, host).unlink()
-            else:
-                os.kill(pid, signal.SIGCONT)
-                time.sleep(_ZOMBIE_SECONDS)
-            seconds = time.monotonic() - began
-            self._record(Fault(f"host: {blow}", [host], seconds, has_struck, began))
 
     def _take_over(self, count: _Count) -> Answer:
         return self._resume(count.session, self._calm, "--takeover")

@@ -128,10 +128,10 @@ class Sessions:
         return f"{forked['children'][0]}@{forked['position']}"
 
     @contextmanager
-    def exported(self, at: str) -> Iterator[tuple[Path, Called]]:
+    def exported(self, at: str, *flags: str) -> Iterator[tuple[Path, Called]]:
         for _ in range(10):
             with tempfile.TemporaryDirectory() as path:
-                call = self.client.attempt("export", at, path)
+                call = self.client.attempt("export", at, path, *flags)
                 if call.exit != UNAVAILABLE:
                     answer_of(call)
                     yield Path(path), call

@@ -161,7 +161,7 @@ def test_a_lease_that_changes_nothing_saves_nothing(cluster: Cluster) -> None:
     cluster.call("pause", parent.lease)
     child = resume(cluster, cluster.cli("fork", parent.session))
     before = cluster.call("show", child.session)["position"]
-    out(cluster, child, "ls -lR /bin; sync")
+    out(cluster, child, "ls -lR /bin; sync -f .")
     assert cluster.call("pause", child.lease)["position"] == before
 
 
