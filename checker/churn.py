@@ -40,7 +40,7 @@ _EARLIER_POSITIONS = 4
 _FULL_SECONDS = 2
 _PREPARE = "mkdir -p /work/tree; touch /work/count; awk '$2 == \"/\" { print $3 }' /proc/mounts"
 _EVICTOR = "truncate -s 100M /hole; while :; do cat /hole > /dev/null; sleep 0.1; done"
-"""It fills the container's memory with clean pages, which push out the program's pages and names."""
+"""It fills the container's memory with clean pages, which push out the program's own."""
 
 
 class _Replay:

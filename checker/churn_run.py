@@ -23,8 +23,8 @@ _BLOWS = [KILL, KILL, FREEZE, TAKEOVER, PAUSE]
 
 
 def prepare(options: argparse.Namespace) -> list[str]:
-    """Gives the cluster's flags. The cache leaves room on the host whose disk is small."""
-    return [f"--hosts={options.hosts + 1}", "--runtime=runc", "--host-arg=--cache-mib=16"]
+    """Gives the cluster's flags."""
+    return [f"--hosts={options.hosts + 1}", "--runtime=runc"]
 
 
 def play(options: argparse.Namespace, client: Client, faults: Faults) -> None:

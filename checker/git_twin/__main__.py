@@ -39,7 +39,7 @@ def _work(options: argparse.Namespace) -> dict[Path, Counter[str]]:
         os.environ["HOME"] = home  # The libraries read the user's settings.
         cluster = Cluster(options.forklog, Path(home, "cluster"))
         try:
-            cluster.up("--servers=1", "--hosts=2")
+            cluster.up("--servers=1", "--hosts=2", *["--runtime=runc"] * options.overlay)
             while (number := _next_seed(options)) is not None:
                 git = options.git[number % len(options.git)]
                 counts[git] += _play(options, cluster, number, git, Path(home, "twins"))
@@ -53,7 +53,7 @@ def _play(
 ) -> Counter[str]:
     random = Random(number)
     as_nobody = random.random() < 0.25 and os.geteuid() == 0
-    seed = Seed(cluster, random, git, as_nobody, options.break_hook)
+    seed = Seed(cluster, random, git, as_nobody, options.break_hook, options.overlay)
     seed.counts["seeds"] += 1
     seed.counts["seeds as an ordinary user"] += as_nobody or os.geteuid() != 0
     twins.mkdir()
@@ -96,6 +96,7 @@ def _parser() -> argparse.ArgumentParser:
     parser.add_argument("--episodes", type=int, default=4, help="forks and the like in each seed")
     parser.add_argument("--jobs", type=int, default=4, help="seeds at once, each with a cluster")
     parser.add_argument("--out", type=Path, help="where to log the seeds that fail")
+    parser.add_argument("--overlay", action="store_true", help="work in containers on overlays")
     parser.add_argument(
         "--break-hook",
         action="store_true",

@@ -5,15 +5,17 @@ import os
 import re
 import shlex
 import stat
+import subprocess
 from collections import Counter
 from collections.abc import Callable
+from contextlib import ExitStack
 from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
 
 from ..local_cluster import HOSTS, Cluster
 from ..record import Answer
-from . import scripts
+from . import overlays, scripts
 from .shell import Shell, describe, walk
 
 NOBODY = 65534
@@ -42,6 +44,7 @@ class Seed:
     git: Path
     as_nobody: bool
     break_hook: bool
+    on_overlay: bool
     log: list[str] = field(default_factory=list)
     counts: Counter[str] = field(default_factory=Counter)
     number: int = 10
@@ -51,7 +54,15 @@ class Seed:
     def shell(self, top: Path, *enter: str) -> Shell:
         ids = [f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"]
         prefix = [*enter, *(["setpriv", *ids] if self.as_nobody else [])]
-        return Shell(top, prefix, _VARIABLES | {"PATH": f"{self.git.parent}:/usr/bin:/bin"})
+        return Shell(top, prefix, self.variables())
+
+    def variables(self) -> dict[str, str]:
+        return _VARIABLES | {"PATH": f"{self.git.parent}:/usr/bin:/bin"}
+
+    def export(self, session: str, into: Path) -> None:
+        self.call("export", session, into, *[f"--path={overlays.TOP}"] * self.on_overlay)
+        if self.as_nobody:
+            subprocess.run(["chown", "-hR", f"{NOBODY}:{NOBODY}", into], check=True)
 
     def call(self, *words: str | Path) -> Answer:
         self.log.append(f"# forklog {shlex.join(map(str, words))}")
@@ -65,22 +76,35 @@ class Pair:
         self.twin = twin
         self.mount: Answer = {}
         self.shells: list[Shell] = []
+        self._held = ExitStack()
 
     def resume(self, *enter_flags: str) -> None:
         """Both sides get a new shell, and so a new home."""
         self.close()
         seed = self.seed
         flags = ["--takeover", "--host", seed.random.choice(HOSTS)]
-        flags += [f"--owner={NOBODY}:{NOBODY}"] if seed.as_nobody else []
+        flags += [f"--owner={NOBODY}:{NOBODY}"] if seed.as_nobody and not seed.on_overlay else []
         self.mount = seed.call("resume", self.session, *flags)
-        enter = [seed.cluster.binary, "enter", self.mount["path"], *enter_flags, "--"]
+        top, enter = self._way_in(*enter_flags)
         seed.log.append(f"# forklog {shlex.join(enter[1:])} sh")
         self.shells.append(seed.shell(self.twin))
-        self.shells.append(seed.shell(Path(self.mount["path"]), *enter))
+        self.shells.append(seed.shell(top, *enter))
+
+    def _way_in(self, *flags: str) -> tuple[Path, list[str]]:
+        """Where this process sees the work tree, and the words that start a command in it."""
+        cluster, mount = self.seed.cluster, self.mount
+        if not self.seed.on_overlay:
+            return Path(mount["path"]), [cluster.binary, "enter", mount["path"], *flags, "--"]
+        cluster.call("exec", mount["lease"], "--", "grep", "-q", " / overlay ", "/proc/mounts")
+        enter = [cluster.binary, f"--cluster={cluster.directory}", "exec", mount["lease"]]
+        enter += [f"--env={name}={value}" for name, value in self.seed.variables().items()]
+        enter += [f"--cwd=/{overlays.TOP}", "--", "sh", "-c", 'exec "$@" 2>&1', "-"]
+        return self._held.enter_context(overlays.shown(cluster, mount)), enter
 
     def close(self) -> None:
         while self.shells:
             self.shells.pop().close()
+        self._held.close()
 
     def pause(self) -> None:
         self.close()
@@ -119,7 +143,8 @@ class Pair:
 
     def run(self, script: str, **given: str) -> str:
         """Returns the script as it was run."""
-        script = self.fill(script, **given)
+        # A container may make no namespace.
+        script = self.fill("" if self.seed.on_overlay and "unshare" in script else script, **given)
         self.seed.log.append(script)
         self.seed.counts["commands"] += 1
         self.seed.has_kept_a_size |= scripts.OVERWRITE in script

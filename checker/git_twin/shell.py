@@ -58,7 +58,7 @@ class Shell:
         self._is_busy = False
         text = os.fsdecode(output.removesuffix(_END))
         for path, name in self._names.items():
-            text = text.replace(path, name)
+            text = re.sub(f"{re.escape(path)}\\b", name, text)
         # Git 2.34 can crash in a sparse checkout, and then prints an address as a size.
         return re.sub(r"allocate \d+ bytes", "allocate N bytes", text)
 

@@ -8,7 +8,7 @@ import time
 from contextlib import closing
 from pathlib import Path
 
-from . import scripts, steps
+from . import overlays, scripts, steps
 from .pair import DIRECTORIES, NOBODY, NOT_UTF_8, Difference, Pair, Seed
 from .shell import walk
 
@@ -42,15 +42,13 @@ def play(seed: Seed, directory: Path, episodes: int) -> None:
         for path in (directory, twin):
             os.chown(path, NOBODY, NOBODY)
     _make_repository(seed, twin)
-    # With another owner than the mounts have, every entry of the index starts stale.
-    owner = [f"--owner={NOBODY}:{NOBODY}"] if seed.as_nobody and seed.random.random() < 0.7 else []
-    base = seed.call("import", twin, "--refresh-git-index", *owner)["base"]
-    with closing(Pair(seed, seed.call("create", base)["session"], twin)) as pair:
+    moves = {move: weight for move, weight in _MOVES.items() if _is_possible(seed, move)}
+    with closing(Pair(seed, _create(seed, twin), twin)) as pair:
         pair.resume()
         if seed.break_hook:
             pair.shells[1].run(_BREAK_HOOK)
         pair.status()
-        for move in seed.random.choices(list(_MOVES), list(_MOVES.values()), k=episodes):
+        for move in seed.random.choices(list(moves), list(moves.values()), k=episodes):
             steps.take(pair, seed.random.randint(4, 16))
             # Git can crash on what a library wrote, and then leaves its lock on both sides.
             pair.run("rm -f .git/index.lock")
@@ -63,6 +61,21 @@ def play(seed: Seed, directory: Path, episodes: int) -> None:
         pair.compare()
         seed.random.choice((_export, _crash_in_mid_command))(pair)
         pair.pause()
+
+
+def _create(seed: Seed, twin: Path) -> str:
+    if seed.on_overlay:
+        with overlays.layout(twin, seed.git) as layout:
+            base = seed.call("import", "--oci", layout, "--refresh-git-index")["base"]
+        return str(seed.call("create", base, "--sealed", "--file-system=overlay")["session"])
+    # With another owner than the mounts have, every entry of the index starts stale.
+    owner = [f"--owner={NOBODY}:{NOBODY}"] if seed.as_nobody and seed.random.random() < 0.7 else []
+    base = seed.call("import", twin, "--refresh-git-index", *owner)["base"]
+    return str(seed.call("create", base)["session"])
+
+
+def _is_possible(seed: Seed, move: object) -> bool:
+    return not seed.on_overlay or move not in (_upgraded_host, _resume_without_the_hook)
 
 
 def _make_repository(seed: Seed, twin: Path) -> None:
@@ -210,7 +223,8 @@ def _conflicting_merge(pair: Pair) -> None:
     is_staged = "staged-" in pair.shells[0].run(f"git ls-files staged-{seed.number}")
     pair.pause()
     conflicts = seed.call("merge", other.session, "--into", pair.session)["conflicts"]
-    pair.agree(".git/index" * is_staged, " ".join(conflict["path"] for conflict in conflicts))
+    index = f"{overlays.TOP}/" * seed.on_overlay + ".git/index"
+    pair.agree(index * is_staged, " ".join(conflict["path"] for conflict in conflicts))
     pair.resume()
 
 
@@ -229,9 +243,7 @@ _MOVES = {
 def _export(pair: Pair) -> None:
     """A repository that has left forklog works with plain git."""
     exported = pair.twin.with_name("exported")
-    pair.seed.call("export", pair.session, exported)
-    if pair.seed.as_nobody:
-        subprocess.run(["chown", "-hR", f"{NOBODY}:{NOBODY}", exported], check=True)
+    pair.seed.export(pair.session, exported)
     pair.close()
     pair.shells += [pair.seed.shell(pair.twin), pair.seed.shell(exported)]
     _finish(pair)
@@ -251,9 +263,7 @@ def _crash_in_mid_command(pair: Pair) -> None:
 
     pair.session = seed.call("fork", f"{pair.session}@{position}")["children"][0]
     pair.twin = pair.twin.with_name("survivor")
-    seed.call("export", pair.session, pair.twin)
-    if seed.as_nobody:
-        subprocess.run(["chown", "-hR", f"{NOBODY}:{NOBODY}", pair.twin], check=True)
+    seed.export(pair.session, pair.twin)
     pair.resume()
     pair.run("find .git -name index.lock -delete")
     pair.shells[0].run("git update-index --no-fsmonitor --no-untracked-cache --force-write-index")

@@ -8,9 +8,9 @@ import struct
 import subprocess
 from pathlib import Path
 
-import forklog
 import pytest
 
+import forklog
 from harness import PATIENCE, Cluster, Mount, Scene, eventually, promise
 
 from .leases import Disk, background, compiled, out, resume, start
@@ -75,8 +75,8 @@ int main(void) {
     }
 }
 """
-# It has many idle children, so a look for mappings goes on for long after it has been passed. It maps
-# its page at its first line of input, and stores once for each line.
+# It has many idle children, so a look for mappings goes on for long after it has been passed. It
+# maps its page at its first line of input, and stores once for each line.
 LATE_MAPPER = """
 int main(void) {
     volatile long *stored = 0;

@@ -121,7 +121,7 @@ def test_writers_go_on_while_another_waits_for_the_store(scene: Scene, then: str
     assert stuck.stdin
     stuck.stdin.close()
     eventually(lambda: has_stuck_process(Disk.of(mount)))
-    # A second is many times what a cut needs to begin its freeze, and what a wait needs to seem long.
+    # A second is far more than a wait needs to seem long, and a cut to begin its freeze.
     time.sleep(1)
     saver = cluster.start("sync", mount.lease)
     time.sleep(1)
