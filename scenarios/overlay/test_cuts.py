@@ -81,7 +81,7 @@ LATE_MAPPER = """
 int main(void) {
     volatile long *stored = 0;
     char byte;
-    for (int count = 0; count < 200; count++)
+    for (int count = 0; count < 400; count++)
         if (!fork()) pause();
     while (write(1, "\\n", 1) > 0 && read(0, &byte, 1) > 0) {
         if (!stored) stored = map("stored");
@@ -202,14 +202,15 @@ def test_a_page_that_is_mapped_during_a_cut_hides_no_later_store(cluster: Cluste
     mapper = background(cluster, mount, "exec /program")
     processes = Path(f"/proc/{Disk.of(mount).shim}/root/proc").glob("[0-9]*")
     own = [it for it in processes if (it / "comm").read_text() == "program\n"]
-    first_child = sorted(own, key=lambda it: int(it.name))[1]
+    parent, first_child, *_ = sorted(own, key=lambda it: int(it.name))
     libc, is_opened = ctypes.CDLL(None), 0x20
     with open(libc.inotify_init1(os.O_CLOEXEC), "rb") as looks:
         assert libc.inotify_add_watch(looks.fileno(), bytes(first_child / "maps"), is_opened) > 0
         saver = cluster.start("exec", mount.lease, "--sync", "--", "touch", "changed")
         assert select.select([looks], [], [], PATIENCE)[0]
-    prompt(mapper)
-    assert saver.wait() == 0
+        # The way through the cluster would take longer than the rest of the look.
+        (parent / "fd/0").write_text("\n")
+    assert mapper.stdout and mapper.stdout.readline() and saver.wait() == 0
     prompt(mapper)
     promise(saved_number(cluster, sync(cluster, mount), "stored") == 2)
 
