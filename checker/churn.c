@@ -40,6 +40,12 @@ static long note(long result) {
     return result;
 }
 
+// The manual lists this difference: an inherited file lacks an attribute with another errno.
+static long note_xattr(long result) {
+    if (result < 0 && errno == EOPNOTSUPP) errno = ENODATA;
+    return note(result);
+}
+
 // Fills `path` with a name in a directory that exists, and gives the type of what has that name.
 static mode_t pick(char *path) {
     struct stat found;
@@ -91,9 +97,10 @@ static void use_name(void) {
     case 25: note(number % 2 ? symlink("nowhere", path) : mkfifo(path, 0644)); break;
     case 26: note(number % 2 ? chmod(path, number >> 1 & 0777) : lchown(path, number % 3, 1)); break;
     case 27:
-        note(number % 3 ? lremovexattr(path, "user.a") : lsetxattr(path, "user.a", noise, number % 99, 0));
+        if (number % 3) note_xattr(lremovexattr(path, "user.a"));
+        else note(lsetxattr(path, "user.a", noise, number % 99, 0));
         break;
-    case 28: digest = mix(digest, buffer, note(lgetxattr(path, "user.a", buffer, PAGE))); break;
+    case 28: digest = mix(digest, buffer, note_xattr(lgetxattr(path, "user.a", buffer, PAGE))); break;
     case 29: list(type == S_IFDIR ? path : "."); break;
     case 30: hold(it, ".", O_RDWR | O_TMPFILE); break;
     case 31:
