@@ -33,6 +33,9 @@ _PACKAGES = """acl attr cargo default-jdk-headless gcc git golang-go libc6-dev l
     postgresql python3-venv rsync sqlite3"""
 _LIMITS = Limits(cpus=2, memory_bytes=2 << 30, processes=1000)
 _STEPS = range(1, 5)
+_OPTIONS = "index=off,redirect_dir=on,xino=on"
+"""Docker gives the first, and the others depend on the kernel. Without them `git mv` of an inherited
+directory fails, and so does `du -x` if the layers are on two disks."""
 
 
 def _make_root(root: Path) -> None:
@@ -54,7 +57,7 @@ def _plain(options: argparse.Namespace, home: Path, case: str) -> Iterator[Resul
         for name in ("root", "upper", "work"):
             (bundle / name).mkdir(parents=True)
         lower = ":".join(map(str, layers))
-        settings = f"lowerdir={lower},upperdir={bundle}/upper,workdir={bundle}/work,index=off"
+        settings = f"lowerdir={lower},upperdir={bundle}/upper,workdir={bundle}/work,{_OPTIONS}"
         subprocess.run(["mount", "-t", "overlay", "-o", settings, "o", bundle / "root"], check=True)
         try:
             with closing(Plain(options.runtime, bundle, Settings())) as plain:
