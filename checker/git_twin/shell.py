@@ -59,6 +59,8 @@ class Shell:
         text = os.fsdecode(output.removesuffix(_END))
         for path, name in self._names.items():
             text = re.sub(f"{re.escape(path)}\\b", name, text)
+        # A container has a host name of its own.
+        text = re.sub(r"(\(got '\w+@).*'\)", r"\1HOST')", text)
         # Git 2.34 can crash in a sparse checkout, and then prints an address as a size.
         return re.sub(r"allocate \d+ bytes", "allocate N bytes", text)
 

@@ -111,22 +111,25 @@ def test_writers_go_on_while_another_waits_for_the_store(scene: Scene, then: str
     stuck, released = background(cluster, mount, then), threading.Event()
     scene.cleanup.callback(released.set)
     background(cluster, mount, "echo; while :; do echo >> count; done")
-    upper = Disk.of(mount).upper
+    disk, is_held = Disk.of(mount), threading.Event()
+    count = disk.upper / "work/count"
 
     def hold(request: Request) -> None:
         if request.method == "GET" and "/packs/" in request.path:
+            is_held.set()
             released.wait(PATIENCE * 2)
 
+    # No background save follows this one for seconds.
+    cluster.call("sync", mount.lease)
     proxy.rule = hold
     assert stuck.stdin
     stuck.stdin.close()
-    eventually(lambda: has_stuck_process(Disk.of(mount)))
-    # A second is far more than a wait needs to seem long, and a cut to begin its freeze.
-    time.sleep(1)
+    eventually(lambda: is_held.is_set() and has_stuck_process(disk))
     saver = cluster.start("sync", mount.lease)
+    # A freeze that is going to begin has done so by then. A later one could only pass unseen.
     time.sleep(1)
-    size = (upper / "work/count").stat().st_size
-    promise(within(PATIENCE / 4, lambda: (upper / "work/count").stat().st_size > size + 1))
+    size = count.stat().st_size
+    promise(within(PATIENCE / 4, lambda: count.stat().st_size > size + 1))
     assert stuck.poll() is None
     released.set()
     assert (saver.wait(), stuck.wait()) == (0, 0)
@@ -173,8 +176,7 @@ def test_no_program_is_blamed_for_a_direct_write_to_a_full_host(
     cluster = scene.up("--runtime=runc")
     disks = cluster.directory / "nodes/host-0/disk"
     sh(f"mkfs.ext4 -q ext4 128m; mount -o loop ext4 {disks}", scene.directory)
-    mount = start(cluster)
-    out(cluster, mount, "echo saved > kept", "--sync")
+    mount, other = start(cluster), start(cluster)
     script = "echo; read line; dd if=/dev/zero of=new bs=1M count=4 oflag=direct 2>&-; read line"
     writer = background(cluster, mount, script)
     assert writer.stdin
@@ -185,6 +187,8 @@ def test_no_program_is_blamed_for_a_direct_write_to_a_full_host(
     writer.stdin.flush()
     eventually(lambda: disk.is_freed() or disk.written_sectors() > before)
     if is_freed:
+        # A starved host might take no sample of its own in so short a time.
+        cluster.exec(other, "true")
         (disks / "filler").unlink()
     _, told = writer.communicate()
     promise(writer.returncode == 125, told)

@@ -31,9 +31,7 @@ const TICK_MAX: Duration = Duration::from_millis(25);
 const TICK_PAUSE: Duration = Duration::from_micros(200);
 /// Between two freezes writers run for as long as the first has stopped them, up to this.
 const TURN_MAX: Duration = Duration::from_secs(1);
-/// A request that the lower has kept for this long may be kept for as long as an outage lasts.
-const LONG_WAIT: Duration = Duration::from_millis(250);
-const OUTAGE_PAUSE: Duration = Duration::from_millis(50);
+const FETCH_PAUSE: Duration = Duration::from_millis(10);
 
 /// What a shim has made of the layers.
 pub struct Assembly {
@@ -117,9 +115,7 @@ impl Cutter {
         std::thread::sleep(self.next_freeze.saturating_duration_since(Instant::now()));
         // Writers need not wait for this part of the write-back.
         syncfs(&self.disk.top)?;
-        while self.may_have_stuck_writer() {
-            std::thread::sleep(OUTAGE_PAUSE);
-        }
+        self.outwait_fetches();
         let began = Instant::now();
         self.disk.freeze()?;
         let changes = self.syncs.report_in_cut().and_then(|()| self.upper.read());
@@ -129,10 +125,12 @@ impl Cutter {
 
     /// A freeze stops all writers, and then waits for the calls in flight, with no way to give up. Such a
     /// call can be waiting for the lower: a write whose bytes are mapped from it, or before Linux 6.8 a
-    /// copy-up.
-    fn may_have_stuck_writer(&self) -> bool {
-        self.layers.longest_wait() > Some(LONG_WAIT)
-            && self.assembly.as_ref().is_some_and(|(processes, _)| processes.seem_held_up())
+    /// copy-up. So this waits for the requests that the lower has now, while they may be this lease's.
+    fn outwait_fetches(&self) {
+        let (began, Some((processes, _))) = (Instant::now(), &self.assembly) else { return };
+        while Some(began.elapsed()) < self.layers.longest_wait() && processes.seem_held_up() {
+            std::thread::sleep(FETCH_PAUSE);
+        }
     }
 
     fn holds_soon(&self, is_so: impl Fn(&Processes) -> bool) -> bool {
