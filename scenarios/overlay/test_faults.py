@@ -175,7 +175,9 @@ def test_no_program_is_blamed_for_a_direct_write_to_a_full_host(
     """The host's disk is an ext4, which still counts some room as free when it is full."""
     cluster = scene.up("--runtime=runc")
     disks = cluster.directory / "nodes/host-0/disk"
-    sh(f"mkfs.ext4 -q ext4 128m; mount -o loop ext4 {disks}", scene.directory)
+    # Without this variable it would look at every mount of the machine, and wait for frozen ones.
+    sh("EXT2FS_PRETEND_RO_MOUNT=1 mkfs.ext4 -qFF ext4 128m", scene.directory)
+    sh(f"mount -o loop ext4 {disks}", scene.directory)
     mount, other = start(cluster), start(cluster)
     script = "echo; read line; dd if=/dev/zero of=new bs=1M count=4 oflag=direct 2>&-; read line"
     writer = background(cluster, mount, script)
