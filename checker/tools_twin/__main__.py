@@ -34,7 +34,7 @@ _PACKAGES = """acl attr cargo default-jdk-headless gcc git golang-go libc6-dev l
 _LIMITS = Limits(cpus=2, memory_bytes=2 << 30, processes=1000)
 _STEPS = range(1, 5)
 _OPTIONS = "index=off,redirect_dir=on,xino=on"
-"""Docker gives the first, and the others depend on the kernel. Without them `git mv` of an inherited
+"""Docker gives the first, and the kernel decides the others. Without them `git mv` of an inherited
 directory fails, and so does `du -x` if the layers are on two disks."""
 
 
