@@ -132,4 +132,4 @@ These were judged by reading.
 
 ### More seeds of the queue
 
-On de5e972c, `trials_that_need_one_host_end_through_every_fault` of `sim/sharing` was run with the seeds 2 to 45, by `QUEUE_SEEDS`. Seed 2 passed a team's limit. **Seeds 16 and 19 hang, and nobody has looked into why.** A build from before roll-backs and the changes to busy servers passed the seeds 2 to 15, which is too few to say whether the hang is new. Any change of timing reshuffles the seeds, so sweep them again to find it.
+On de5e972c, `trials_that_need_one_host_end_through_every_fault` of `sim/sharing` was run with the seeds 2 to 45, by `QUEUE_SEEDS`. Seed 2 passed a team's limit. Seeds 16 and 19 hung, in [a deadlock that spans a limit and a host](bugs/a-deadlock-across-a-limit-and-a-host.md).

@@ -46,6 +46,19 @@ def test_a_deadlock_on_overlapping_hosts_is_broken(scene: Scene) -> None:
 
 @known_issue(
     harm="crash or hang",
+    text="A deadlock of forks is not broken if one waits for a team's limit and one for a host.",
+)
+def test_a_deadlock_across_a_limit_and_a_host_is_broken(scene: Scene) -> None:
+    red = Team(scene.up("--host-arg=--capacity=2", hosts=4), limit=4)
+    wide, bound = (red.resume(host="host-0").listed().mounts[0]["session"] for _ in range(2))
+    first = red.spawn(3, wide, wait={}).in_queue()
+    count, hosts = (1, ["host-0"]) if TRIGGER else (3, [])
+    forks = [first, red.spawn(count, bound, hosts=hosts, wait={}).in_queue()]
+    promise(is_broken(forks), forks)
+
+
+@known_issue(
+    harm="crash or hang",
     text="A queued fork that cannot fit beside its own team's lasting leases keeps every other team"
     " from the free places.",
 )
