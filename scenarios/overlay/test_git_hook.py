@@ -6,7 +6,7 @@ import pytest
 
 from harness import Cluster, Mount
 
-from .leases import ON_OVERLAY, out, resume
+from .leases import ON_OVERLAY, Disk, out, resume
 
 IMAGE = """
 cp /usr/bin/git bin; ldd /usr/bin/git | grep -o '/[^ ]*' | xargs cp --parents -t .
@@ -98,6 +98,29 @@ def test_git_is_spared_what_no_lease_has_changed(
     ).splitlines()
     assert {"h x", "h a/a/x", "h b/z", "H b/y"} <= set(found)
     assert found[-3:] == ["M  a/x", " M b/y", "?? b/a/new"]
+
+
+def test_a_fork_that_only_looks_saves_nothing_and_other_gits_get_their_lock(
+    cluster: Cluster,
+) -> None:
+    parent = start(cluster)
+    # A file with two names is always in doubt, so git might have to refresh its entry.
+    out(cluster, parent, "rm /linked; echo longer > a/x; echo > a/new; git status")
+    looker, writer = fork(cluster, parent), fork(cluster, parent)
+    before = cluster.cli("sync", looker.lease)
+    for _ in range(2):
+        assert out(cluster, looker, "git status --porcelain") == " M a/x\n?? a/new\n"
+    assert not (Disk.of(looker).upper / "work").exists()
+    assert cluster.cli("sync", looker.lease) == before
+    for mount in looker, writer:
+        assert out(cluster, mount, "git status -s; git add -A; git status -s").endswith("M  a/x\n")
+
+
+def test_status_refreshes_the_entry_of_a_file_that_was_only_touched(cluster: Cluster) -> None:
+    parent = start(cluster)
+    out(cluster, parent, "rm /linked; git status; touch -d @2000 a/x")
+    for script in "true", "touch -d @3000 b/y":
+        assert out(cluster, fork(cluster, parent), f"{script}; git status -s; git diff-files") == ""
 
 
 def test_a_work_tree_that_has_moved_gets_plain_git(cluster: Cluster) -> None:

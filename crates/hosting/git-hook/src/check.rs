@@ -106,7 +106,9 @@ impl Check<'_> {
                 paths.extend([directory, ANY_NAME, b"\0"].concat());
             }
         }
-        let may_refresh = found[0].is_none() || found.iter().flatten().any(|it| it.may_refresh);
+        let may_refresh = found[0].is_none()
+            || found.iter().flatten().any(|it| it.may_refresh)
+            || self.covers.as_ref().is_some_and(|it| !it.0.is_empty());
         Ok(Some(Doubts { paths, may_refresh }))
     }
 
@@ -296,6 +298,7 @@ impl Findings {
     fn doubt(&mut self, files: &[usize], has_untracked: bool) {
         files.iter().for_each(|at| self.is_clean[*at] = false);
         self.is_all_clean &= files.is_empty();
+        self.may_refresh |= !files.is_empty();
         self.has_untracked |= has_untracked;
     }
 }

@@ -210,10 +210,10 @@ impl Hook {
         let cache = summary.cache.as_ref().filter(|it| !it.directories.is_empty());
         let has_cache = cache.is_some_and(|it| it.location == git.working_directory);
         let position = workspace.position();
-        // An overlay cannot refuse git its lock.
-        let is_untouched = !is_overlay
-            && *self.first_position.get_or_init(|| position) == position
-            && workspace.unsaved_bytes() == 0;
+        let is_untouched = repository.is_all_below().unwrap_or_else(|| {
+            *self.first_position.get_or_init(|| position) == position
+                && workspace.unsaved_bytes() == 0
+        });
         let (settings, saving) = match command {
             Command::Searches if git.is_crowded => {
                 return Ok((Settings::PlainWithoutThreads, None));

@@ -17,7 +17,7 @@ use crate::user::User;
 /// A repository as it is for one call to the hook.
 pub struct Repository<'a> {
     pub(crate) workspace: &'a Workspace,
-    pub(crate) git_dir: Ino,
+    pub git_dir: Ino,
     pub(crate) above: Option<Above<'a>>,
 }
 
@@ -80,6 +80,11 @@ impl<'a> Repository<'a> {
         };
         *last_key.lock() = Some((index, key));
         Ok(index.summary(files, key).await?.map(|summary| (index, summary)))
+    }
+
+    /// Whether the upper has nothing of the work tree. It is `None` outside an overlay.
+    pub(crate) fn is_all_below(&self) -> Option<bool> {
+        self.above.as_ref().map(|it| it.glimpse.is_all_below)
     }
 
     pub(crate) async fn has_newer_rules(&self, tree: &Tree, index: &Inode) -> Result<bool> {

@@ -35,7 +35,7 @@ pub struct Top {
 /// Tells a caller from a later one that is given the same id.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Process {
-    id: u32,
+    pub id: u32,
     start_time: usize,
 }
 

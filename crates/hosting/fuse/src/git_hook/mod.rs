@@ -10,6 +10,7 @@
 //! works directly in the mount and so cannot have come through an overlay.
 
 mod caller;
+mod optional_locks;
 mod overlay;
 
 use std::collections::VecDeque;
@@ -28,6 +29,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use self::caller::{Caller, Process, Top};
+pub use self::optional_locks::{INDEX_LOCK, OptionalLocks};
 use self::overlay::hide_files;
 pub use self::overlay::{CONTROL_PATH, OverlayHook, link_target};
 use crate::connection::Connection;
@@ -173,7 +175,7 @@ impl Connection {
             return Some(Err(Errno::PERM));
         }
         if header.opcode == opcode::CREATE
-            && name == b"index.lock"
+            && name == INDEX_LOCK
             && self.git_hook.hook.has_nothing_to_save(header.thread, dir)
         {
             return Some(Err(Errno::EXIST));
@@ -298,6 +300,11 @@ impl Call {
         let (pid, user) = blocking(look).await.unzip();
         let question = Question { pid, user: user.unwrap_or_default(), token, detail };
         let contents = self.hook().answer(repository, &question).await?;
+        if let Some((overlay, pid)) = self.overlay().zip(pid)
+            && self.hook().has_nothing_to_save(pid, repository.git_dir)
+        {
+            overlay.optional_locks().refuse(pid).await;
+        }
 
         // Should an id come round again, the generation has the kernel drop its old pages.
         let (generation, settings) = (unique / 2, SETTINGS.len() as u64);
@@ -336,6 +343,10 @@ impl Call {
         if let Some(Ino(ino)) = mended {
             self.connection.drop_pages(ino).await;
         }
+    }
+
+    fn overlay(&self) -> Option<Arc<OverlayHook>> {
+        self.connection.git_hook.overlay.get()?.upgrade()
     }
 
     fn hook(&self) -> &Hook {

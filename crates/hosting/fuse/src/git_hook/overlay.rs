@@ -17,7 +17,7 @@ use rustix::io::Errno;
 use tokio::sync::OwnedMutexGuard;
 
 use super::caller::{Caller, Top};
-use super::{Call, Outcome, Shown, entry_of};
+use super::{Call, OptionalLocks, Outcome, Shown, entry_of};
 use crate::connection::Connection;
 use crate::fuse::Answer;
 use crate::fuse::abi::{InHeader, opcode};
@@ -92,6 +92,10 @@ impl OverlayHook {
         self.upper.mend_indexes().await
     }
 
+    pub(super) fn optional_locks(&self) -> &OptionalLocks {
+        self.layers.optional_locks()
+    }
+
     /// The repository at whose top the caller works, with its work tree and the number of its `.git`.
     async fn repository_of(&self, caller: Caller) -> Option<(Repository<'_>, Top, u32)> {
         let (device, lower) = ((*self.device.lock())?, self.layers.files());
@@ -125,7 +129,7 @@ async fn git_dir_at(
 
 impl Call {
     pub(super) async fn look_up_for_overlay(self) -> Outcome {
-        let hook = self.connection.git_hook.overlay.get().and_then(|it| it.upgrade());
+        let hook = self.overlay();
         Outcome::Answer(match &self.name[HOOK_FILE.len()..] {
             [b'@', number @ ..] => {
                 let settings = self.settings_in(hook.as_deref(), number).await;

@@ -15,12 +15,14 @@ use super::delta::Delta;
 use super::nodes::SERIALS_END;
 use super::survey::{Survey, Unfit};
 use super::xattrs::Xattrs;
+use crate::git_hook::OptionalLocks;
 
 /// An image stores every owner as a number, so this stands for nobody.
 const ROOT_USER: Owner = Owner { uid: 0, gid: 0 };
 
 pub struct Base {
     pub files: Workspace,
+    pub optional_locks: OptionalLocks,
     survey: OnceCell<Survey>,
     starts: RwLock<Starts>,
 }
@@ -49,7 +51,8 @@ pub struct Layer {
 impl Base {
     pub fn new(chunks: Chunks, root: ChunkRef) -> Arc<Self> {
         let files = Workspace::read_only(Tree::open(chunks, &Snapshot::of_root(root)), ROOT_USER);
-        Arc::new(Self { files, survey: OnceCell::new(), starts: RwLock::default() })
+        let (optional_locks, starts) = (OptionalLocks::default(), RwLock::default());
+        Arc::new(Self { files, optional_locks, survey: OnceCell::new(), starts })
     }
 
     /// The one that siblings have, if there is one. It is `None` once the serial numbers are used up.

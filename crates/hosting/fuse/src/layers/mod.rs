@@ -42,6 +42,7 @@ pub use self::requests::LowerFiles;
 pub use self::survey::Unfit;
 use crate::connection::SummedWaits;
 use crate::context::MountContext;
+use crate::git_hook::OptionalLocks;
 use crate::mount::blocking;
 use crate::self_calls::with_own_descriptors;
 
@@ -169,6 +170,10 @@ impl Layers {
     /// What the layers show together.
     pub fn files(&self) -> &Workspace {
         &self.start.files
+    }
+
+    pub(crate) fn optional_locks(&self) -> &OptionalLocks {
+        &self.used.lower.as_ref().expect("it is in use").base.optional_locks
     }
 
     /// The tree's inode for the node that a copy's origin names.

@@ -22,7 +22,7 @@ use crate::fuse::{
     Answer, FOREVER_SECONDS, Listing, absent, answer_with, attributes, entry_out,
     extended_attributes,
 };
-use crate::git_hook::link_target;
+use crate::git_hook::{INDEX_LOCK, link_target};
 
 pub const BASE_NAME: &str = "base";
 /// As those of the hook's files, it fits 32 bits and is far from the numbers that trees count.
@@ -65,6 +65,11 @@ impl LowerFiles {
                 let name = args.name()?;
                 let found = match self.look_up(node, &place, name).await? {
                     None if name == HOOK_FILE.as_bytes() => self.hook_link(&place).await?,
+                    // The kernel keeps neither error, and so asks again for the next caller.
+                    None if name == INDEX_LOCK => {
+                        let is_refused = self.base.optional_locks.is_refused(header.thread).await;
+                        return Err(if is_refused { Errno::EXIST } else { Errno::NOENT });
+                    }
                     found => found,
                 };
                 found.map_or_else(absent, |attr| answer_with(entry_out(attr)))

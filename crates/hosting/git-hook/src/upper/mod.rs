@@ -60,6 +60,8 @@ pub struct Glimpse {
     pub index: Found<Inode>,
     /// When it last changed the ignore rules for the whole work tree.
     pub rules_changed: Option<Timestamp>,
+    /// Whether it has nothing of the work tree.
+    pub is_all_below: bool,
 }
 
 impl Upper {
@@ -90,7 +92,8 @@ impl Upper {
                 .try_map(|(file, inode)| Some(Config::parse(&read_all(&file, inode.size).ok()?)))?;
             let index = git.file(b"index", INDEX_BYTES_MAX).ok()?.try_map(|it| Some(it.1))?;
             let exclude = git.merged(b"info").and_then(|info| info.mtime_of(b"exclude"));
-            Some(Glimpse { config, index, rules_changed: top.mtime_of(b".gitignore").max(exclude) })
+            let rules_changed = top.mtime_of(b".gitignore").max(exclude);
+            Some(Glimpse { config, index, rules_changed, is_all_below: top.0.is_none() })
         })
         .await
     }
