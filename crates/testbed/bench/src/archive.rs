@@ -2,7 +2,7 @@
 //! unpacked in parallel.
 
 use std::fs;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -11,6 +11,7 @@ use bytes::Bytes;
 use forklog_core::retry::retry;
 use forklog_core::{Condition, Result, Store, compute};
 use futures::future::try_join_all;
+use rustix::fs::{CWD, FileType, Mode, mknodat};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
@@ -141,6 +142,11 @@ fn pack(root: &Path, files: &[PathBuf]) -> std::io::Result<Bytes> {
             header.set_metadata(&metadata);
             header.set_link_name_literal(fs::read_link(source)?.as_os_str().as_encoded_bytes())?;
             tar.append_data(&mut header, path, std::io::empty())?;
+        } else if metadata.file_type().is_char_device() {
+            // This is an overlay's whiteout, which the library can neither name nor make.
+            let mut header = tar::Header::new_gnu();
+            header.set_metadata(&metadata);
+            tar.append_data(&mut header, path, std::io::empty())?;
         } else {
             tar.append_path_with_name(source, path)?;
         }
@@ -150,7 +156,10 @@ fn pack(root: &Path, files: &[PathBuf]) -> std::io::Result<Bytes> {
 
 fn unpack(packed: &[u8], root: &Path) -> std::io::Result<()> {
     let mut made = PathBuf::new();
-    for entry in tar::Archive::new(zstd::Decoder::with_buffer(packed)?).entries()? {
+    let mut archive = tar::Archive::new(zstd::Decoder::with_buffer(packed)?);
+    archive.set_preserve_permissions(true);
+    archive.set_preserve_ownerships(rustix::process::geteuid().is_root());
+    for entry in archive.entries()? {
         // The archive is our own, so it is spared the checks that `Archive::unpack` makes per file.
         let mut entry = entry?;
         let path = root.join(entry.path()?);
@@ -158,7 +167,10 @@ fn unpack(packed: &[u8], root: &Path) -> std::io::Result<()> {
             fs::create_dir_all(parent)?;
             made = parent.to_owned();
         }
-        entry.unpack(&path)?;
+        match entry.header().entry_type() {
+            tar::EntryType::Char => mknodat(CWD, &path, FileType::CharacterDevice, Mode::empty(), 0)?,
+            _ => drop(entry.unpack(&path)?),
+        }
     }
     Ok(())
 }

@@ -72,7 +72,9 @@ impl<'a> Family<'a> {
 
     /// The children that are merged back.
     pub fn winners(&self) -> impl Iterator<Item = usize> + use<> {
-        0..self.children.len().min(2)
+        // Two that have each changed one database, or dpkg's, truly conflict.
+        let count = if matches!(self.case, Case::Install | Case::Database) { 1 } else { 2 };
+        0..self.children.len().min(count)
     }
 }
 

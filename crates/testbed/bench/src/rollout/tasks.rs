@@ -51,7 +51,7 @@ impl Task {
         let (root, layout) = (dir.path().join("root"), dir.path().join("layout"));
         fs::create_dir(&root).doing(root.display())?;
         let mut unpack = Command::new("tar");
-        unpack.args(["--zstd", "-xf"]).arg(&file).arg("-C").arg(&root);
+        unpack.args(["--zstd", "--numeric-owner", "-xf"]).arg(&file).arg("-C").arg(&root);
         let mut import = programs.forklog()?;
         import.args(["import", "--refresh-git-index", "--oci"]).arg(&layout);
         let base = compute(move || {
