@@ -4,8 +4,10 @@
 //! can be heard through it, as the `doorbell` module explains.
 
 use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::path::Path;
 
 use rustix::fs::{CWD, FileType, MemfdFlags, Mode, makedev, memfd_create, mknodat};
 use rustix::io::Errno;
@@ -14,6 +16,7 @@ use zerocopy::{FromZeros, IntoBytes};
 /// The udev rule in `packaging/` knows our devices by this name of their backing file.
 const BACKING_NAME: &str = "forklog";
 const MAJOR: u32 = 7;
+const ADD: libc::Ioctl = 0x4C80;
 const GET_FREE: libc::Ioctl = 0x4C82;
 const CONFIGURE: libc::Ioctl = 0x4C0A;
 /// The device is free again once nothing has it open or mounted, even after a crash.
@@ -21,6 +24,9 @@ const AUTOCLEAR: u32 = 4;
 const DIRECT_IO: u32 = 16;
 /// Everyone who asks at once is offered the same device, and all but one lose it.
 const ATTEMPTS: usize = 1000;
+/// The losers wait until the winner has it, which takes milliseconds, so a machine would set up only one
+/// device at a time. They therefore go on to one of the next so many, at random.
+const SPREAD: u64 = 32;
 
 /// The kernel's `loop_config`.
 #[derive(FromZeros, IntoBytes)]
@@ -59,9 +65,10 @@ impl LoopDevice {
         let control = open("/dev/loop-control")?;
         let backing_file = backing_file.as_raw_fd() as u32;
         let config = Config { backing_file, block_bytes, flags, ..Config::new_zeroed() };
-        for _ in 0..ATTEMPTS {
+        for attempt in 0..ATTEMPTS {
             // SAFETY: this request takes no argument.
-            let number = checked(unsafe { libc::ioctl(control.as_raw_fd(), GET_FREE) })?;
+            let first = checked(unsafe { libc::ioctl(control.as_raw_fd(), GET_FREE) })?;
+            let number = if attempt == 0 { first } else { free_from(first, &control) };
             let path = format!("/dev/loop{number}");
             let configured =
                 make_node(&path, number as u32).and_then(|()| open(&path)).and_then(|device| {
@@ -77,6 +84,18 @@ impl LoopDevice {
             }
         }
         Err(io::Error::other("others took every free loop device"))
+    }
+}
+
+/// A device from `first` on that was free a moment ago. It is added if need be.
+fn free_from(first: i32, control: &File) -> i32 {
+    let is_free = |number: &i32| !Path::new(&format!("/sys/block/loop{number}/loop")).exists();
+    let skipped = RandomState::new().hash_one(()) % SPREAD;
+    let number = (first..).filter(is_free).nth(skipped as usize).unwrap_or(first);
+    // SAFETY: this request takes a number.
+    match checked(unsafe { libc::ioctl(control.as_raw_fd(), ADD, number as libc::c_ulong) }) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => first,
+        _ => number,
     }
 }
 
