@@ -4,7 +4,8 @@ first_storm.py FORKLOG TASK.tar.zst DIR SIDE...
 
 It needs the Python client with its `dev` extra. The task is `python` of scripts/rollout-tasks. A side is `overlayfs`, or words joined by `+`. `store` starts
 the host with an empty disk, `disk` starts it with the disk that it had, and otherwise it stays warm. `fuse`
-chooses that file system, and `nohook` plain git. The other words are for first-storm-switches.patch.
+chooses that file system, and `nohook` plain git. With `brief` a child runs only `git status`, and with `idle`
+only `true`. The other words are for first-storm-switches.patch and ready-switches.patch.
 """
 
 import os
@@ -90,15 +91,18 @@ def storm(side: str) -> None:
     if "store" in words or "disk" in words:
         restart(*["--wipe"] * ("store" in words))
     before, start = busy_seconds(), time.monotonic()
-    if side != "overlayfs":
+    is_rival = "overlayfs" in words
+    steps = {"status": STEPS["status"]} if "brief" in words else {"true": "true"} if "idle" in words else STEPS
+    if not is_rival:
         file_system = "fuse" if "fuse" in words else "overlay"
         forks = client.spawn(parent, CHILDREN, file_system=file_system)
+    spawned = time.monotonic() - start
 
     def play(n: int) -> tuple[Overlay | Lease, dict[str, float]]:
         prefix = "export FORKLOG_NO_GIT_HOOK=1; " * ("nohook" in words)
-        child = Overlay(rivals_parent) if side == "overlayfs" else Lease(forks[n], prefix)
+        child = Overlay(rivals_parent) if is_rival else Lease(forks[n], prefix)
         times = {}
-        for name, script in STEPS.items():
+        for name, script in steps.items():
             began = time.monotonic()
             output = child.step(f"N={n}; {script}")
             times[name] = time.monotonic() - began
@@ -110,9 +114,9 @@ def storm(side: str) -> None:
         children, times = zip(*pool.map(play, range(CHILDREN)), strict=True)
         cpu = (busy_seconds() - before) / CHILDREN
         list(pool.map(lambda child: child.end(), children))
-    figures = [median(it[name] for it in times) for name in ["all", "ready", *STEPS]]
-    figures[2:2] = [max(it["ready"] for it in times)]
-    print(side, *(f"{it:.2f}" for it in [*figures, cpu]), flush=True)
+    figures = [median(it[name] for it in times) for name in ["all", "ready", *steps]]
+    figures[2:2] = [max(it["ready"] for it in times), spawned]
+    print(side, *(f"{it:.2f}" for it in figures), f"{cpu:.3f}", flush=True)
     time.sleep(1)
 
 
@@ -133,7 +137,7 @@ try:
         first.step(PARENT)
         first.end()
     rivals_parent = rival.layers
-    print("side all ready worst", *STEPS, "cpu")
+    print("side all ready worst spawn", *STEPS, "cpu")
     for side in sides:
         try:
             storm(side)
