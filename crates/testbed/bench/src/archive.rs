@@ -168,7 +168,9 @@ fn unpack(packed: &[u8], root: &Path) -> std::io::Result<()> {
             made = parent.to_owned();
         }
         match entry.header().entry_type() {
-            tar::EntryType::Char => mknodat(CWD, &path, FileType::CharacterDevice, Mode::empty(), 0)?,
+            tar::EntryType::Char => {
+                mknodat(CWD, &path, FileType::CharacterDevice, Mode::empty(), 0)?
+            }
             _ => drop(entry.unpack(&path)?),
         }
     }
