@@ -1,5 +1,8 @@
 """Directories as tar archives, which is how the API imports and exports them."""
 
+# An export makes a few calls for each of 100,000 files, and pathlib would double their cost.
+# ruff: noqa: PTH101, PTH102, PTH211
+
 import contextlib
 import errno
 import io
@@ -9,7 +12,7 @@ import tarfile
 import zlib
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import IO, Any
+from typing import IO, NamedTuple, cast
 
 from .errors import Invalid, NotFound
 
@@ -161,73 +164,135 @@ def check_empty(directory: Path) -> None:
         raise Invalid(f"{directory} is not an empty directory", "an export overwrites nothing")
 
 
-def is_whole(archive: IO[bytes]) -> bool:
-    """tarfile takes an archive that stops between two members, or in a header, for a whole one."""
+class Archive(NamedTuple):
+    file: IO[bytes]
+    members: list[tarfile.TarInfo]
+    """Reading their headers takes longer than unpacking them, so it is done once."""
+
+
+def read_whole(archive: IO[bytes]) -> Archive | None:
+    """Gives `None` unless the archive is whole.
+
+    tarfile takes one that stops between two members, or in a header, for a whole one.
+    """
     archive.seek(0)
     try:
-        with tarfile.open(fileobj=archive, mode="r:") as members:
-            members.getmembers()
-            archive.seek(members.offset)
+        with tarfile.open(fileobj=archive, mode="r:") as reader:
+            members = reader.getmembers()
+            archive.seek(reader.offset)
     except (tarfile.TarError, ValueError):
-        return False
-    return archive.read(len(END)) == END
+        return None
+    return Archive(archive, members) if archive.read(len(END)) == END else None
 
 
-def unpack(archive: IO[bytes], directory: Path) -> int:
-    """Returns the number of paths that lose an owner or an xattr which cannot be set here."""
+def unpack(archive: Archive, directory: Path) -> int:
+    """Returns the number of paths that lose an owner or an xattr which cannot be set here.
+
+    tarfile's own extraction sets no xattrs, sets times only as floats, and follows symlinks.
+    """
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     directory = directory.resolve()
     # Whatever is made in it would inherit these, as it may have.
     for name in set(ACLS).intersection(_xattr_names(directory)):
         os.removexattr(directory, name)
-    archive.seek(0)
-    with tarfile.open(fileobj=archive, mode="r:", errorlevel=2) as members:
-        for member in members:
-            with _reaching(directory, member.name) as path:
-                if member.islnk():
-                    # tarfile would follow a symlink that has two names.
-                    with _reaching(directory, member.linkname) as target:
-                        os.link(target, path, follow_symlinks=False)
-                elif path != directory:
-                    _make(members, member, path)
-        # tarfile sets no xattrs, and times only as floats. Modes may shut us out, so go upwards.
-        restricted = 0
-        for member in reversed(members.getmembers()):
-            if not member.islnk():
-                with _reaching(directory, member.name) as path:
-                    has_owner = _set_owner(path, member)
-                    restricted += not (_set_attributes(path, member) and has_owner)
+    restricted = 0
+    with contextlib.closing(_Paths(directory)) as paths:
+        for member in archive.members:
+            try:
+                restricted += not _make(archive.file, member, paths)
+            except FileExistsError:
+                message = f"cannot export {member.name!r}: an earlier file has taken its name"
+                raise Invalid(message) from None
+        # A directory's mode may shut us out, so go upwards.
+        for member in reversed(archive.members):
+            if member.isdir():
+                restricted += not _set_attributes(paths.to(member.name), member)
     return restricted
 
 
-@contextlib.contextmanager
-def _reaching(top: Path, name: str) -> Iterator[Path]:
-    """A path for `name` that the kernel takes however deep it lies, with no symlink on the way."""
-    relative = Path(name)
-    if relative.is_absolute() or ".." in relative.parts:
-        raise Invalid(f"the archive's member {name!r} lies outside it")
-    parent = os.open(top, os.O_RDONLY | os.O_DIRECTORY)
+class _Paths:
+    """Gives paths that the kernel takes however deep they lie, with no symlink on the way.
+
+    An unpacking replaces no name, so a directory that has been checked once stays sound.
+    """
+
+    def __init__(self, top: Path) -> None:
+        self.top = top
+        self._way: list[str] = []
+        self._parent = os.open(top, os.O_RDONLY | os.O_DIRECTORY)
+
+    def to(self, name: str) -> str:
+        """The path is good until the next call."""
+        steps = [it for it in name.split("/") if it not in ("", ".")]
+        if name.startswith("/") or ".." in steps:
+            raise Invalid(f"the archive's member {name!r} lies outside it")
+        if steps[:-1] != self._way:
+            self._enter(steps[:-1])
+        path = "/".join([str(self.top), *steps])
+        is_short = len(os.fsencode(path)) < LINUX_PATH_BYTES
+        return path if is_short else f"/proc/self/fd/{self._parent}/{steps[-1]}"
+
+    def close(self) -> None:
+        os.close(self._parent)
+
+    def _enter(self, way: list[str]) -> None:
+        if way[: len(self._way)] != self._way:
+            self._open(self.top)
+            self._way = []
+        for step in way[len(self._way) :]:
+            self._open(step)
+            self._way.append(step)
+
+    def _open(self, name: Path | str) -> None:
+        inner = os.open(name, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=self._parent)
+        os.close(self._parent)
+        self._parent = inner
+
+
+def _make(archive: IO[bytes], member: tarfile.TarInfo, paths: _Paths) -> bool:
+    """Never replaces a name, or writes through one. Says whether it has lost no attribute."""
+    path = paths.to(member.name)
+    if member.isdir():
+        if path != str(paths.top):
+            os.mkdir(path, 0o700)
+        return True
+    if member.islnk():
+        with contextlib.closing(_Paths(paths.top)) as others:
+            os.link(others.to(member.linkname), path, follow_symlinks=False)
+        return True
+    if member.isreg():
+        _write(archive, member, path)
+    elif member.issym():
+        os.symlink(member.linkname, path)
+    elif member.isfifo():
+        os.mkfifo(path, 0o600)
+    elif member.isdev():
+        kind = stat.S_IFBLK if member.isblk() else stat.S_IFCHR
+        os.mknod(path, kind | 0o600, os.makedev(member.devmajor, member.devminor))
+    else:
+        raise Invalid(f"cannot export {member.name!r}: its type is unknown")
+    return _set_attributes(path, member)
+
+
+def _write(archive: IO[bytes], member: tarfile.TarInfo, path: str) -> None:
+    file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
     try:
-        for step in relative.parts[:-1]:
-            inner = os.open(step, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=parent)
-            os.close(parent)
-            parent = inner
-        is_short = len(bytes(top / relative)) < LINUX_PATH_BYTES
-        yield top / relative if is_short else Path(f"/proc/self/fd/{parent}", relative.name)
+        # The stubs give `sparse` the wrong type. It has each run's offset and length.
+        runs = cast(list[tuple[int, int]] | None, member.sparse)
+        source = member.offset_data
+        for offset, left in [(0, member.size)] if runs is None else runs:
+            while left:
+                if not (part := os.pread(archive.fileno(), min(left, PART_BYTES), source)):
+                    raise Invalid(f"cannot export {member.name!r}: the archive ends within it")
+                written = os.pwrite(file, part, offset)
+                source, offset, left = source + written, offset + written, left - written
+        if runs is not None:
+            os.ftruncate(file, member.size)
     finally:
-        os.close(parent)
+        os.close(file)
 
 
-def _make(members: tarfile.TarFile, member: tarfile.TarInfo, path: Path) -> None:
-    # tarfile would write through an earlier symlink of that name.
-    if os.path.lexists(path):
-        raise Invalid(f"cannot export {member.name!r}: an earlier file has taken its name")
-    unset: dict[str, Any] = dict.fromkeys(["uid", "gid", "uname", "gname", "mtime"])
-    plain = member.replace(name=path.name, mode=0o700, deep=False, **unset)
-    members.extract(plain, path.parent, filter="fully_trusted")
-
-
-def _set_owner(path: Path, member: tarfile.TarInfo) -> bool:
+def _set_owner(path: str, member: tarfile.TarInfo) -> bool:
     try:
         os.chown(path, member.uid, member.gid, follow_symlinks=False)
     except OSError as cause:
@@ -238,9 +303,9 @@ def _set_owner(path: Path, member: tarfile.TarInfo) -> bool:
     return True
 
 
-def _set_attributes(path: Path, member: tarfile.TarInfo) -> bool:
-    """Says whether it has set every xattr."""
-    has_all = True
+def _set_attributes(path: str, member: tarfile.TarInfo) -> bool:
+    """Says whether it has set the owner and every xattr."""
+    has_all = _set_owner(path, member)
     # An ACL may take away this user's right to set the others.
     for key, value in sorted(member.pax_headers.items(), key=lambda it: it[0].endswith(ACLS)):
         if key.startswith(XATTR_PREFIX):
@@ -254,11 +319,11 @@ def _set_attributes(path: Path, member: tarfile.TarInfo) -> bool:
                 has_all = False
     set_time(path, member)
     if not member.issym():
-        path.chmod(member.mode)
+        os.chmod(path, member.mode)
     return has_all
 
 
-def set_time(path: Path, member: tarfile.TarInfo) -> None:
+def set_time(path: Path | str, member: tarfile.TarInfo) -> None:
     exact = member.pax_headers.get("mtime")
     mtime = int(exact.replace(".", "")) if exact else int(member.mtime) * 10**9
     os.utime(path, ns=(mtime, mtime), follow_symlinks=False)

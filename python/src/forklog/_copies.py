@@ -237,8 +237,8 @@ async def _copy_saved(session: DisposableSession, at: Point, top: str, target: P
     try:
         exported = session.client._exported(at, top, privileged=False, on_size=room.require)
         async with exported as (archive, _):
-            await asyncio.to_thread(room.require_to_unpack, archive)
-            return await asyncio.to_thread(_unpack, archive, target)
+            await asyncio.to_thread(room.require_to_unpack, archive.file)
+            return await asyncio.to_thread(_unpack, archive.file, target)
     except (TooLarge, Invalid):
         # A server refuses a whole export for one long path. The directory may hold the reward,
         # so the rest of it must still come.

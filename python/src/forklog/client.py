@@ -12,7 +12,7 @@ import time
 import weakref
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import IO, Any, Literal, Self, TypedDict, Unpack
+from typing import Any, Literal, Self, TypedDict, Unpack
 
 from . import _archives, _builds, _exec, _files, _logins, _ports, models
 from ._config import StrPath, as_list, check_keywords, find_endpoint, key_or_fresh
@@ -763,7 +763,7 @@ class AsyncClient:
         *,
         privileged: bool,
         on_size: Callable[[int], None] | None = None,
-    ) -> AsyncIterator[tuple[IO[bytes], int]]:
+    ) -> AsyncIterator[tuple[_archives.Archive, int]]:
         """Gives the whole archive, and the number of paths that the server has restricted.
 
         `on_size` gets the size to which it is about to grow, and may raise.
@@ -771,7 +771,9 @@ class AsyncClient:
         owner = {"uid": os.geteuid(), "gid": os.getegid()}
         body = {"at": str(at), **path_fields(path), "owner": owner, "privileged": privileged}
 
-        async def attempt(url: str, note_progress: Callable[[], None]) -> tuple[IO[bytes], int]:
+        async def attempt(
+            url: str, note_progress: Callable[[], None]
+        ) -> tuple[_archives.Archive, int]:
             # Each has a file of its own, since a thread that writes can outlive its attempt.
             with contextlib.ExitStack() as on_failure:
                 archive = on_failure.enter_context(tempfile.TemporaryFile())
@@ -782,13 +784,13 @@ class AsyncClient:
                         await asyncio.to_thread(archive.write, part)
                         note_progress()
                 # A proxy that speaks HTTP/1.0 to its server passes a broken reply on as whole.
-                if not await asyncio.to_thread(_archives.is_whole, archive):
+                if (whole := await asyncio.to_thread(_archives.read_whole, archive)) is None:
                     raise Unavailable(f"the archive from {url} is cut short")
                 on_failure.pop_all()
-                return archive, int(response.headers["forklog-restricted"])
+                return whole, int(response.headers["forklog-restricted"])
 
         archive, restricted = await self._servers.persist_open_ended(attempt)
-        with archive:
+        with archive.file:
             yield archive, restricted
 
     async def _import(
