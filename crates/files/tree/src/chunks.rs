@@ -12,7 +12,7 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 
 use crate::map::Node;
-use crate::verify::{intact_among, read_from_store};
+use crate::verify::{intact_among, read_from_store, read_nearby};
 use crate::writer::Unstored;
 use crate::{EXTENT_BYTES_MAX, chunk};
 
@@ -133,15 +133,25 @@ impl Chunks {
 
     /// Says that these chunks will probably be read soon.
     pub fn prefetch(&self, chunks: impl IntoIterator<Item = ChunkRef>) {
-        let is_needed = |chunk: &ChunkRef| {
-            !self.0.nodes.contains_key(&Key::of(chunk))
-                && !self.0.data.contains_key(&Key::of(chunk))
-                && !self.writer_of(chunk).is_some_and(|writer| writer.holds(chunk))
-        };
-        let needed: Vec<_> = chunks.into_iter().filter(is_needed).collect();
+        let needed: Vec<_> = chunks.into_iter().filter(|it| self.needs_fetching(it)).collect();
         if !needed.is_empty() {
             self.0.packs.prefetch(&needed);
         }
+    }
+
+    /// Caches these chunks of files, with one request for those that lie close together. It is for
+    /// callers whose packs cache no blocks. Whatever fails here is left for its own read to report.
+    pub async fn load_together(&self, chunks: impl IntoIterator<Item = ChunkRef>) {
+        let needed = BTreeSet::from_iter(chunks.into_iter().filter(|it| self.needs_fetching(it)));
+        for (chunk, plain) in read_nearby(&*self.0.packs, &Vec::from_iter(needed)).await {
+            self.remember(&chunk, plain);
+        }
+    }
+
+    fn needs_fetching(&self, chunk: &ChunkRef) -> bool {
+        !self.0.nodes.contains_key(&Key::of(chunk))
+            && !self.0.data.contains_key(&Key::of(chunk))
+            && !self.writer_of(chunk).is_some_and(|writer| writer.holds(chunk))
     }
 
     pub(crate) async fn node(&self, chunk: &ChunkRef) -> Result<Arc<Node>> {

@@ -10,6 +10,9 @@ const READS_AT_ONCE: usize = 32;
 /// A server answers reads this small with no reservation, so they never wait behind their own import.
 const BATCH_BYTES: u64 = 1 << 20;
 const BATCHES_AT_ONCE: usize = 8;
+/// A read of this much takes little longer than one of a single chunk.
+const STRETCH_BYTES: u32 = 256 << 10;
+const STRETCHES_AT_ONCE: usize = 4;
 /// The stored bytes that [`verify`] holds at a time.
 pub const VERIFY_BYTES: u64 = BATCH_BYTES * BATCHES_AT_ONCE as u64;
 
@@ -62,9 +65,31 @@ fn runs_in(chunks: &[ChunkRef]) -> impl Iterator<Item = &[ChunkRef]> {
     chunks.chunk_by(|a, b| a.pack == b.pack && a.offset.checked_add(a.stored_len) == Some(b.offset))
 }
 
+/// The plain bytes of those of the sorted `chunks` that one read gives intact. Chunks share a read if
+/// they start in the same stretch of a pack, whatever lies between them.
+pub(crate) async fn read_nearby(packs: &dyn Packs, chunks: &[ChunkRef]) -> Vec<(ChunkRef, Bytes)> {
+    let stretch = |it: &ChunkRef| (it.pack, it.offset / STRETCH_BYTES);
+    let reads =
+        Vec::from_iter(chunks.chunk_by(|a, b| stretch(a) == stretch(b)).map(|run| async move {
+            let found = read_span(packs, run, |_, plain| plain).await.unwrap_or_default();
+            Vec::from_iter(run.iter().zip(found).filter_map(|(it, plain)| Some((*it, plain?))))
+        }));
+    stream::iter(reads).buffer_unordered(STRETCHES_AT_ONCE).concat().await
+}
+
 /// The stored bytes of each chunk of a run, unless they are missing or damaged.
 async fn read_once(packs: &dyn Packs, run: &[ChunkRef]) -> Result<Vec<Option<Bytes>>> {
-    let stored_len = run.iter().fold(0, |sum, chunk| chunk.stored_len.saturating_add(sum));
+    read_span(packs, run, |stored, _| stored).await
+}
+
+/// Makes one read of sorted chunks of one pack. `keep` chooses between the stored and the plain bytes of
+/// each that is intact.
+async fn read_span(
+    packs: &dyn Packs,
+    run: &[ChunkRef],
+    keep: fn(Bytes, Bytes) -> Bytes,
+) -> Result<Vec<Option<Bytes>>> {
+    let stored_len = run.iter().map(|it| it.range().end - run[0].offset).max().unwrap_or(0);
     let span = match packs.read_back(&ChunkRef { stored_len, ..run[0] }).await {
         Err(error) if error.kind == ErrorKind::Corrupt => Bytes::new(),
         span => span?,
@@ -74,7 +99,7 @@ async fn read_once(packs: &dyn Packs, run: &[ChunkRef]) -> Result<Vec<Option<Byt
         let intact = |chunk: &ChunkRef| {
             let start = (chunk.offset - chunks[0].offset) as usize;
             let stored = span.get(start..start + chunk.stored_len as usize)?;
-            chunk::decode(chunk, stored).ok().map(|_| span.slice_ref(stored))
+            chunk::decode(chunk, stored).ok().map(|plain| keep(span.slice_ref(stored), plain))
         };
         chunks.iter().map(intact).collect()
     })

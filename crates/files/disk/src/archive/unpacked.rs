@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forklog_core::{Error, Reservation, Result, Timestamp, compute};
+use forklog_core::{ChunkRef, Error, Reservation, Result, Timestamp, compute};
 use forklog_git::Hash;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -18,10 +18,12 @@ use crate::finish::{self, Contents};
 use crate::git_index::Tracked;
 use crate::{Attributes, ImportOptions, components};
 use forklog_tree::bulk::{Item, Known};
-use forklog_tree::{Chunks, Extent, FixedPath, Ino, Inode, Key, Kind, PackWriter, is_name};
+use forklog_tree::{
+    Chunks, Extent, FixedPath, Ino, Inode, Key, Kind, PackWriter, batches, is_name,
+};
 
-/// Each holds one step of its file.
-const FILES_HASHED_AT_ONCE: usize = 64;
+/// Each holds one step: of a large file, or all of many small ones.
+const BATCHES_HASHED_AT_ONCE: usize = 32;
 const STEP_BYTES: u64 = 512 << 10;
 /// As in Linux.
 const LINKS_MAX: usize = 40;
@@ -208,7 +210,24 @@ impl Stored<'_> {
         let all = &self.extents[&ino];
         let rest = &all[all.partition_point(|(offset, it)| offset + it.len() <= range.start)..];
         let needed = &rest[..rest.partition_point(|(offset, _)| *offset < range.end)];
+        self.chunks.load_together(needed.iter().filter_map(|(_, it)| it.chunk())).await;
         self.chunks.read_extents(needed, range).await
+    }
+
+    fn chunks_of(&self, file: &Tracked) -> impl Iterator<Item = ChunkRef> {
+        self.extents[&file.ino].iter().filter_map(|(_, it)| it.chunk())
+    }
+
+    /// Gives the numbers of the files that are clean.
+    async fn clean_among(&self, batch: Vec<(usize, Tracked)>, hash: Hash) -> Result<Vec<usize>> {
+        let small = batch.iter().filter(|(_, file)| file.size <= STEP_BYTES);
+        let chunks = Vec::from_iter(small.flat_map(|(_, file)| self.chunks_of(file)));
+        self.chunks.load_together(chunks).await;
+        let mut clean = Vec::new();
+        for (number, file) in batch {
+            clean.extend(self.is_clean(file, hash).await?.then_some(number));
+        }
+        Ok(clean)
     }
 
     async fn is_clean(&self, file: Tracked, hash: Hash) -> Result<bool> {
@@ -239,8 +258,16 @@ impl Contents for Stored<'_> {
     }
 
     async fn are_clean(&self, files: Vec<Tracked>, hash: Hash, _: Timestamp) -> Result<Vec<bool>> {
-        let checks = stream::iter(files).map(|file| self.is_clean(file, hash));
-        checks.buffered(FILES_HASHED_AT_ONCE).try_collect().await
+        // A request for each file would take most of an import's time, so neighbours share theirs.
+        let mut are_clean = vec![false; files.len()];
+        let mut files = Vec::from_iter(files.into_iter().enumerate());
+        files.sort_by_cached_key(|(_, file)| self.chunks_of(file).next());
+        let checks = stream::iter(batches(files, STEP_BYTES, |(_, file)| file.size))
+            .map(|batch| self.clean_among(batch, hash));
+        for number in checks.buffer_unordered(BATCHES_HASHED_AT_ONCE).try_concat().await? {
+            are_clean[number] = true;
+        }
+        Ok(are_clean)
     }
 
     fn refusal(&self, path: &[u8], cause: String) -> Error {

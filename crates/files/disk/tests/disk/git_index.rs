@@ -50,6 +50,27 @@ async fn a_refreshed_index_vouches_only_for_clean_files() {
 }
 
 #[tokio::test]
+async fn an_archives_tracked_files_share_their_reads() {
+    // The ignored files lie between the tracked ones, and the last ones push those out of the writer.
+    let source = made_by(
+        "git init -q; mkdir a; for n in $(seq 200); do head -c 5000 /dev/urandom > a/$n; done
+        git add a/*[02468]; echo edited >> a/2; head -c 1000000 /dev/urandom > b; git add b
+        touch -d 2001-01-01 a/* b; head -c 40000000 /dev/urandom > z",
+    );
+    let (packs, archive) = (MemoryPacks::new(), tar(source.path(), "--sort=name ."));
+    let writer = PackWriter::new(packs.chunks(), upload(1));
+    let (root, _) = import_archive(&archive[..], &writer, refreshing(), &Reservation::unlimited())
+        .await
+        .unwrap();
+    let reads = packs.reads.load(std::sync::atomic::Ordering::SeqCst);
+    assert!((1..20).contains(&reads), "{reads} reads");
+
+    let out = exported(&Tree::open(packs.chunks(), &Snapshot::of_root(root))).await;
+    let unvouched = "git ls-files --debug | grep -B4 'ino: 0' | grep '^[ab]'";
+    assert_eq!(sh(out.path(), unvouched), "a/2\n");
+}
+
+#[tokio::test]
 async fn a_refreshed_index_vouches_for_no_file_that_git_would_convert() {
     let source = made_by(
         r"git init -q; mkdir dir; printf 'a\r\n' | tee text auto dir/text dir/other own > plain
