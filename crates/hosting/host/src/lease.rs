@@ -408,20 +408,25 @@ impl Lease {
         if let Some(cause) = self.life.borrow().loss() {
             return Err(cause);
         }
+        let release = Release { lease: self.id, is_draining: *host.draining.borrow(), left_behind };
+        workspace.offer_release(release.clone());
         let position = workspace.close().await?;
         self.all_saved.cancel();
+        if workspace.has_released() {
+            self.note_committed_end();
+            return Ok(position);
+        }
         // Every write is saved, so the pause has succeeded however the lease now ends.
         tokio::select! {
             biased;
-            () = self.release(host, left_behind) => {}
+            () = self.release(host, release) => {}
             _ = self.until(Life::loss) => {}
         }
         Ok(position)
     }
 
     /// This says that every write is saved, so only a lease whose last save has succeeded sends it.
-    async fn release(&self, host: &Shared, left_behind: Option<LeftBehind>) {
-        let call = Release { lease: self.id, is_draining: *host.draining.borrow(), left_behind };
+    async fn release(&self, host: &Shared, call: Release) {
         let servers = host.resources.servers();
         // An expired token passes, and without a release the session would count as having lost writes.
         let is_denied = |error: &Error| error.kind == ErrorKind::Denied;

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -35,6 +37,10 @@ pub struct FakeSession {
     pub abandoned: Mutex<Vec<(LeaseId, bool)>>,
     /// What it answers every call with, while it is set.
     pub refusal: Mutex<Option<Error>>,
+    /// The name of each call that it has been sent.
+    pub calls: Mutex<Vec<String>>,
+    /// While it is set, the next record is committed, and its answer never comes.
+    pub loses_answer: AtomicBool,
 }
 
 struct Log {
@@ -66,6 +72,8 @@ impl FakeSession {
             tickets: Mutex::default(),
             abandoned: Mutex::default(),
             refusal: Mutex::default(),
+            calls: Mutex::default(),
+            loses_answer: AtomicBool::default(),
         })
     }
 
@@ -174,13 +182,18 @@ impl FakeSession {
         Ok(self.log.lock().open_upload(holds))
     }
 
-    async fn append(&self, Append { lease, after, change, tickets }: Append) -> Result<Position> {
+    async fn append(&self, call: Append) -> Result<Position> {
+        let Append { lease, after, change, tickets, release } = call;
         let mut next = self.log.lock().states[after.0 as usize].clone();
         let fits = !matches!(&change, Change::Edits(edits) if !next.has_room_for(edits));
         next.apply(change.clone());
         self.check_stored(&next).await?;
         let log = &mut *self.log.lock();
+        if release.is_some() && log.records.get(after.0 as usize) == Some(&change) {
+            return Ok(after.next());
+        }
         log.check(lease)?;
+        log.is_held = release.is_none();
         match log.records.get(after.0 as usize) {
             Some(earlier) => assert_eq!(*earlier, change, "two records after {after}"),
             None => {
@@ -251,10 +264,14 @@ impl Transport for FakeSession {
     async fn send(&self, _: &Address, name: &str, body: Bytes) -> Result<Bytes> {
         let _ = self.stalled.subscribe().wait_for(|stalled| !stalled).await;
         self.refusal.lock().clone().map_or(Ok(()), Err)?;
+        self.calls.lock().push(name.into());
         let wire = Append::WIRE;
         match name {
             Append::NAME => {
                 let position = self.append(wire.decode(&body)?).await?;
+                if self.loses_answer.swap(false, SeqCst) {
+                    std::future::pending::<()>().await;
+                }
                 Ok(wire.encode(&Appended { position, lost_to_store_errors: Duration::ZERO }))
             }
             Fold::NAME => Ok(wire.encode(&self.fold(wire.decode(&body)?).await?)),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use forklog_core::{Error, ErrorKind, LeaseId, Position, Result, UploadId};
 use forklog_protocol::api::{Fsync, Owner};
-use forklog_protocol::node::{Files, Grant, Ticket};
+use forklog_protocol::node::{Files, Grant, Release, Ticket};
 use forklog_tree::{Ino, Tree};
 use futures::FutureExt;
 use futures::future::try_join;
@@ -335,7 +335,24 @@ impl Workspace {
                 () = mount.withdraw_pages() => {}
             }
         }
-        self.save_for(Purpose::Close).await
+        match self.save_for(Purpose::Close).await {
+            Err(cause) if cause.kind == ErrorKind::Fenced => {
+                saver.last_record.repeat(saver.resources.servers()).await.ok_or(cause)
+            }
+            saved => saved,
+        }
+    }
+
+    /// If [`close`](Self::close) makes a record, that may carry `release` too.
+    pub fn offer_release(&self, release: Release) {
+        if let Some(saver) = &self.saver {
+            saver.last_record.offer(release);
+        }
+    }
+
+    /// Whether the release that was [offered](Self::offer_release) is committed.
+    pub fn has_released(&self) -> bool {
+        self.saver.as_ref().is_some_and(|saver| saver.last_record.has_released())
     }
 
     /// Saves, and makes every later change and save wait for a [`thaw`](Self::thaw).

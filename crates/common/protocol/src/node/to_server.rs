@@ -142,6 +142,8 @@ pub struct Append {
     pub change: Change,
     /// Of the forks for which this record has every write, so that they can share its slot.
     pub tickets: Vec<Ticket>,
+    /// The last record of a pause carries its lease's release, so that both take one commit.
+    pub release: Option<Release>,
 }
 call!(Append => Appended, "host/append", Binary, Host, |c| [c.lease.session.family]);
 
@@ -154,7 +156,7 @@ pub struct Appended {
 
 impl Append {
     pub fn new(lease: LeaseId, after: Position, change: Change) -> Self {
-        Self { lease, after, change, tickets: Vec::new() }
+        Self { lease, after, change, tickets: Vec::new(), release: None }
     }
 }
 

@@ -173,6 +173,29 @@ async fn a_pause_can_be_repeated_after_the_session_has_moved_on() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_record_and_the_release_that_it_carries_are_applied_together_or_not_at_all() {
+    let rig = Rig::start().await;
+    let (session, other) = (rig.session().await, rig.mount(rig.session().await).await.lease);
+    let mut mount = rig.mount(session).await;
+    let (lease, record) = (mount.lease, mount.upload("one", 10).await);
+    let releasing = |lease| Append {
+        release: Some(Release { lease, is_draining: false, left_behind: None }),
+        ..record.clone()
+    };
+    assert_eq!(rig.refused(releasing(other)).await, Invalid);
+    assert_eq!(rig.refused(Append { after: Position(9), ..releasing(lease) }).await, Invalid);
+    rig.ok(ConfirmLease { lease }).await;
+
+    assert_eq!(rig.ok(releasing(lease)).await.position, Position(1));
+    assert!(rig.ok(Show { session }).await.holder.is_none());
+    rig.write(session, &[("two", 10)]).await;
+    rig.mount(session).await;
+    assert_eq!(rig.ok(releasing(lease)).await.position, Position(1));
+    assert_eq!(rig.ok(Pause { lease }).await.position, Position(1));
+    assert!(rig.ok(Show { session }).await.holder.unwrap().live);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lease_that_its_host_has_lost_is_ended_by_a_sync() {
     let rig = Rig::start().await;
     let session = rig.session().await;

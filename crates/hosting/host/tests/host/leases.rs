@@ -66,6 +66,36 @@ async fn a_pause_saves_releases_and_can_be_repeated() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_pause_with_unsaved_writes_takes_one_commit() {
+    let rig = Rig::start().await;
+    let (grant, _) = rig.resume_and_write().await;
+    assert_eq!(rig.flush(&grant, AfterFlush::Pause).await, Ok(Position(1)));
+    rig.assert_gone(&grant).await;
+    assert!(!rig.session.is_held());
+    assert_eq!(*rig.session.calls.lock(), ["host/append"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_that_hears_of_its_own_release_first_has_succeeded() {
+    for is_taken_over in [false, true] {
+        let rig = Rig::start().await;
+        let (grant, _) = rig.resume_and_write().await;
+        rig.session.loses_answer.store(true, SeqCst);
+        rig.session.stall(is_taken_over);
+        let revoke = async {
+            sleep(MOMENT).await;
+            rig.session.acquire();
+            rig.call(Revoke { lease: grant.lease }).await.unwrap();
+            rig.session.stall(false);
+        };
+        let (paused, ()) = tokio::join!(rig.flush(&grant, AfterFlush::Pause), revoke);
+        let expected = if is_taken_over { Err(ErrorKind::Fenced) } else { Ok(Position(1)) };
+        assert_eq!(paused.map_err(|it| it.kind), expected);
+        assert_eq!(rig.session.position(), Position((!is_taken_over).into()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_pause_outlasts_an_outage_and_its_caller() {
     let rig = Rig::start().await;
     let (grant, workspace) = rig.resume_and_write().await;

@@ -11,6 +11,7 @@ use forklog_tree::Tree;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::last_record::LastRecord;
 use super::record::{data_fits_inline, flatten, names_chunks, net_edits};
 use super::rewrites::{self, Rewritten};
 use super::rotation::list_unsaved;
@@ -73,14 +74,21 @@ impl Log {
     }
 
     /// Saves the live files of `cut` as one record, or as none if nothing differs. `forks` has an
-    /// entry for each fork that asked for a save before the cut began.
-    pub async fn commit(&mut self, cut: Arc<View>, forks: &[Option<Ticket>]) -> Result<()> {
+    /// entry for each fork that asked for a save before the cut began. `last` is given if the lease
+    /// has nothing to write after this record.
+    pub async fn commit(
+        &mut self,
+        cut: Arc<View>,
+        forks: &[Option<Ticket>],
+        last: Option<&LastRecord>,
+    ) -> Result<()> {
         let (saved, started) = (&cut.live.saved, Instant::now());
         let saved = match self.store_change(&cut, !forks.is_empty()).await? {
             None => saved.clone(),
             Some(change) => {
                 let storing = started.elapsed();
-                self.append(change.clone(), forks.iter().flatten().copied().collect()).await?;
+                let tickets = forks.iter().flatten().copied().collect();
+                self.append(change.clone(), tickets, last).await?;
                 let (lease, position, appending) =
                     (self.lease, self.position, started.elapsed() - storing);
                 tracing::debug!(%lease, %position, ?storing, ?appending, "saved");
@@ -199,9 +207,20 @@ impl Log {
         Ok(Rewritten::new())
     }
 
-    async fn append(&mut self, change: Change, tickets: Vec<Ticket>) -> Result<()> {
-        let append = Append { lease: self.lease, after: self.position, change, tickets };
+    async fn append(
+        &mut self,
+        change: Change,
+        tickets: Vec<Ticket>,
+        last: Option<&LastRecord>,
+    ) -> Result<()> {
+        let mut append = Append { tickets, ..Append::new(self.lease, self.position, change) };
+        if let Some(last) = last {
+            last.attach_to(&mut append);
+        }
         let appended = persist_call(|| self.servers.call(&append, CALL_TIMEOUT)).await?;
+        if let (Some(last), Some(_)) = (last, &append.release) {
+            last.note_committed();
+        }
         self.servers.outages().note_store_errors(appended.lost_to_store_errors);
         self.position = appended.position;
         if let Change::Root(_) = append.change {

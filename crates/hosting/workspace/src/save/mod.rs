@@ -6,6 +6,7 @@
 //! sealed lease sends out until the syncs before it are saved. `spill` bounds the memory of one cut.
 
 mod gate;
+mod last_record;
 mod log;
 mod matching;
 mod output_gate;

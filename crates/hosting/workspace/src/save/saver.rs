@@ -16,6 +16,7 @@ use tokio::sync::{Notify, SetOnce, oneshot, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::gate::{Gate, Touches};
+use super::last_record::LastRecord;
 use super::log::{CALL_TIMEOUT, Log};
 use super::output_gate::{Held, Output, OutputGate};
 use super::record::data_fits_inline;
@@ -71,6 +72,7 @@ pub struct Saver {
     pub fsync: Fsync,
     /// The files as the lease began.
     pub granted: Files,
+    pub last_record: LastRecord,
     shared: Arc<Shared>,
     uploader: Arc<Uploader>,
     garbage: Garbage,
@@ -155,6 +157,7 @@ impl Saver {
             // A sealed lease's `fsync` that may not run ahead must wait, or its outputs would go ungated.
             fsync: if is_sealed { Fsync::Wait } else { grant.files.fsync },
             granted: grant.files.clone(),
+            last_record: LastRecord::default(),
             shared,
             uploader,
             metadata: Mutex::new(account.charge(0)),
@@ -541,7 +544,9 @@ impl Saver {
             self.cut_within(SAVE_INTERVAL);
         }
         if let Some(cut) = cut {
-            log.commit(cut, &forks).await?;
+            // A fork may need a fold after the record, which takes a lease.
+            let is_last = is_for(Purpose::Close) && forks.is_empty();
+            log.commit(cut, &forks, is_last.then_some(&self.last_record)).await?;
         }
         self.charge_metadata();
         self.agenda.lock().position = log.position;

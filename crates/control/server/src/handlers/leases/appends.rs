@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::{Position, Result, UploadId};
+use forklog_core::{Error, Position, Result, UploadId};
 use forklog_ledger::endings::{self, Cause};
 use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, finish, leases, rotation};
+use forklog_log::Txn;
 use forklog_protocol::node::{
     Abandon, Append, Appended, ConfirmLease, Fold, Release, RotateUpload,
 };
@@ -30,14 +31,22 @@ async fn append(leader: Arc<ShardLeader>, call: Append) -> Result<Appended> {
 
 async fn commit(
     leader: &Arc<ShardLeader>,
-    Append { lease, after, change, tickets }: Append,
+    Append { lease, after, change, tickets, release }: Append,
 ) -> Result<Position> {
+    // The caller's right to a family is checked for the record's lease alone.
+    if release.as_ref().is_some_and(|it| it.lease != lease) {
+        return Err(Error::invalid(format!("a record of {lease} can release only that lease")));
+    }
     let mut txn = leader.begin_on(lease.session).await?;
     let outcome = leases::append(&mut txn, lease, after, change, leader.node.env.now()).await;
     leader.holders.renew(lease);
     // A save under one lease is a sign of life for the host's others too.
     if let Ok((_, holder)) = leases::current(&txn, lease).await {
         leader.node.liveness.with(|detector, now| detector.on_call(now, holder.host.run));
+    }
+    if let (Ok(_), Some(release)) = (&outcome, release) {
+        let released = stage_release(leader, &mut txn, release).await;
+        return finish(txn, released.and(outcome)).await;
     }
     let (Ok(position), false) = (&outcome, tickets.is_empty()) else {
         return finish(txn, outcome).await;
@@ -69,22 +78,28 @@ async fn confirm_lease(
     Ok(())
 }
 
-async fn release(
-    leader: Arc<ShardLeader>,
+async fn release(leader: Arc<ShardLeader>, call: Release) -> Result<Position> {
+    let mut txn = leader.begin_on(call.lease.session).await?;
+    let outcome = stage_release(&leader, &mut txn, call).await;
+    finish(txn, outcome).await
+}
+
+async fn stage_release(
+    leader: &ShardLeader,
+    txn: &mut Txn,
     Release { lease, is_draining, left_behind }: Release,
 ) -> Result<Position> {
-    let mut txn = leader.begin_on(lease.session).await?;
     if let Some(session) = txn.row::<Session>(lease.session).await?.filter(|it| it.lease() == lease)
     {
-        if leases::terms(&txn, lease.session).await?.ttl_ms == EXPIRED {
-            endings::record(&mut txn, &session, Cause::Expired);
+        if leases::terms(txn, lease.session).await?.ttl_ms == EXPIRED {
+            endings::record(txn, &session, Cause::Expired);
         } else if is_draining {
-            endings::record_with(&mut txn, &session, Cause::Drained, left_behind);
+            endings::record_with(txn, &session, Cause::Drained, left_behind);
         }
     }
-    let outcome = leases::release(&mut txn, lease, leader.node.env.now()).await;
+    let outcome = leases::release(txn, lease, leader.node.env.now()).await;
     leader.holders.forget(lease);
-    finish(txn, outcome).await
+    outcome
 }
 
 async fn abandon(leader: Arc<ShardLeader>, call: Abandon) -> Result<()> {
