@@ -169,6 +169,17 @@ def test_after_a_hosts_loss_only_carry_on_repeats_a_command(pair: Cluster, fault
         promise(not client.check(carrying.session).problems)
 
 
+def test_a_workspace_that_cannot_move_waits_out_its_host_timeout(pair: Cluster) -> None:
+    """Its client's own timeout is far shorter, and would end the call with no cause."""
+    with pair.client() as client:
+        workspace = mount(pair, client, host_timeout=20)
+        say(workspace, "tail -f /etc/passwd >/dev/null & until pidof tail; do :; done", sync=True)
+        pair.call("cluster", "kill", "host-0")
+        eventually(lambda: client.show_lease(workspace.lease).silent)
+        client._inner._servers.timeout = 3
+        promise("'tail'" in (said := refusal_of(workspace)) and "host-0 was lost" in said, said)
+
+
 def test_a_command_is_repeated_twice_at_most(pair: Cluster) -> None:
     with pair.client() as client, ThreadPoolExecutor() as pool:
         workspace, hosts = mount(pair, client, carry_on=True), list[str]()

@@ -54,9 +54,8 @@ T = TypeVar("T")
 # Both frameworks may block their event loop for a while, and with it the renewals.
 TTL = 600.0
 # A trial that can move leaves a silent host after 8 s all the same. Any other loses least by
-# waiting. The lease must lapse before a call gives up, at 30 s, or nobody hears why, and a
-# lapse can take 16 s more than this.
-HOST_TIMEOUT = 13.0
+# waiting.
+HOST_TIMEOUT = 60.0
 LABEL_BYTES_MAX = 128
 READY = "forklog-entrypoint-has-finished"
 # A script that begins so shows that the entrypoint has reached its idle command. That then ignores

@@ -22,6 +22,7 @@ from . import _move_rule
 from ._move_rule import Known, Plan, Refusal
 from ._notices import Notice
 from ._queue import GIVEN_UP, Wait
+from ._servers import Silence
 from ._stalls import ON_DELAY, Delay, Stalls
 from .errors import Fenced, ForklogError, Interrupted, Invalid, TimedOut, Unavailable, Usage
 from .models import LeftBehind, Move, Point
@@ -40,6 +41,8 @@ TRIES_MAX = 8
 RETRY_FIRST, RETRY_MAX = 0.5, 8.0
 # How soon an idle workspace that could not move is looked at again. Its processes may have ended.
 LOOK_AGAIN_AFTER = 2.0
+# A lease lapses at most this long after its host timeout.
+LAPSE_DELAY_MAX = 16.0
 
 # Set while a move readies its new lease, whose calls must not wait for that same move.
 _SETTLING = contextvars.ContextVar("_SETTLING", default=False)
@@ -83,6 +86,7 @@ class Mover:
         self._open_keys, self._used_keys = set[str](), dict[str, str]()
         self._pinned: str | None = None
         self._notice: Notice | None = None
+        self._silence: Silence | None = None
         self._looking: asyncio.Task[None] | None = None
         self._moving: asyncio.Task[None] | None = None
         self._failure: Exception | None = None
@@ -146,6 +150,7 @@ class Mover:
 
     def hear(self, notice: Notice | None) -> None:
         self._notice = notice
+        self._note_silence()
         is_free = not self._moving and (self._looking is None or self._looking.done())
         is_due = time.monotonic() >= max(self._next_look, self._next_try)
         if notice is not None and is_free and is_due and self._is_active and not self._is_stopped:
@@ -419,7 +424,7 @@ class Mover:
         try:
             await workspace._move(plan.checkpoint or old, wait)
             self._known, self._notice, self._has_warned = self._at_mount(), None, False
-            self._next_look, self._backoff = 0.0, RETRY_FIRST
+            self._next_look, self._backoff, self._silence = 0.0, RETRY_FIRST, None
             move = Move(
                 cause=plan.cause,
                 from_host=host,
@@ -453,6 +458,15 @@ class Mover:
                     call.scope.reschedule(0)
 
     # Small parts.
+
+    def _note_silence(self) -> None:
+        """A caller that allows its host a long silence means its calls to wait as long."""
+        workspace = self._workspace
+        if self._notice is not Notice.UNHEARD or workspace.host_timeout is None:
+            self._silence = None
+        elif self._silence is None:
+            self._silence = Silence(time.monotonic() + workspace.host_timeout + LAPSE_DELAY_MAX)
+            workspace._client._servers.silences[workspace.lease] = self._silence
 
     def _at_mount(self) -> Known:
         workspace = self._workspace

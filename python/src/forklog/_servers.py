@@ -2,10 +2,12 @@
 
 import asyncio
 import base64
+import dataclasses
 import itertools
 import json
 import random
 import time
+import weakref
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator, Mapping
 from contextlib import asynccontextmanager
@@ -80,6 +82,13 @@ def encoded(data: bytes) -> str:
     return base64.b64encode(data).decode()
 
 
+@dataclasses.dataclass(eq=False)
+class Silence:
+    """A lease's host is unheard, and its leader may not have decided about it before `until`."""
+
+    until: float
+
+
 class _Pool(aiohttp.TCPConnector):
     def __del__(self, *_: object) -> None:
         """The default closes sockets, which after `os.fork` takes them off the parent's loop."""
@@ -89,6 +98,8 @@ class Servers:
     def __init__(self, endpoint: Endpoint, timeout: float) -> None:
         self.timeout = timeout
         self.count = len(endpoint.urls)
+        self.silences = weakref.WeakValueDictionary[object, Silence]()
+        """By lease. Its calls do not give up for as long as somebody keeps its entry."""
         self._endpoint = endpoint
         # The one in use comes first. Any server passes a call on to the right leader.
         self._urls = _chance.sample(endpoint.urls, len(endpoint.urls))
@@ -289,14 +300,17 @@ class Servers:
         """Tries the servers in turn until one gives a definite answer or the timeout passes.
 
         A `long` attempt lasts as long as its server lives, and the timeout counts from the first
-        failure. It starts afresh whenever a host says that only the lease's own save is in the way.
+        failure. It starts afresh whenever a host says that only the lease's own save is in the way,
+        and while the lease's host may be silent for longer yet.
         """
         with self._clock.running():
             while True:
                 try:
                     return await self._take_turns(attempt, key, lease, long, is_awaited)
                 except Unavailable as error:
-                    if error.code != SAVING:
+                    silence = self.silences.get(lease) if error._queued is None else None
+                    is_undecided = silence is not None and time.monotonic() < silence.until
+                    if error.code != SAVING and not is_undecided:
                         raise
 
     async def _take_turns(

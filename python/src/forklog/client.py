@@ -286,7 +286,7 @@ class AsyncClient:
         the cluster pauses the mount that many seconds after the last renewal.
 
         The lease lapses once its host has been silent for `host_timeout` seconds: from 8, which is
-        the default, to 3,600.
+        the default, to 3,600. Once it has run a command, its calls wait for that long too.
 
         A workspace that runs commands with `exec` moves between them by itself, if its host is
         drained or lost and no command could tell. With `carry_on` it saves after each, and also
