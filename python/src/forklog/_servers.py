@@ -36,7 +36,7 @@ SILENCE_MAX = 3.0
 CALLS_AT_ONCE = 512
 # These do not queue behind the others, which may all be waiting for commands' output.
 # Nor do renewals queue behind kills, which may all be waiting for one frozen host.
-RENEWING, SIGNALLING = ("/v1/renew", "/v1/renew-many"), ("/v1/exec/kill", "/v1/exec/control")
+RENEWING, SIGNALLING = ("renew", "renew-many"), ("exec/kill", "exec/control")
 URGENT_CALLS_AT_ONCE = 64
 # Each of these may wait for seconds. Past this many, they share HTTP/2 connections, so that they
 # take neither a descriptor each nor every turn.
@@ -105,10 +105,11 @@ class Servers:
         self._urls = _chance.sample(endpoint.urls, len(endpoint.urls))
         self._leaders = _leaders.Leaders(endpoint.urls)
         self._pool: _Pool | None = None
+        self._shared_session: aiohttp.ClientSession | None = None
         self._turns = asyncio.Semaphore(CALLS_AT_ONCE)
-        self._urgent_turns = {
-            it: asyncio.Semaphore(URGENT_CALLS_AT_ONCE) for it in (RENEWING, SIGNALLING)
-        }
+        self._urgent_turns = dict[str, asyncio.Semaphore]()
+        for names in RENEWING, SIGNALLING:
+            self._urgent_turns |= dict.fromkeys(names, asyncio.Semaphore(URGENT_CALLS_AT_ONCE))
         self._waiting_apart = 0
         self._multiplexer: Multiplexer | None = None
         # By server: the attempts that it has kept waiting, and the task that watches it for them.
@@ -228,8 +229,12 @@ class Servers:
             return json.loads(reply)
         self._waiting_apart += waits
         try:
-            async with self.post(f"{url}/v1/{name}", data=content) as response:
+            async with self._urgent_turns.get(name, self._turns):
+                response = await self._request(f"{url}/v1/{name}", data=content)
+                # Reading it gives its connection back, or closes that after any failure.
                 return json.loads(await response.read())
+        except aiohttp.ClientError as failure:
+            raise _cause_of(f"{url}/v1/{name}", failure) from None
         finally:
             self._waiting_apart -= waits
 
@@ -244,24 +249,25 @@ class Servers:
     @asynccontextmanager
     async def post(self, url: str, **request: Any) -> AsyncIterator[aiohttp.ClientResponse]:
         """Makes one attempt, and gives a successful response that is still to be read."""
-        headers = {"authorization": f"Bearer {self._endpoint.token.current()}"}
-        urgent = (turns for paths, turns in self._urgent_turns.items() if url.endswith(paths))
         try:
-            async with (
-                next(urgent, self._turns),
-                self._session() as session,
-                session.post(url, headers=headers, allow_redirects=False, **request) as response,
-            ):
-                self._note_stalls(response.headers.get(HEADER))
-                if response.status != 200:
-                    raise _error_of(url, response.status, await response.read())
-                self._leaders.learn(response.headers.get(_leaders.HEADER))
+            async with self._turns, await self._request(url, **request) as response:
                 yield response
         except aiohttp.ClientError as failure:
-            # A request's body may fail by itself, as an archive of an unreadable directory does.
-            if isinstance(failure.__cause__, ForklogError):
-                raise failure.__cause__ from None
-            raise Unavailable(f"cannot reach {url}: {failure}") from None
+            raise _cause_of(url, failure) from None
+
+    async def _request(self, url: str, **request: Any) -> aiohttp.ClientResponse:
+        if (session := self._shared_session) is None or session.closed:
+            session = self._shared_session = self._session()
+            # A client need not be closed, and aiohttp would log a session that is not. This also
+            # runs at exit, and other exit handlers may make calls after it.
+            weakref.finalize(self, session.detach)
+        headers = {"authorization": f"Bearer {self._endpoint.token.current()}"}
+        response = await session.post(url, headers=headers, allow_redirects=False, **request)
+        self._note_stalls(response.headers.get(HEADER))
+        if response.status != 200:
+            raise _error_of(url, response.status, await response.read())
+        self._leaders.learn(response.headers.get(_leaders.HEADER))
+        return response
 
     @asynccontextmanager
     async def stream(
@@ -445,6 +451,13 @@ class Servers:
             timeout=aiohttp.ClientTimeout(),
             **options,
         )
+
+
+def _cause_of(url: str, failure: aiohttp.ClientError) -> ForklogError:
+    # A request's body may fail by itself, as an archive of an unreadable directory does.
+    if isinstance(failure.__cause__, ForklogError):
+        return failure.__cause__
+    return Unavailable(f"cannot reach {url}: {failure}")
 
 
 def _error_of(url: str, status: int, body: bytes) -> Exception:
