@@ -7,7 +7,9 @@ a trial that a stall could have made late has no score.
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import Iterator
+from contextlib import AbstractAsyncContextManager
+from typing import Any
 
 # It keeps a limit that is nearly over from spinning while the clock is stopped.
 SLEEP_MIN = 0.02
@@ -41,26 +43,30 @@ class Clock:
             self._stood += min(seconds, now - self._runs_since)
             self._runs_since = now
 
-    @contextlib.asynccontextmanager
-    async def limit(self, seconds: float | None) -> AsyncIterator[asyncio.Timeout]:
+    def limit(self, seconds: float | None) -> AbstractAsyncContextManager[asyncio.Timeout]:
         """As `asyncio.timeout`, by this clock."""
-        if seconds is None:
-            async with asyncio.timeout(None) as scope:
-                yield scope
-            return
-        loop, end = asyncio.get_running_loop(), self.read() + seconds
-        timer: asyncio.TimerHandle
+        return asyncio.timeout(None) if seconds is None else _Limit(self, seconds)
 
-        def look() -> None:
-            nonlocal timer
-            if (left := end - self.read()) > 0:
-                timer = loop.call_later(max(left, SLEEP_MIN), look)
-            elif not scope.expired():
-                scope.reschedule(loop.time())
 
-        async with asyncio.timeout(None) as scope:
-            timer = loop.call_later(seconds, look)
-            try:
-                yield scope
-            finally:
-                timer.cancel()
+class _Limit:
+    """Each call of a client has one, and a generator would cost twice as much."""
+
+    def __init__(self, clock: Clock, seconds: float) -> None:
+        self._clock, self._seconds, self._scope = clock, seconds, asyncio.timeout(None)
+
+    async def __aenter__(self) -> asyncio.Timeout:
+        await self._scope.__aenter__()
+        self._end = self._clock.read() + self._seconds
+        self._timer = asyncio.get_running_loop().call_later(self._seconds, self._look)
+        return self._scope
+
+    async def __aexit__(self, *ending: Any) -> None:
+        self._timer.cancel()
+        await self._scope.__aexit__(*ending)
+
+    def _look(self) -> None:
+        loop = asyncio.get_running_loop()
+        if (left := self._end - self._clock.read()) > 0:
+            self._timer = loop.call_later(max(left, SLEEP_MIN), self._look)
+        elif not self._scope.expired():
+            self._scope.reschedule(loop.time())

@@ -4,10 +4,10 @@ import contextlib
 import ipaddress
 import os
 import re
+import secrets
 import ssl
 import time
 import tomllib
-import uuid
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -160,7 +160,7 @@ def as_list(items: Sequence[T]) -> list[T]:
 
 
 def key_or_fresh(key: str | None) -> str:
-    return uuid.uuid4().hex if key is None else key
+    return secrets.token_hex(16) if key is None else key
 
 
 def check_keywords(given: Mapping[str, object], known: type) -> None:

@@ -221,16 +221,10 @@ class AsyncProcess:
                 break
         self._first = progress
 
-    @contextlib.asynccontextmanager
-    async def _killed_if_abandoned(self) -> AsyncIterator[None]:
+    async def _kill_if_abandoned(self, error: BaseException) -> None:
         """After one of our own errors the caller may carry on, or the key may be another's."""
-        try:
-            yield
-        except ForklogError:
-            raise
-        except BaseException as error:
+        if not isinstance(error, ForklogError):
             await self.__aexit__(None, error, None)
-            raise
 
     async def _follow(self, on_output: Callable[[Stream, bytes], object] | None) -> None:
         def take(index: int, data: bytes) -> None:
@@ -238,7 +232,10 @@ class AsyncProcess:
             if on_output:
                 on_output(STREAMS[index], data)
 
-        async for printed in self:
+        while not self.ended:
+            # Most commands have ended by the first answer, which then needs no lock and no timeout.
+            first, self._first = self._first, None
+            printed = await self.read() if first is None else self._take(first)
             for name, data in zip(STREAMS, printed, strict=True):
                 if data and on_output:
                     on_output(name, data)
@@ -294,10 +291,12 @@ class AsyncProcess:
         self._compare_input(progress)
         parts = []
         for name, output in self._outputs.items():
-            data = base64.b64decode(progress[name]["data_base64"])
-            dropped = progress[name]["offset"] - len(output)
-            output.skip_to(progress[name]["offset"])
-            output.add(data)
+            piece = progress[name]
+            data = base64.b64decode(piece["data_base64"]) if piece["data_base64"] else b""
+            if dropped := piece["offset"] - len(output):
+                output.skip_to(piece["offset"])
+            if data:
+                output.add(data)
             parts.append(gap(dropped) + data)
         self._outcome = outcome = progress["outcome"]
         if outcome:
@@ -364,8 +363,11 @@ async def start(
 ) -> AsyncProcess:
     check_keywords(options, StartOptions)
     process = AsyncProcess(servers, lease, words, options)
-    async with process._killed_if_abandoned():
+    try:
         await process._start(options, None)
+    except BaseException as error:
+        await process._kill_if_abandoned(error)
+        raise
     process._writer, process._peek = {"writer": key_or_fresh(None)}, {"peek": True}
     return process
 
@@ -376,7 +378,7 @@ async def execute(
     check_keywords(options, ExecOptions)
     process, stdin = AsyncProcess(servers, lease, words, options), options.get("stdin", b"")
     is_inline = len(stdin) <= INLINE_INPUT_BYTES_MAX
-    async with process._killed_if_abandoned():
+    try:
         await process._start(options, stdin if is_inline else None)
         if is_inline:
             await process._follow(options.get("on_output"))
@@ -385,6 +387,9 @@ async def execute(
                 process._whole_input, process._writer = stdin, {"exact": True}
             process._compare_input(process._first)
             await _follow_and_feed(process, options)
+    except BaseException as error:
+        await process._kill_if_abandoned(error)
+        raise
     return await process.wait()
 
 
