@@ -46,6 +46,9 @@ impl Disk {
         let statistics = File::open(device.path.replace("/dev/", "/sys/block/") + "/stat")?;
         let before = written_sectors(&statistics)?;
         let top = open_top(&mount(&device.path)?)?;
+        // Ext4 would otherwise build the bitmaps of 64 groups for each top directory, to hide the seeks of
+        // a real disk. That takes more time and memory than all the rest of a new disk.
+        let _ = fs::write(device.path.replace("/dev/", "/sys/fs/ext4/") + "/mb_prefetch", "1");
         let disk = Self { top, device, statistics };
         // Mounting writes the superblock.
         if disk.written_sectors()? == before {
