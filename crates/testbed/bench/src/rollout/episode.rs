@@ -19,7 +19,6 @@ pub struct Family<'a> {
     pub task: &'a Task,
     /// The parent's own edit, which no child repeats.
     edit: u32,
-    case: Case,
     pub children: Vec<Episode>,
 }
 
@@ -58,23 +57,23 @@ impl<'a> Family<'a> {
             }),
             has_terminal: case == Case::Shell,
         });
-        Self { task, edit: first, case, children: children.collect() }
+        Self { task, edit: first, children: children.collect() }
     }
 
     /// What the parent has done by its checkpoint. It leaves the caches that a real one would.
     pub fn parent_steps(&self) -> Vec<Step> {
-        match self.case {
+        match Case::Install.runs_on(&self.task.name) {
             // Installing is left to the children.
-            Case::Install => vec![Step::Status, Step::Edit(self.edit)],
-            _ => vec![Step::Status, Step::Load, Step::Test(self.edit), Step::Edit(self.edit)],
+            true => vec![Step::Status, Step::Edit(self.edit)],
+            false => vec![Step::Status, Step::Load, Step::Test(self.edit), Step::Edit(self.edit)],
         }
     }
 
     /// The children that are merged back.
     pub fn winners(&self) -> impl Iterator<Item = usize> + use<> {
         // Two that have each changed one database, or dpkg's, truly conflict.
-        let count = if matches!(self.case, Case::Install | Case::Database) { 1 } else { 2 };
-        0..self.children.len().min(count)
+        let conflict = [Case::Install, Case::Database].iter().any(|it| it.runs_on(&self.task.name));
+        0..self.children.len().min(if conflict { 1 } else { 2 })
     }
 }
 
