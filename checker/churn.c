@@ -132,6 +132,20 @@ static void use_file(struct held *it, int maps) {
     }
 }
 
+// No other call touches this file, so only the stores themselves can move its ctime.
+static void use_lasting_mapping(void) {
+    static struct held it;
+    if (!it.fd) {
+        if (random() % 50 == 0) hold(&it, "mapped", O_RDWR | O_CREAT);
+    } else if (!it.pages) {
+        note(ftruncate(it.fd, PAGE));
+        it.pages = mmap(0, MAPPED, PROT_READ | PROT_WRITE, MAP_SHARED, it.fd, 0);
+    } else {
+        ++*(volatile char *)(it.pages + random() % PAGE);
+        if (random() % 100 == 0) release(&it);
+    }
+}
+
 int main(int count, char **words) {
     static int (*const SYNCS[])(int) = {fsync, fdatasync, syncfs};
     int seed = atoi(words[1]), counter = count > 2 ? open("../count", O_WRONLY) : -1;
@@ -141,7 +155,8 @@ int main(int count, char **words) {
     srandom(seed);
     for (unsigned at = 0; at < sizeof noise; at++) noise[at] = random();
     for (long done = 1; count > 2 ? done <= atol(words[2]) : getchar() != EOF; done++) {
-        random() % 2 ? use_name() : use_file(&ANY(held), seed % 2);
+        if (seed % 2 && random() % 8 == 0) use_lasting_mapping();
+        else random() % 2 ? use_name() : use_file(&ANY(held), seed % 2);
         if (count > 2) {
             int len = sprintf(buffer, "%12d %12ld", seed, done);
             if (pwrite(counter, buffer, len, 0) != len) return perror("count"), 1;
