@@ -3,6 +3,7 @@
 //! [`Client::call`] makes any call of [`forklog_protocol::api`], and retries it with the same key.
 //! The other methods are the common calls with their defaults and a fresh key.
 
+mod command_input;
 mod command_streams;
 mod commands;
 mod download;
@@ -28,7 +29,7 @@ use forklog_protocol::api::{
 };
 use forklog_protocol::{Address, Call, Servers};
 
-pub use command_streams::InputStream;
+pub use command_input::{CommandInput, InputFailure, InputPieces};
 pub use commands::{NewBytes, Output, RemoteCommand};
 pub use download::Download;
 pub use endpoint::{ClusterDir, Endpoint, addresses};

@@ -3,20 +3,18 @@
 use std::io::{self, IsTerminal};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use forklog_client::{Client, InputStream, NewBytes, fresh_key};
+use forklog_client::{Client, CommandInput, InputFailure, InputPieces, NewBytes, fresh_key};
 use forklog_core::{Error, ErrorKind, LeaseId, Result};
 use forklog_protocol::api::{
-    Base64, ControlCommand, EXEC_TIMEOUT, EarlierInput, Exec, ExecOutcome, InputSource,
-    KillCommand, PIECE_BYTES_MAX, WriteInput,
+    ControlCommand, EXEC_TIMEOUT, Exec, ExecOutcome, InputSource, KillCommand, PIECE_BYTES_MAX,
 };
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, read, write};
-use sha2::{Digest, Sha256};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 
 use super::flags::{Key, pair};
 use crate::context::{Context, seconds};
@@ -27,7 +25,6 @@ use crate::terminal::{self, RawMode};
 
 /// A pipe gives 64 KiB at a time, so it takes many reads to fill a stream.
 const READ_AHEAD_PIECES: usize = 32;
-const GATHERED_BYTES_MAX: usize = 4 << 20;
 
 #[derive(clap::Args)]
 #[command(
@@ -113,7 +110,6 @@ impl ExecArgs {
                 as_json: cx.json,
                 has_given_key,
                 is_truncated: &is_truncated,
-                harmless_silences: u64::MAX.into(),
             }
             .run()
             .await
@@ -143,8 +139,6 @@ struct Remote<'a> {
     as_json: bool,
     has_given_key: bool,
     is_truncated: &'a AtomicBool,
-    /// If the client has met more silent servers than this, one has held up the command's input.
-    harmless_silences: AtomicU64,
 }
 
 /// Why a command is no longer followed.
@@ -157,6 +151,15 @@ enum Stop {
 impl From<Error> for Stop {
     fn from(error: Error) -> Self {
         Self::Remote(error)
+    }
+}
+
+impl From<InputFailure> for Stop {
+    fn from(failure: InputFailure) -> Self {
+        match failure {
+            InputFailure::Remote(error) => Self::Remote(error),
+            InputFailure::Unreadable(cause) => broken("read", &cause),
+        }
     }
 }
 
@@ -201,8 +204,12 @@ impl Remote<'_> {
 
     async fn follow(&self) -> Result<ExecOutcome, Stop> {
         let mut command = self.client.start(&self.call).await?;
-        let (earlier_input, compared) =
-            (command.earlier_input().cloned(), watch::Sender::new((0, false)));
+        let earlier_input = command.earlier_input().cloned();
+        // A repeat sends a file again from its start, but what is typed is always new.
+        let writer = io::stdin().is_terminal().then(fresh_key);
+        let source = InputSource { exact: self.has_given_key && writer.is_none(), writer };
+        let input = CommandInput::new(&self.client, self.call.lease, &self.call.key, source);
+        let send = async { input.send(read_input(), earlier_input.clone(), true).await };
         let receive = async {
             loop {
                 let progress = command.next().await?;
@@ -213,13 +220,9 @@ impl Remote<'_> {
                 print(progress.stderr, true).await?;
                 if let Some(outcome) = progress.outcome {
                     if let Some(all) = progress.earlier_input.as_ref().or(earlier_input.as_ref()) {
-                        let _ = compared
-                            .subscribe()
-                            .wait_for(|it| *it >= (all.bytes, all.closed))
-                            .await;
+                        input.agrees_with(all).await;
                     }
-                    let was_held_up = command.was_held_up()
-                        || self.client.silences() > self.harmless_silences.load(Ordering::Relaxed);
+                    let was_held_up = command.was_held_up() || input.was_held_up();
                     // The host stops the clock only for as much of an outage as it sees itself.
                     if was_held_up && outcome.timed_out {
                         let why =
@@ -233,7 +236,7 @@ impl Remote<'_> {
         tokio::select! {
             biased;
             outcome = receive => outcome,
-            Err(error) = self.send_input(earlier_input.clone(), &compared), if self.call.stdin_open => Err(error),
+            Err(failure) = send, if self.call.stdin_open => Err(failure.into()),
             Err(error) = self.send_sizes(), if self.call.terminal.is_some() => Err(error),
         }
     }
@@ -251,112 +254,6 @@ impl Remote<'_> {
             changes.recv().await;
         }
     }
-
-    /// `compared` has how many bytes are known to agree with the command's input, and whether its end does.
-    async fn send_input(
-        &self,
-        mut earlier: Option<EarlierInput>,
-        compared: &watch::Sender<(u64, bool)>,
-    ) -> Result<(), Stop> {
-        const ALL: (u64, bool) = (u64::MAX, true);
-        let (mut pieces, mut sent, mut is_full) = (read_input(), Sent::default(), false);
-        // A repeat sends a file again from its start, but what is typed is always new.
-        let writer = io::stdin().is_terminal().then(fresh_key);
-        let exact = self.has_given_key && writer.is_none();
-        let source = InputSource { writer: writer.clone(), exact };
-        let mut stream = InputStream::new(&self.client, self.call.lease, &self.call.key, source);
-        loop {
-            if let Some(earlier) = earlier.take().filter(|_| writer.is_none()) {
-                self.skip(&earlier, &mut sent, &mut pieces).await?;
-                if earlier.closed {
-                    break;
-                }
-            }
-            compared.send_replace(if writer.is_some() { ALL } else { (sent.bytes, false) });
-            if sent.rest.is_empty() {
-                sent.rest = next(&mut pieces).await?.unwrap_or_default();
-                while sent.rest.len() < GATHERED_BYTES_MAX
-                    && let Ok(piece) = pieces.try_recv()
-                {
-                    sent.rest.extend(piece.map_err(|cause| broken("read", &cause))?);
-                }
-            }
-            if !is_full && !sent.rest.is_empty() {
-                sent.advance_to(stream.write(sent.bytes, &sent.rest).await);
-                if sent.rest.is_empty() {
-                    continue;
-                }
-            }
-            let piece = &sent.rest[..sent.rest.len().min(PIECE_BYTES_MAX)];
-            let write = WriteInput {
-                lease: self.call.lease,
-                key: self.call.key.clone(),
-                offset: sent.bytes,
-                data_base64: Base64::new(if is_full { &[] } else { piece }),
-                close: sent.rest.is_empty(),
-                writer: writer.clone(),
-                exact,
-            };
-            let silences = self.client.silences();
-            let harmless = self.harmless_silences.fetch_min(silences, Ordering::Relaxed);
-            let written = self.client.call_long(&write).await?;
-            if self.client.silences() == silences {
-                self.harmless_silences.store(harmless, Ordering::Relaxed);
-            }
-            (earlier, is_full) = (written.earlier_input, written.full);
-            match earlier {
-                None if write.close => break,
-                None => sent.advance_to(written.offset),
-                Some(_) => {}
-            }
-        }
-        compared.send_replace(ALL);
-        Ok(())
-    }
-
-    /// Reads as much as the command has been given, which must be the same.
-    async fn skip(
-        &self,
-        earlier: &EarlierInput,
-        sent: &mut Sent,
-        pieces: &mut Pieces,
-    ) -> Result<(), Stop> {
-        sent.advance_to(earlier.bytes);
-        while (sent.bytes < earlier.bytes || earlier.closed && sent.rest.is_empty())
-            && let Some(piece) = next(pieces).await?
-        {
-            sent.rest = piece;
-            sent.advance_to(earlier.bytes);
-        }
-        let is_longer = earlier.closed && !sent.rest.is_empty();
-        if is_longer || Base64::new(&sent.hash.clone().finalize()) != earlier.sha256_base64 {
-            let message = format!("the key {:?} was first used with another input", self.call.key);
-            return Err(Error::new(ErrorKind::KeyReused, message).into());
-        }
-        Ok(())
-    }
-}
-
-/// The part of the input that the command has, and the `rest` of what has been read.
-#[derive(Default)]
-struct Sent {
-    bytes: u64,
-    hash: Sha256,
-    rest: Vec<u8>,
-}
-
-impl Sent {
-    fn advance_to(&mut self, offset: u64) {
-        let len = offset.saturating_sub(self.bytes).min(self.rest.len() as u64);
-        self.hash.update(self.rest.drain(..len as usize));
-        self.bytes += len;
-    }
-}
-
-type Pieces = mpsc::Receiver<io::Result<Vec<u8>>>;
-
-async fn next(pieces: &mut Pieces) -> Result<Option<Vec<u8>>, Stop> {
-    pieces.recv().await.transpose().map_err(|cause| broken("read", &cause))
 }
 
 /// Knowing that there is none saves two calls.
@@ -365,7 +262,7 @@ fn has_input() -> bool {
     rustix::fs::fstat(io::stdin()).is_ok_and(|input| Some(input.st_rdev) != null)
 }
 
-fn read_input() -> Pieces {
+fn read_input() -> InputPieces {
     let (send, pieces) = mpsc::channel(READ_AHEAD_PIECES);
     std::thread::spawn(move || {
         let mut buffer = vec![0; PIECE_BYTES_MAX];
