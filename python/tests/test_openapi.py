@@ -83,11 +83,12 @@ def test_every_call_answers_as_described(pulling, tree):
     lease = {"lease": mounts[1]["lease"]}
     command = {**lease, "key": "x"}
     start = {**command, "command": ["cat"], "image": image, "stdin_open": True}
-    while not call("exec", start)["started"]:
+    while not call("exec", start | {"background": True})["started"]:
         pass
     call("exec/write", {**command, "offset": 0, "data_base64": "YQ=="})
     call("exec/read", {**command, "stdout_offset": 0, "stderr_offset": 0})
     call("exec/control", {**command, "id": "1", "signal": 18})
+    assert len(call("exec/list", lease)["commands"]) == 1
     call("exec/kill", command)
     call("services", lease)
     call("processes", lease)

@@ -20,7 +20,7 @@ WRITES = """label leave-queue create resume sync pause fork spawn merge delete d
     import import/begin import/write import/touch import/finish import/finish-local import/files
     merge-many import/share import/index pull commit renew renew-many
     build build/plan roll-back
-    exec exec/read exec/write exec/control exec/kill services processes forward put
+    exec exec/read exec/write exec/control exec/kill exec/list services processes forward put
     put/stream exec/output exec/input stream/check-writing"""
 STREAMS = ["/v1/put/stream", "/v1/get/stream", "/v1/exec/output", "/v1/exec/input"]
 BETWEEN_NODES = ("server/", "host/", "mount/", "cache/")
@@ -131,6 +131,7 @@ def calls_on(session, lease, base):
         "exec/kill": {"lease": lease, "key": "k"},
         "services": {"lease": lease},
         "processes": {"lease": lease},
+        "exec/list": {"lease": lease},
         "forward": {"lease": lease, "port": 80},
         "put": {"lease": lease, "key": "k", "files": [{"path": "file"}]},
         "get": {"lease": lease, "path": "file"},

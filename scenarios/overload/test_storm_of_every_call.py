@@ -70,6 +70,7 @@ def largest_calls(cluster: Cluster, registry: PacedRegistry) -> dict[str, dict |
         "exec/write": {**command, "offset": 0, "data_base64": piece},
         "exec/control": {**command, "id": "i", "signal": 18},
         "exec/kill": command,
+        "exec/list": {"lease": container.lease},
         "services": {"lease": container.lease},
         "processes": {"lease": container.lease},
         "forward": {"lease": container.lease, "port": 80},

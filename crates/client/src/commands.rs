@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use forklog_core::Result;
+use forklog_core::{LeaseId, Result};
 use forklog_protocol::api::{
     EarlierInput, Exec, ExecOutcome, ExecProgress, PIECE_BYTES_MAX, Piece, ReadOutput,
 };
@@ -17,6 +17,7 @@ pub struct RemoteCommand<'a> {
     read: ReadOutput,
     /// The answer to `exec`, until it has been handed out.
     first: Option<ExecProgress>,
+    pid: Option<u32>,
     stream: OutputStream,
     /// Whether the last answer had so much output that a stream should take over.
     is_flowing: bool,
@@ -48,24 +49,36 @@ pub struct NewBytes {
 impl Client {
     /// Returns once the command has started, which may take as long as fetching its image does.
     pub async fn start(&self, call: &Exec) -> Result<RemoteCommand<'_>> {
-        let (silences, failing_before) = (self.silences(), self.time_failing());
+        let command = self.follow(call.lease, &call.key, [0; 2]);
         let mut first = self.call_long_until(call, |it| it.started).await?;
-        let (lease, key) = (call.lease, call.key.clone());
-        Ok(RemoteCommand {
+        let (earlier_input, pid) = (first.earlier_input.take(), first.pid);
+        Ok(RemoteCommand { earlier_input, pid, first: Some(first), ..command })
+    }
+
+    /// Takes up a command that has started, from these offsets in `stdout` and `stderr`.
+    pub fn follow(&self, lease: LeaseId, key: &str, offsets: [u64; 2]) -> RemoteCommand<'_> {
+        let [stdout_offset, stderr_offset] = offsets;
+        RemoteCommand {
             client: self,
-            stream: OutputStream::new(self, lease, &key),
+            stream: OutputStream::new(self, lease, key),
             is_flowing: false,
-            read: ReadOutput { lease, key, stdout_offset: 0, stderr_offset: 0, peek: false },
-            earlier_input: first.earlier_input.take(),
-            first: Some(first),
-            silences,
+            read: ReadOutput { lease, key: key.into(), stdout_offset, stderr_offset, peek: false },
+            earlier_input: None,
+            first: None,
+            pid: None,
+            silences: self.silences(),
             was_held_up: false,
-            failing_before,
-        })
+            failing_before: self.time_failing(),
+        }
     }
 }
 
 impl RemoteCommand<'_> {
+    /// The id of its first process in the container, if [`Client::start`] has started one.
+    pub fn pid(&self) -> Option<u32> {
+        self.pid
+    }
+
     /// The input that an earlier call with the same key has given the command.
     pub fn earlier_input(&self) -> Option<&EarlierInput> {
         self.earlier_input.as_ref()

@@ -153,6 +153,7 @@ impl Client {
             stdin_base64: None,
             stdin_open: false,
             terminal: None,
+            background: false,
         }
     }
 

@@ -103,6 +103,7 @@ impl ExecArgs {
                 no_services,
                 sync,
                 terminal: tty.then(terminal::size),
+                background: false,
             };
             Remote {
                 client: cx.client()?,

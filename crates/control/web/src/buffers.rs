@@ -15,7 +15,7 @@ use forklog_core::{Error, Result};
 use forklog_net::Refusal;
 use forklog_protocol::Call;
 use forklog_protocol::api::{
-    Build, DiffFiles, Exec, Get, Graph, ListBases, ListBuildCache, ListFiles, ListProcesses,
+    Build, DiffFiles, Exec, Get, Graph, ListBackground, ListBases, ListBuildCache, ListFiles, ListProcesses,
     ListSessions, Log, PlanBuild, Put, ReadChunks, ReadFile, ReadOutput, ReadPack, RenewMany,
     StartServices, WriteInput, WritePack,
 };
@@ -45,12 +45,13 @@ const BYTES_PER_SECOND_MIN: u32 = 32 << 10;
 /// A reply is copied out in parts of this size, and one that is no larger is not counted.
 const PART_BYTES: usize = 64 << 10;
 
-const READS: [&str; 17] = [
+const READS: [&str; 18] = [
     Build::NAME,
     PlanBuild::NAME,
     ListBuildCache::NAME,
     StartServices::NAME,
     ListProcesses::NAME,
+    ListBackground::NAME,
     ListSessions::NAME,
     ListBases::NAME,
     Log::NAME,

@@ -36,7 +36,7 @@ fn document() -> Value {
     api.call::<ListFiles>().call::<ReadFile>().call::<DiffFiles>().call::<Check>();
     api.call::<ClusterStatus>().call::<ListHosts>().call::<AddShards>().call::<DrainHost>();
     api.call::<Exec>().call::<ReadOutput>().call::<WriteInput>().call::<KillCommand>();
-    api.call::<ControlCommand>();
+    api.call::<ControlCommand>().call::<ListBackground>();
     api.call::<PlanBuild>().call::<Build>().call::<ListBuildCache>();
     api.call::<Put>().call::<Get>().channels();
     api.call::<StartServices>().call::<ListProcesses>().forward();

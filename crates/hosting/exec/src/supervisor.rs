@@ -38,7 +38,7 @@ pub struct Supervisor {
     request: Request,
     unsent: Mutex<Vec<u8>>,
     /// It is set once the command can no longer be refused.
-    pub entered: Arc<SetOnce<()>>,
+    pub entered: Arc<SetOnce<u32>>,
 }
 
 pub enum Ending {
@@ -203,7 +203,7 @@ impl Supervisor {
 
     fn interpret(&self, report: Option<Report>) -> Result<Ending> {
         let (outcome, cpu_microseconds) = match report {
-            None | Some(Report::Entered | Report::Killed { .. }) => return Ok(Ending::Unknown),
+            None | Some(Report::Entered { .. } | Report::Killed { .. }) => return Ok(Ending::Unknown),
             Some(Report::NotStarted { step, errno }) => return self.explain(step, errno),
             Some(Report::Exited { status, cpu_microseconds }) => {
                 (ExecOutcome::of_exit(status), cpu_microseconds)
@@ -249,7 +249,7 @@ impl Supervisor {
         }
         loop {
             match self.receive().await? {
-                Report::Entered => _ = self.entered.set(()),
+                Report::Entered { pid } => _ = self.entered.set(pid),
                 report => return Some(report),
             }
         }

@@ -67,6 +67,11 @@ pub struct Exec {
     /// Gives it a terminal of this size, whose output all comes as `stdout`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub terminal: Option<TerminalSize>,
+    /// For a command that may outlive its caller. The call answers soon after it has started, and
+    /// `exec/list` finds it. Once nobody has asked about it for 30 s, its oldest output is dropped to
+    /// make room, where another command would wait.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub background: bool,
 }
 // An image is outside the family, so no token for one family can name it.
 call!(Exec => ExecProgress, "exec", Json, Write, |c| c.image.is_none().then_some(c.lease.session.family));
@@ -91,6 +96,9 @@ pub struct EarlierInput {
 pub struct ExecProgress {
     /// If not, the host is still fetching the image or the working directory: send `exec` again.
     pub started: bool,
+    /// The id of its first process, as commands in the container see it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pid: Option<u32>,
     pub stdout: Piece,
     pub stderr: Piece,
     /// It comes with the last of the output.
@@ -269,6 +277,35 @@ pub struct ControlCommand {
     pub terminal: Option<TerminalSize>,
 }
 call!(ControlCommand => Done, "exec/control", Json, Write, |c| [c.lease.session.family]);
+
+/// Lists the lease's `background` commands that are running, or have ended and have not yet given their
+/// outcome. The answer does not wait for the store, so it does not prove that the lease is live.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ListBackground {
+    pub lease: LeaseId,
+    /// Lists only the command with this process id, and counts as asking about it. None has 0.
+    pub pid: Option<u32>,
+}
+call!(ListBackground => BackgroundList, "exec/list", Json, Write, |c| [c.lease.session.family]);
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BackgroundList {
+    /// Oldest first.
+    pub commands: Vec<BackgroundCommand>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BackgroundCommand {
+    /// The call that started it, without its input.
+    pub exec: Exec,
+    pub pid: u32,
+    pub ended: bool,
+    /// The offsets in `stdout` and `stderr` before which its output has been taken or dropped.
+    pub taken: [u64; 2],
+    /// How much it has written to each.
+    pub written: [u64; 2],
+}
 
 /// Kills a command's processes, and answers once none of them runs. If its `exec` has not arrived, it will never start.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

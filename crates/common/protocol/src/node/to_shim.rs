@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{RefuseExec, RefusePut, SessionStart};
 use crate::api::{
     Channel, ControlCommand, Done, Exec, ExecProgress, ForwardPort, Get, KillCommand, Limits,
-    ListProcesses, Put, ReadOutput, StartServices, WriteInput,
+    ListBackground, ListProcesses, Put, ReadOutput, StartServices, WriteInput,
 };
 use crate::{Attempted, Call, Wire, call};
 
@@ -140,6 +140,7 @@ shim_calls! {
     StartServices(StartServices) => into_decoded,
     ListProcesses(ListProcesses) => into_decoded,
     ForwardPort(ForwardPort) => into_decoded,
+    ListBackground(ListBackground) => into_decoded,
 }
 
 impl ShimCall {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use forklog_core::{Error, ErrorKind, LeaseId, Result, Snapshot};
 use forklog_ledger::{finish, leases, limits, mirrors};
 use forklog_protocol::api::{
-    ControlCommand, Done, Exec, ExecProgress, ForwardPort, Get, KillCommand, ListProcesses, Put,
+    ControlCommand, Done, Exec, ExecProgress, ForwardPort, Get, KillCommand, ListBackground, ListProcesses, Put,
     ReadOutput, StartServices, WriteInput,
 };
 use forklog_protocol::node::{
@@ -37,6 +37,7 @@ pub fn register(routes: &mut Routes) {
     routes.on_leader(|leader, call: WriteInput| pass_on(leader, call.lease, call));
     routes.on_leader(|leader, call: ControlCommand| pass_on(leader, call.lease, call));
     routes.on_leader(|leader, call: KillCommand| pass_on(leader, call.lease, call));
+    routes.on_leader(|leader, call: ListBackground| pass_on(leader, call.lease, call));
     routes.on_leader(|leader, call: Get| pass_on(leader, call.lease, call));
     routes.on_leader(|leader, CheckReadingStream(call)| pass_on(leader, call.lease, call));
     routes.on_leader(|leader, CheckWritingStream(call)| pass_on(leader, call.lease, call));
@@ -212,7 +213,7 @@ async fn refuse_ended<T>(leader: &ShardLeader, lease: LeaseId, error: Error) -> 
 /// to the store's pace while its clock runs. Its start and its outcome vouch for the lease.
 fn is_within_stream(call: &ShimCall, reply: &ShimReply) -> bool {
     match (call, reply.progress()) {
-        (ShimCall::WriteInput(_), _) => true,
+        (ShimCall::WriteInput(_) | ShimCall::ListBackground(_), _) => true,
         (ShimCall::CheckStream(check), _) => check.decode().is_ok_and(|it| !it.is_last),
         (ShimCall::ReadOutput(_), Some(it)) => it.outcome.is_none(),
         _ => false,

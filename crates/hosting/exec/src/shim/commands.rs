@@ -15,7 +15,7 @@ use forklog_core::{Error, ErrorCode, ErrorKind, Result};
 use forklog_init::Request;
 use forklog_protocol::api::{
     ControlCommand, Done, EXEC_TIMEOUT, Exec, ExecOutcome, ExecProgress, InputSource, InputWritten,
-    KillCommand, PIECE_BYTES_MAX, ReadOutput, TerminalSize, WriteInput,
+    KillCommand, ListBackground, PIECE_BYTES_MAX, ReadOutput, TerminalSize, WriteInput,
 };
 use forklog_protocol::node::{ListCommands, Refusal, RefuseExec};
 use forklog_protocol::{Attempt, Attempted, Call, Router, while_wanted};
@@ -25,6 +25,7 @@ use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use super::background::Background;
 use super::history::History;
 use super::metrics::{Event, ShowUsage, Usage};
 use super::refusals::Refusals;
@@ -52,6 +53,8 @@ const SENT_BYTES_MAX: usize = RUNNING_MAX * 2 * (PIECE_BYTES_MAX + (64 << 10));
 const PIECE_WAIT_MAX: Duration = Duration::from_millis(100);
 /// Far more than a start takes, apart from outages, unless the runtime hangs.
 const START_TIME_MAX: Duration = Duration::from_secs(120);
+/// A background command that ends this soon takes one call, as any other does.
+const QUICK_TIME: Duration = Duration::from_millis(25);
 const SIGNAL_MAX: u8 = 64;
 const KEY_BYTES_MAX: usize = 1024;
 
@@ -68,6 +71,7 @@ struct Table {
     by_key: HashMap<Hash, Arc<Command>>,
     refusals: Refusals,
     history: History,
+    background: Background,
     running: usize,
     /// How much output each finished command has, until its outcome has been sent.
     unsent: HashMap<Hash, usize>,
@@ -98,6 +102,10 @@ impl Commands {
         router.on(move |call| std::future::ready(this.control(&call)));
         let this = commands.clone();
         router.on(move |_: ListCommands| std::future::ready(Ok(this.table.lock().history.list())));
+        let this = commands.clone();
+        router.on(move |ListBackground { pid, .. }| {
+            std::future::ready(Ok(this.table.lock().background.list(pid)))
+        });
         let this = commands.clone();
         router.on(move |ShowUsage {}| std::future::ready(Ok(this.usage())));
         let containers = commands.containers.clone();
@@ -131,7 +139,10 @@ impl Commands {
         if command.request.is_some_and(|first| first != asked) {
             return Err(key_reused(&call.key));
         }
-        let patience = if call.stdin_open { Duration::ZERO } else { WAIT_MAX };
+        if call.background && !call.stdin_open {
+            let _ = timeout(QUICK_TIME, command.ended()).await;
+        }
+        let patience = if call.stdin_open || call.background { Duration::ZERO } else { WAIT_MAX };
         let progress = self.answer(key, &command, [0; 2], patience, false).await?;
         let earlier_input = call.stdin_open.then(|| command.input.borrow().so_far()).flatten();
         Ok(ExecProgress { earlier_input, ..progress })
@@ -198,7 +209,9 @@ impl Commands {
     ) -> Result<ExecProgress> {
         let progress = while_wanted(async { Ok(command.progress(from, patience).await) }).await?;
         if !progress.as_ref().is_ok_and(|it| it.outcome.is_none()) {
-            self.table.lock().note_sent(key);
+            let table = &mut *self.table.lock();
+            table.note_sent(key);
+            table.background.forget(command);
         }
         if !peeks && progress.as_ref().is_err_and(|it| it.kind == ErrorKind::Interrupted) {
             command.loss.get().inspect(|loss| self.containers.losses.note_told(loss));
@@ -306,6 +319,9 @@ impl Commands {
         table.by_key.insert(key, command.clone());
         table.running += 1;
         table.history.note_start(&call.command, command.clone());
+        if call.background {
+            table.background.add(call, command.clone());
+        }
         self.containers.record.note_turn(&call.key);
         let (this, run, name) = (self.clone(), command.clone(), call.key.clone());
         tokio::spawn(async move {

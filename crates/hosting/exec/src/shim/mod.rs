@@ -8,6 +8,7 @@
 //! A shim registers as an init does, and so ends with its lease or its host in the same way.
 
 mod activity;
+mod background;
 mod channels;
 mod command_streams;
 pub(crate) mod commands;

@@ -27,6 +27,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::checkpoint::Checkpointer;
 use super::WAIT_MAX;
+use super::background::Attention;
 use super::pipes::{Reader, Writer};
 use super::streams::{Input, Output};
 use crate::clock::{Clock, Streams, seconds};
@@ -60,7 +61,10 @@ pub struct Command {
     pub remains: OnceLock<Remains>,
     /// What the machine took from the lease while it ran.
     pub loss: OnceLock<Box<Loss>>,
-    entered: Arc<SetOnce<()>>,
+    /// Only a background command has it.
+    pub attention: OnceLock<Attention>,
+    /// It gets the id of the command's first process.
+    entered: Arc<SetOnce<u32>>,
     /// It is gone once the command's first process is.
     supervisor: Weak<Supervisor>,
     /// Hashes of the ids of its latest `exec/control` calls.
@@ -154,6 +158,10 @@ impl Command {
         Arc::new(Self { request, state, input, ..Self::default() })
     }
 
+    pub fn pid(&self) -> Option<u32> {
+        self.entered.get().copied()
+    }
+
     pub async fn ended(&self) {
         self.until(|state| state.outcome.is_some()).await;
     }
@@ -201,6 +209,7 @@ impl Command {
         if self.state.borrow().outputs.iter().zip(offsets).any(|(it, offset)| offset > it.end()) {
             return Err(Error::invalid("the command has not written that much"));
         }
+        self.attention.get().inspect(|it| it.renew());
         self.state.send_modify(|state| {
             for (output, offset) in state.outputs.iter_mut().zip(offsets) {
                 output.note_taken(offset);
@@ -245,6 +254,7 @@ impl Command {
         let left_behind = left_behind.as_deref().cloned();
         Ok(ExecProgress {
             started,
+            pid: self.pid(),
             stdout,
             stderr,
             outcome,
@@ -425,7 +435,18 @@ impl Command {
     /// Moves one stream from its pipe to its buffer, until the pipe closes.
     async fn pump(&self, stream: usize, pipe: &mut Reader) {
         loop {
-            self.until(|state| state.outputs[stream].room() > 0).await;
+            let has_room = self.until(|state| state.outputs[stream].room() > 0);
+            if let Some(attention) = self.attention.get() {
+                tokio::select! {
+                    biased;
+                    () = has_room => {}
+                    () = attention.lapse() => {
+                        self.state.send_modify(|state| state.outputs[stream].note_taken(u64::MAX));
+                    }
+                }
+            } else {
+                has_room.await;
+            }
             let room = self.state.borrow().outputs[stream].room();
             let Some(data) = pipe.read(room.min(PIPE_BYTES)).await else { return };
             self.state.send_modify(|state| state.outputs[stream].push(&data));

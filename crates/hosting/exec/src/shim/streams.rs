@@ -29,6 +29,10 @@ impl Output {
         self.start + self.data.len() as u64
     }
 
+    pub fn taken(&self) -> u64 {
+        self.taken
+    }
+
     /// How much more it can hold before the caller takes some.
     pub fn room(&self) -> usize {
         PIECE_BYTES_MAX.saturating_sub((self.end() - self.taken) as usize)

@@ -88,7 +88,7 @@ impl Command {
         if let Err(failure) = prepared {
             return failure;
         }
-        Report::Entered.send(caller);
+        Report::Entered { pid: sys::getpid() as u32 }.send(caller);
 
         // One word is left free before the arguments, for a shell, and a null one after each list.
         // SAFETY: zeroes are valid words.

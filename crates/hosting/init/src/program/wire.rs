@@ -122,7 +122,9 @@ pub enum Step {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Report {
     /// It has its user and its directory, and so can no longer be refused.
-    Entered,
+    Entered {
+        pid: u32,
+    },
     Exited {
         status: u8,
         cpu_microseconds: u64,
@@ -159,7 +161,7 @@ impl Report {
 
     fn encode(self) -> [u8; Self::BYTES] {
         let (kind, small, large) = match self {
-            Self::Entered => (4, 0, 0),
+            Self::Entered { pid } => (4, 0, pid.into()),
             Self::Exited { status, cpu_microseconds } => (0u8, status, cpu_microseconds),
             Self::Signalled { signal, cpu_microseconds } => (1, signal, cpu_microseconds),
             Self::Killed { cpu_microseconds } => (2, 0, cpu_microseconds),
@@ -176,7 +178,7 @@ impl Report {
             1 => Self::Signalled { signal: small, cpu_microseconds: large },
             2 => Self::Killed { cpu_microseconds: large },
             3 => Self::NotStarted { step: *steps.get(usize::from(small))?, errno: large as Errno },
-            4 => Self::Entered,
+            4 => Self::Entered { pid: large as u32 },
             _ => return None,
         })
     }
@@ -192,7 +194,7 @@ mod tests {
         let failures = [Step::Fork, Step::User, Step::Directory, Step::Exec]
             .map(|step| Report::NotStarted { step, errno: 40 });
         let ends = [
-            Report::Entered,
+            Report::Entered { pid: 1 << 22 },
             Report::Exited { status: 255, cpu_microseconds },
             Report::Signalled { signal: 9, cpu_microseconds },
             Report::Killed { cpu_microseconds },
