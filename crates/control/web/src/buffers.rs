@@ -15,9 +15,9 @@ use forklog_core::{Error, Result};
 use forklog_net::Refusal;
 use forklog_protocol::Call;
 use forklog_protocol::api::{
-    Build, DiffFiles, Exec, Get, Graph, ListBackground, ListBases, ListBuildCache, ListFiles, ListProcesses,
-    ListSessions, Log, PlanBuild, Put, ReadChunks, ReadFile, ReadOutput, ReadPack, RenewMany,
-    StartServices, WriteInput, WritePack,
+    Build, DiffFiles, Exec, Get, Graph, ListBackground, ListBases, ListBuildCache, ListFiles,
+    ListProcesses, ListSessions, Log, PlanBuild, Put, ReadChunks, ReadFile, ReadOutput, ReadPack,
+    RenewMany, StartServices, WriteInput, WritePack,
 };
 use forklog_protocol::node::ToShim;
 use futures::{StreamExt, stream};

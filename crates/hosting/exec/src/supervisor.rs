@@ -203,7 +203,9 @@ impl Supervisor {
 
     fn interpret(&self, report: Option<Report>) -> Result<Ending> {
         let (outcome, cpu_microseconds) = match report {
-            None | Some(Report::Entered { .. } | Report::Killed { .. }) => return Ok(Ending::Unknown),
+            None | Some(Report::Entered { .. } | Report::Killed { .. }) => {
+                return Ok(Ending::Unknown);
+            }
             Some(Report::NotStarted { step, errno }) => return self.explain(step, errno),
             Some(Report::Exited { status, cpu_microseconds }) => {
                 (ExecOutcome::of_exit(status), cpu_microseconds)

@@ -28,7 +28,8 @@ pub struct Exec {
     pub key: String,
     /// The program and its arguments.
     pub command: Vec<String>,
-    /// By default the session's or the image's, or the fixed path if the workspace is not an image.
+    /// By default the session's or the image's, or the fixed path if the workspace is not an image. A first
+    /// component of `~` stands for the user's home.
     pub cwd: Option<String>,
     /// Variables to add to the image's and the session's.
     #[serde(default)]

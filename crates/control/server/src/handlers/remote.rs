@@ -6,8 +6,8 @@ use std::time::Duration;
 use forklog_core::{Error, ErrorKind, LeaseId, Result, Snapshot};
 use forklog_ledger::{finish, leases, limits, mirrors};
 use forklog_protocol::api::{
-    ControlCommand, Done, Exec, ExecProgress, ForwardPort, Get, KillCommand, ListBackground, ListProcesses, Put,
-    ReadOutput, StartServices, WriteInput,
+    ControlCommand, Done, Exec, ExecProgress, ForwardPort, Get, KillCommand, ListBackground,
+    ListProcesses, Put, ReadOutput, StartServices, WriteInput,
 };
 use forklog_protocol::node::{
     AfterFlush, CheckReadingStream, CheckWritingStream, FindHolder, ForShim, Refusal, RefuseExec,

@@ -250,7 +250,10 @@ impl Containers {
         cwd.extend(self.settings.image.as_ref().map(|own| &own.working_dir));
         cwd.extend(&startup.workdir);
         let usual = cwd.clone();
-        cwd.extend(call.cwd);
+        match call.cwd.map(|it| Path::new(it).strip_prefix("~")) {
+            Some(Ok(below_home)) => cwd.extend([Path::new(&user.home), below_home]),
+            _ => cwd.extend(call.cwd),
+        }
         let defaults =
             [("PATH", spec::DEFAULT_PATH), ("HOSTNAME", spec::HOSTNAME), ("HOME", &user.home)];
         let from_image = image.env.iter().filter_map(|pair| pair.split_once('='));

@@ -77,7 +77,8 @@ impl Background {
         let ended = self.0.iter().filter(|(_, command)| has_ended(command)).count();
         let mut surplus = ended.saturating_sub(ENDED_MAX);
         self.0.retain(|(_, command)| {
-            let is_unwanted = surplus > 0 || command.attention.get().is_some_and(Attention::has_lapsed);
+            let is_unwanted =
+                surplus > 0 || command.attention.get().is_some_and(Attention::has_lapsed);
             let is_dropped = is_unwanted && has_ended(command);
             surplus = surplus.saturating_sub(is_dropped.into());
             !is_dropped

@@ -6,6 +6,7 @@ mod confinement;
 mod container;
 mod datagrams;
 pub mod egress;
+mod files;
 pub mod first_process;
 pub mod helper;
 mod job;
@@ -30,6 +31,7 @@ use core::ffi::CStr;
 ///     [INIT NAMESPACES [MOUNTS]]           the parent of a command of `enter`
 /// standby INTERFACE LIFELINE CALLS
 ///     EXCEPTIONS HELPER ...                the parent of a sandbox's network helper
+/// files VERB USER PATH ...                 a command that works on a container's files
 /// ```
 ///
 /// # Safety
@@ -57,6 +59,7 @@ pub unsafe fn main(words: &[usize]) -> ! {
             // SAFETY: as above.
             Some(unsafe { standby::stand_by(fds, exceptions, word(6)?, &words[6..]) })
         }
+        Some(b"files") => Some(files::serve(|at| word(at + 2))),
         _ if sys::getpid() != 1 => None,
         Some(b"sandbox") => Some(sandbox::serve(word(2)?, word(3).is_some())),
         Some(b"container") | None => Some(container::serve(word(2))),

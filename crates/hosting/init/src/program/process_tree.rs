@@ -172,7 +172,7 @@ pub fn number(digits: &[u8]) -> Option<Pid> {
     large_number(digits)?.try_into().ok()
 }
 
-fn large_number(digits: &[u8]) -> Option<u64> {
+pub(super) fn large_number(digits: &[u8]) -> Option<u64> {
     let add = |sum: u64, digit: &u8| {
         sum.checked_mul(10)?.checked_add(char::from(*digit).to_digit(10)?.into())
     };

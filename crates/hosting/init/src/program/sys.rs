@@ -17,10 +17,14 @@ pub const ENOEXEC: Errno = 8;
 pub const ENOMEM: Errno = 12;
 pub const EAGAIN: Errno = 11;
 pub const EACCES: Errno = 13;
+pub const EEXIST: Errno = 17;
 pub const ENOTDIR: Errno = 20;
+pub const EISDIR: Errno = 21;
 pub const EINVAL: Errno = 22;
 pub const EMFILE: Errno = 24;
 const EPIPE: Errno = 32;
+pub const ENAMETOOLONG: Errno = 36;
+pub const ENOBUFS: Errno = 105;
 
 pub const SIGTRAP: i32 = 5;
 pub const SIGKILL: i32 = 9;
@@ -35,6 +39,8 @@ pub const O_RDONLY: usize = 0;
 pub const O_WRONLY: usize = 1;
 pub const O_RDWR_NOCTTY: usize = 0o402;
 pub const O_NONBLOCK: usize = 0o4000;
+pub const O_DIRECTORY: usize = if cfg!(target_arch = "x86_64") { 0o200000 } else { 0o40000 };
+pub const O_PATH: usize = 0o10000000;
 const O_CLOEXEC: usize = 0o2000000;
 pub const AT_FDCWD: Fd = -100;
 
@@ -107,15 +113,23 @@ numbers! {
     SYS_capset = 126, 91;
     SYS_prctl = 157, 167;
     SYS_mount = 165, 40;
+    SYS_setxattr = 188, 5;
+    SYS_getxattr = 191, 8;
+    SYS_listxattr = 194, 11;
+    SYS_removexattr = 197, 14;
     SYS_getdents64 = 217, 61;
     SYS_timer_create = 222, 107;
     SYS_timer_settime = 223, 110;
     SYS_clock_gettime = 228, 113;
     SYS_exit_group = 231, 94;
     SYS_waitid = 247, 95;
+    SYS_inotify_add_watch = 254, 27;
     SYS_openat = 257, 56;
     SYS_mkdirat = 258, 34;
+    SYS_fchownat = 260, 54;
     SYS_newfstatat = 262, 79;
+    SYS_unlinkat = 263, 35;
+    SYS_readlinkat = 267, 78;
     SYS_faccessat = 269, 48;
     SYS_ppoll = 271, 73;
     SYS_unshare = 272, 97;
@@ -123,10 +137,13 @@ numbers! {
     SYS_signalfd4 = 289, 74;
     SYS_dup3 = 292, 24;
     SYS_pipe2 = 293, 59;
+    SYS_inotify_init1 = 294, 26;
     SYS_prlimit64 = 302, 261;
     SYS_setns = 308, 268;
     SYS_process_vm_readv = 310, 270;
+    SYS_renameat2 = 316, 276;
     SYS_seccomp = 317, 277;
+    SYS_statx = 332, 291;
     SYS_pidfd_open = 434, 434;
     SYS_close_range = 436, 436;
     SYS_pidfd_getfd = 438, 438;
@@ -391,6 +408,106 @@ pub fn identity(path: &CStr) -> Result<[u64; 2]> {
     let mut status = [0u64; 18];
     syscall!(SYS_newfstatat, AT_FDCWD, path.as_ptr(), &raw mut status)?;
     Ok([status[0], status[1]])
+}
+
+/// A `statx`.
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+pub struct Status {
+    head: [u32; 5],
+    pub uid: u32,
+    pub gid: u32,
+    pub mode: u16,
+    inode: u64,
+    pub size: u64,
+    blocks_and_other_times: [u64; 8],
+    pub modified: Time,
+    rest: [u64; 16],
+}
+const _: () = assert!(size_of::<Status>() == 256);
+
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+pub struct Time {
+    pub seconds: i64,
+    pub nanoseconds: u32,
+}
+
+impl Status {
+    pub fn is_directory(&self) -> bool {
+        self.mode & 0o170000 == 0o040000
+    }
+
+    pub fn is_link(&self) -> bool {
+        self.mode & 0o170000 == 0o120000
+    }
+}
+
+pub fn status(path: &CStr, follows_link: bool) -> Result<Status> {
+    const AT_SYMLINK_NOFOLLOW: usize = 0x100;
+    const STATX_BASIC_STATS: usize = 0x7ff;
+    let (mut status, flags) =
+        (Status::default(), if follows_link { 0 } else { AT_SYMLINK_NOFOLLOW });
+    syscall!(SYS_statx, AT_FDCWD, path.as_ptr(), flags, STATX_BASIC_STATS, &raw mut status)?;
+    Ok(status)
+}
+
+/// Opens a file for writing, which it makes or empties.
+pub fn create(path: &CStr) -> Result<Fd> {
+    const O_CREAT_TRUNC: usize = 0o1100;
+    let flags = O_WRONLY | O_CREAT_TRUNC | O_CLOEXEC;
+    syscall!(SYS_openat, AT_FDCWD, path.as_ptr(), flags, 0o666).map(|fd| fd as Fd)
+}
+
+pub fn give_file(file: Fd, uid: u32, gid: u32) -> Result {
+    syscall!(SYS_fchown, file, uid, gid).map(drop)
+}
+
+pub fn give_path(path: &CStr, uid: u32, gid: u32) -> Result {
+    syscall!(SYS_fchownat, AT_FDCWD, path.as_ptr(), uid, gid).map(drop)
+}
+
+pub fn rename(from: &CStr, to: &CStr) -> Result {
+    syscall!(SYS_renameat2, AT_FDCWD, from.as_ptr(), AT_FDCWD, to.as_ptr()).map(drop)
+}
+
+pub fn unlink(path: &CStr, is_directory: bool) -> Result {
+    const AT_REMOVEDIR: usize = 0x200;
+    let flags = if is_directory { AT_REMOVEDIR } else { 0 };
+    syscall!(SYS_unlinkat, AT_FDCWD, path.as_ptr(), flags).map(drop)
+}
+
+pub fn read_link(path: &CStr, target: &mut [u8]) -> Result<usize> {
+    syscall!(SYS_readlinkat, AT_FDCWD, path.as_ptr(), target.as_mut_ptr(), target.len())
+}
+
+pub fn list_attributes(path: &CStr, names: &mut [u8]) -> Result<usize> {
+    syscall!(SYS_listxattr, path.as_ptr(), names.as_mut_ptr(), names.len())
+}
+
+pub fn attribute(path: &CStr, name: &CStr, value: &mut [u8]) -> Result<usize> {
+    syscall!(SYS_getxattr, path.as_ptr(), name.as_ptr(), value.as_mut_ptr(), value.len())
+}
+
+pub fn set_attribute(path: &CStr, name: &CStr, value: &[u8]) -> Result {
+    syscall!(SYS_setxattr, path.as_ptr(), name.as_ptr(), value.as_ptr(), value.len()).map(drop)
+}
+
+pub fn remove_attribute(path: &CStr, name: &CStr) -> Result {
+    syscall!(SYS_removexattr, path.as_ptr(), name.as_ptr()).map(drop)
+}
+
+/// An inotify instance, whose reads do not block.
+pub fn new_watch_queue() -> Result<Fd> {
+    syscall!(SYS_inotify_init1, O_NONBLOCK | O_CLOEXEC).map(|fd| fd as Fd)
+}
+
+pub fn add_watch(queue: Fd, path: &CStr, mask: u32) -> Result<usize> {
+    syscall!(SYS_inotify_add_watch, queue, path.as_ptr(), mask)
+}
+
+pub fn close_checked(fd: Fd) -> Result {
+    syscall!(SYS_close, fd).map(drop)
 }
 
 pub fn close(fd: Fd) {
