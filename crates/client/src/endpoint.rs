@@ -54,6 +54,14 @@ impl Endpoint {
         }
     }
 
+    /// Shows `token` to the same cluster, in place of the caller's own.
+    pub fn connect_as(&self, token: &str) -> Result<Client> {
+        match self.urls() {
+            Some(urls) => Client::connect(urls, token, self.ca.as_deref()),
+            None => self.cluster_dir()?.connect(Some(token)),
+        }
+    }
+
     pub fn connect(&self) -> Result<Client> {
         let token = self.token()?;
         let file = self.token_file.as_deref().filter(|_| variable("FORKLOG_TOKEN").is_none());

@@ -56,7 +56,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct NodeArg {
-    /// store, server-N or host-N
+    /// store, server-N, host-N or e2b
     node: String,
 }
 
@@ -85,6 +85,9 @@ pub struct UpArgs {
     /// --server-arg
     #[arg(long)]
     default_sealed: bool,
+    /// Also serve E2B's API, at the address that `cluster status` gives. It needs a --runtime
+    #[arg(long)]
+    e2b: bool,
     /// The latency of the stand-in store [default: none]
     #[arg(long, value_name = "P")]
     profile: Option<Profile>,
@@ -175,6 +178,7 @@ impl UpArgs {
             adopt: self.adopt,
             express_log: self.express_log,
             allow_unheard_syncfs: self.allow_unheard_syncfs,
+            e2b: self.e2b,
             host_args: self.host_arg,
             server_args: self.server_arg,
             timeout: Some(cx.timeout),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use forklog_client::Client;
 use forklog_cluster::{LocalCluster, Node, NodeStatus, State};
 use forklog_core::{LeaseId, Result, SessionId};
+use forklog_protocol::Address;
 use forklog_protocol::api::{
     ClusterStatus, HostInfo, ListHosts, Overview, ServerState, ShardState, ShowOverview,
 };
@@ -29,6 +30,14 @@ struct Status {
     hosts: Vec<HostInfo>,
     mounts: Vec<Mount>,
     overview: Option<Overview>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    e2b: Option<Front>,
+}
+
+/// The front of a cluster on this machine.
+#[derive(Serialize)]
+struct Front {
+    url: Address,
 }
 
 #[derive(Serialize)]
@@ -68,6 +77,7 @@ impl Status {
             mounts: mounts.collect(),
             hosts: list.hosts,
             overview: Some(overview),
+            e2b: None,
         })
     }
 
@@ -85,6 +95,10 @@ impl Status {
                 Err(error) => note(format_args!("no server answers: {error}")),
             }
         }
+        status.e2b = nodes
+            .iter()
+            .find(|it| it.name == Node::E2b)
+            .map(|it| Front { url: it.address.clone() });
         // Hosts are asked with the directory's own token, which may see more than the caller's.
         let visible = cx
             .endpoint

@@ -42,6 +42,8 @@ pub enum Command {
         #[arg(long)]
         check: bool,
     },
+    /// Serve E2B's API for a cluster, in the foreground
+    E2b(Logged<forklog_e2b::FrontArgs>),
     /// Run the stand-in for an object store in the foreground
     Store(Logged<forklog_standin::Args>),
 }
@@ -75,6 +77,10 @@ impl Command {
                 return node.prepare()?.check(cx.timeout).await.map(|()| Report::done());
             }
             Self::Host { node, .. } => node.prepare()?.run(&mut signals, cx.timeout).await?,
+            Self::E2b(node) => {
+                let front = forklog_e2b::serve(node.prepare()?, cx.endpoint.clone(), cx.timeout);
+                signals.unless_stopped(front).await.transpose()?;
+            }
             Self::Store(node) => {
                 signals.unless_stopped(forklog_standin::run(node.prepare()?)).await.transpose()?;
             }

@@ -237,7 +237,8 @@ fn client_tls(ca: &str) -> TlsResult<ClientConfig> {
     Ok(config.into())
 }
 
-fn server_tls(pem: &str) -> TlsResult<ServerConfig> {
+/// `pem` has a chain of certificates and its key.
+pub fn server_tls(pem: &str) -> TlsResult<ServerConfig> {
     let chain = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?;
     let mut config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
         .with_safe_default_protocol_versions()?

@@ -25,7 +25,7 @@ mod transport;
 mod watchdog;
 
 pub use authority::{Authority, Role};
-pub use credentials::Credentials;
+pub use credentials::{Credentials, server_tls};
 pub use listener::{ListenArgs, Listener, listen_on};
 pub use private_file::write_private;
 pub use refusal::Refusal;

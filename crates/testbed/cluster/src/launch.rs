@@ -178,8 +178,17 @@ impl LocalCluster {
                 command.args(layout.host_gbit.map(|cap| format!("--gbit-max={cap}")));
                 command.args(&layout.host_args);
             }
+            Node::E2b => {
+                command
+                    .arg("e2b")
+                    .arg("--cluster")
+                    .arg(self.dir())
+                    .arg("--secret-file")
+                    .arg(self.e2b_secret()?);
+                command.env_remove("FORKLOG_URL").env_remove("FORKLOG_TOKEN_FILE");
+            }
         }
-        if node != Node::Store {
+        if matches!(node, Node::Server(_) | Node::Host(_)) {
             command.args(["--name", &node.to_string()]);
             command.arg("--credentials").arg(self.credentials_of(node));
             self.name_store(&mut command);

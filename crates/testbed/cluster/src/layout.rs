@@ -28,6 +28,8 @@ pub enum Node {
     Store,
     Server(u32),
     Host(u32),
+    /// The front that serves E2B's API.
+    E2b,
 }
 
 impl Node {
@@ -42,6 +44,7 @@ impl fmt::Display for Node {
             Self::Store => f.pad("store"),
             Self::Server(index) => f.pad(&format!("server-{index}")),
             Self::Host(index) => f.pad(&format!("host-{index}")),
+            Self::E2b => f.pad("e2b"),
         }
     }
 }
@@ -53,6 +56,7 @@ impl FromStr for Node {
         let index = |prefix| name.strip_prefix(prefix)?.parse().ok();
         (name == "store")
             .then_some(Self::Store)
+            .or_else(|| (name == "e2b").then_some(Self::E2b))
             .or_else(|| index("server-").map(Self::Server))
             .or_else(|| index("host-").map(Self::Host))
             .ok_or_else(|| no_such_node(name))
@@ -101,6 +105,8 @@ pub struct Options {
     pub host_gbit: Option<f64>,
     /// Starts hosts even where `syncfs` would save nothing. The directory remembers it.
     pub allow_unheard_syncfs: bool,
+    /// Adds a front that serves E2B's API. The directory remembers it.
+    pub e2b: bool,
     pub host_args: Option<Vec<String>>,
     pub server_args: Option<Vec<String>>,
     /// The `forklog` binary. By default, the running one.
@@ -236,7 +242,8 @@ impl Layout {
             .filter(|port| is_free((self.ip, *port).into()));
         let stand_in = self.store.is_none().then_some(Node::Store);
         let nodes = (0..servers).map(Node::Server).chain((0..hosts).map(Node::Host));
-        for node in stand_in.into_iter().chain(nodes) {
+        let front = (options.e2b || self.ports.contains_key(&Node::E2b)).then_some(Node::E2b);
+        for node in stand_in.into_iter().chain(nodes).chain(front) {
             let port = self.ports.get(&node).copied().or_else(|| free_ports.next());
             let none_free = || Error::invalid(format!("no port is free on {}", self.ip));
             next.ports.insert(node, port.ok_or_else(none_free)?);
@@ -248,7 +255,7 @@ impl Layout {
     pub fn starts_alike(&self, other: &Self, node: Node) -> bool {
         let [ours, theirs] = [self, other].map(|layout| {
             let words = match node {
-                Node::Store => &[][..],
+                Node::Store | Node::E2b => &[][..],
                 Node::Server(_) => &layout.server_args,
                 Node::Host(_) => &layout.host_args,
             };
@@ -257,7 +264,7 @@ impl Layout {
         ours == theirs
     }
 
-    /// In starting order: the store, the servers, the hosts.
+    /// In starting order: the store, the servers, the hosts, the front.
     pub fn nodes(&self) -> Vec<Node> {
         self.ports.keys().copied().collect()
     }

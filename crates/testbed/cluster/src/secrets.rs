@@ -1,6 +1,7 @@
 //! The tokens of a cluster's nodes, and the keys of its bucket.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use forklog_core::{Error, Result, text};
@@ -11,6 +12,7 @@ use crate::{LocalCluster, Node, files};
 
 /// The variables that give a real bucket's keys, each as it was at the last `up` that had it.
 const STORE_ENV: &str = "store-env.json";
+const E2B_SECRET: &str = "e2b-secret";
 /// These belong together, so new keys also replace the old ones' session token.
 const KEYS: [&str; 3] = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"];
 /// Nodes look for new credentials once a second.
@@ -57,6 +59,18 @@ impl LocalCluster {
         saved.extend(given);
         saved.retain(|_, value| !value.is_empty());
         files::write_json(&secrets.join(STORE_ENV), &saved)
+    }
+
+    /// Its file is made on first use, and never replaced, since the sandboxes' settings depend on it.
+    pub(crate) fn e2b_secret(&self) -> Result<PathBuf> {
+        let path = self.secrets_dir().join(E2B_SECRET);
+        if !path.exists() {
+            write_private(
+                &path,
+                format!("{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>()),
+            )?;
+        }
+        Ok(path)
     }
 
     pub(crate) fn saved_store_variables(&self) -> Result<BTreeMap<String, String>> {

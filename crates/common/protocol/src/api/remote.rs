@@ -302,6 +302,8 @@ pub struct BackgroundCommand {
     pub exec: Exec,
     pub pid: u32,
     pub ended: bool,
+    /// Whether more input would be dropped.
+    pub input_closed: bool,
     /// The offsets in `stdout` and `stderr` before which its output has been taken or dropped.
     pub taken: [u64; 2],
     /// How much it has written to each.

@@ -64,6 +64,7 @@ impl Background {
                 exec: exec.clone(),
                 pid,
                 ended: outcome.is_some(),
+                input_closed: command.input.borrow().is_closed,
                 taken: outputs.each_ref().map(Output::taken),
                 written: outputs.each_ref().map(Output::end),
             })

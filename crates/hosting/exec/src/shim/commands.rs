@@ -140,7 +140,7 @@ impl Commands {
             return Err(key_reused(&call.key));
         }
         if call.background && !call.stdin_open {
-            let _ = timeout(QUICK_TIME, command.ended()).await;
+            let _ = tokio::time::timeout(QUICK_TIME, command.ended()).await;
         }
         let patience = if call.stdin_open || call.background { Duration::ZERO } else { WAIT_MAX };
         let progress = self.answer(key, &command, [0; 2], patience, false).await?;

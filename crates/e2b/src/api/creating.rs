@@ -1,0 +1,282 @@
+//! Makes sandboxes: of a template, of a snapshot, or of another sandbox.
+
+use std::collections::BTreeMap;
+
+use axum::http::{HeaderMap, StatusCode};
+use forklog_client::{Client, fresh_key, plain_spawn};
+use forklog_core::{ErrorKind, SessionId};
+use forklog_protocol::api::{
+    Cpus, Create, Delete, Labels, Limits, Memory, Resume, Resumed, SessionInfo, Spawn, Startup,
+};
+use futures::future::join_all;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::network::{Rules, is_empty};
+use super::{listing, snapshots, views};
+use crate::front::Caller;
+use crate::http::{Json, Path, header, now_ms, parse};
+use crate::refusal::{Refusal, Result};
+use crate::sandbox::{
+    AutoPause, End, Info, Record, SEED, SETTINGS, SandboxId, Settings, State, while_starting,
+};
+use crate::templates::{Template, short_name};
+
+const FORK_SECONDS: u32 = 15;
+const FORKS_MAX: u32 = 100;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct NewSandbox {
+    #[serde(rename = "templateID")]
+    template: String,
+    timeout: Option<u32>,
+    cpu_count: Option<u16>,
+    #[serde(rename = "memoryMB")]
+    memory_mb: Option<u32>,
+    auto_pause: Option<bool>,
+    auto_pause_memory: Option<bool>,
+    auto_resume: Option<AutoResume>,
+    #[serde(rename = "allow_internet_access")]
+    allows_internet: Option<bool>,
+    network: Option<Rules>,
+    metadata: Option<Labels>,
+    env_vars: Option<BTreeMap<String, String>>,
+    /// Every sandbox needs its token, whatever this says.
+    #[serde(rename = "secure")]
+    _secure: Option<bool>,
+    /// The SDK itself starts the gateway, which the template must have.
+    #[serde(rename = "mcp")]
+    _mcp: Option<Value>,
+    #[serde(flatten)]
+    others: serde_json::Map<String, Value>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AutoResume {
+    enabled: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NewForks {
+    timeout: Option<u32>,
+    count: Option<u32>,
+}
+
+/// One request's new sandboxes, before they have sessions.
+struct Batch {
+    /// Under an idempotency key, a repeat of the request has the same.
+    seed: String,
+    key: String,
+    info: Info,
+    end: End,
+    settings: Settings,
+}
+
+impl Batch {
+    /// Returns the key for the cluster, and the seed.
+    fn identify(caller: &Caller, headers: &HeaderMap, request: &Value) -> (String, String) {
+        let key =
+            header(headers, "idempotency-key").map_or_else(fresh_key, |it| format!("e2b {it}"));
+        let seed = caller.front.secret.sign("seed", &format!("{} {key} {request}", caller.token));
+        (key, seed[..32].to_owned())
+    }
+
+    fn new((key, seed): (String, String), info: Info, seconds: u32, settings: Settings) -> Self {
+        let at = info.started + u64::from(seconds) * 1000;
+        Self {
+            seed,
+            key,
+            end: End { at, floats: info.parent.is_some(), pause: None },
+            info,
+            settings,
+        }
+    }
+
+    /// Takes in a sandbox that has just been given its first lease. One that does not get ready is killed.
+    async fn welcome(&self, caller: &Caller, mount: Resumed) -> Result<Value> {
+        let (front, id) = (&caller.front, SandboxId::new(mount.session, &self.seed));
+        front.admit(id, mount.lease, mount.host, self.settings.clone(), self.info.private);
+        front.await_ready(id).await.map(|()| views::handle(front, id, &self.info))
+    }
+
+    async fn create(&self, caller: &Caller, create: Create) -> Result<Value> {
+        let Caller { front, client, .. } = caller;
+        let session = match client.call(&create).await {
+            Err(error) if error.kind == ErrorKind::KeyReused => {
+                let first = self.made_before(caller).await?.swap_remove(0);
+                if first.session.epoch.0 > 0 {
+                    return Ok(views::handle(front, first.id, &first.info));
+                }
+                first.id.session
+            }
+            created => created?.session,
+        };
+        front.schedule.note_deadline(session, self.end.at);
+        let key = format!("e2b start {session}");
+        let resume = Resume { key, ..Client::resume_call(session, Some("any")) };
+        let start =
+            async { self.welcome(caller, client.resume_in_turn(&resume, |_| true).await?).await };
+        or_delete(client, session, while_starting(front, client, session, self.end.clone(), start))
+            .await
+    }
+
+    async fn spawn(&self, caller: &Caller, spawn: Spawn) -> Result<Vec<Result<Value>>> {
+        let Caller { front, client, .. } = caller;
+        let children = match client.spawn_in_turn(&spawn, |_| true).await {
+            Err(error) if error.kind == ErrorKind::KeyReused => {
+                let made = self.made_before(caller).await?;
+                return Ok(made
+                    .iter()
+                    .map(|it| Ok(views::handle(front, it.id, &it.info)))
+                    .collect());
+            }
+            spawned => spawned?.children,
+        };
+        let end = End { at: now_ms() + (self.end.at - self.info.started), ..End::default() };
+        let start = async |child: Resumed| {
+            let session = child.session;
+            front.schedule.note_deadline(session, end.at);
+            let start =
+                while_starting(front, client, session, end.clone(), self.welcome(caller, child));
+            or_delete(client, session, start).await
+        };
+        Ok(join_all(children.into_iter().map(start)).await)
+    }
+
+    /// Each try has its own times, so the cluster takes every repeat for another request.
+    async fn made_before(&self, caller: &Caller) -> Result<Vec<Record>> {
+        let found =
+            listing::sessions(&caller.client, Labels::from([(SEED.into(), self.seed.clone())]))
+                .await?;
+        let made = Vec::from_iter(found.into_iter().filter_map(Record::of));
+        let message = "the idempotency key was used for another request, or its sandboxes are gone";
+        if made.is_empty() {
+            Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, message))
+        } else {
+            Ok(made)
+        }
+    }
+}
+
+async fn or_delete<T>(
+    client: &Client,
+    session: SessionId,
+    start: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let started = start.await;
+    // An outage would hold this up too, and the sandbox's deadline sees to it anyway.
+    if started.as_ref().is_err_and(|it| it.status != StatusCode::SERVICE_UNAVAILABLE) {
+        let _ = client.call(&Delete::by_id(session, true)).await;
+    }
+    started
+}
+
+enum Source {
+    Template(Template),
+    Snapshot(SessionInfo),
+}
+
+/// The two versions of the call differ in the `SECONDS` that a sandbox gets by default.
+pub async fn create<const SECONDS: u32>(
+    caller: Caller,
+    headers: HeaderMap,
+    Json(request): Json<Value>,
+) -> Result<(StatusCode, Json<Value>)> {
+    let (front, new) = (&caller.front, parse::<NewSandbox>(request.to_string().as_bytes())?);
+    if let Some((name, _)) = new.others.iter().find(|(_, value)| !is_empty(value)) {
+        return Err(Refusal::not_served(name));
+    }
+    let (rules, metadata) = (new.network.unwrap_or_default(), new.metadata.unwrap_or_default());
+    let mut limits = Limits {
+        cpus: new.cpu_count.map(|it| Cpus::whole(it.into())),
+        memory: new.memory_mb.map(Memory::mebibytes),
+        network: rules.network(new.allows_internet)?,
+        sealed: Some(true),
+        ..Limits::default()
+    };
+    let env = new.env_vars.unwrap_or_default();
+    Startup { env: env.clone(), ..Startup::default() }.check()?;
+    let named = front.args.template_key.as_ref().and_then(|key| metadata.get(key));
+    let name = short_name(named.unwrap_or(&new.template));
+    let source = match Template::find(&caller, name).await? {
+        Some(template) => Source::Template(template),
+        None => Source::Snapshot(snapshots::newest(&caller.client, name).await?),
+    };
+    let (mut settings, parent) = match &source {
+        Source::Template(template) => (template.settings.clone(), None),
+        Source::Snapshot(session) => (Settings::of(session, &front.secret)?, Some(session.session)),
+    };
+    settings.env.extend(env);
+    let mode =
+        if new.auto_pause_memory == Some(false) { AutoPause::Files } else { AutoPause::Full };
+    let info = Info {
+        template: name.into(),
+        started: now_ms(),
+        parent,
+        pause: new.auto_pause.unwrap_or(false).then_some(mode),
+        wakes: new.auto_resume.is_some_and(|it| it.enabled),
+        private: rules.is_private(),
+    };
+    let env = BTreeMap::from([(SETTINGS.into(), front.secret.encrypt(SETTINGS, &settings))]);
+    let identity = Batch::identify(&caller, &headers, &request);
+    let batch = Batch::new(identity, info, new.timeout.unwrap_or(SECONDS), settings);
+    let (labels, key) =
+        (Record::labels(&batch.seed, &batch.info, &batch.end, metadata)?, batch.key.clone());
+    let handle = match source {
+        Source::Template(template) => {
+            (limits.cpus, limits.memory) =
+                (limits.cpus.or(template.cpus), limits.memory.or(template.memory));
+            let startup = Startup { env, ..template.startup };
+            batch
+                .create(
+                    &caller,
+                    Create { base: template.base.to_string(), labels, limits, startup, key },
+                )
+                .await
+        }
+        Source::Snapshot(session) => {
+            let startup = Startup { env, ..Startup::default() };
+            let spawn = Spawn { labels, limits, startup, key, ..plain_spawn(session.session, 1) };
+            batch.spawn(&caller, spawn).await?.swap_remove(0)
+        }
+    };
+    Ok((StatusCode::CREATED, Json(handle?)))
+}
+
+pub async fn fork(
+    caller: Caller,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+    Json(request): Json<Value>,
+) -> Result<(StatusCode, Json<Vec<Value>>)> {
+    let (front, NewForks { timeout, count }) =
+        (&caller.front, parse(request.to_string().as_bytes())?);
+    let count = count.unwrap_or(1);
+    if !(1..=FORKS_MAX).contains(&count) {
+        return Err(Refusal::invalid(format!("count is from 1 to {FORKS_MAX}")));
+    }
+    let parent = front.load(&caller.client, id.parse()?).await?;
+    match front.state(&parent).await? {
+        State::Running(_) => front.check_nothing_lost(&parent, "fork").await?,
+        State::Moving | State::Paused { lost: None } => {}
+        state => return Err(state.refusal(parent.id)),
+    }
+    let info = Info { started: now_ms(), parent: Some(parent.id.session), ..parent.info.clone() };
+    let identity = Batch::identify(&caller, &headers, &json!([id, request]));
+    let settings = Settings::of(&parent.session, &front.secret)?;
+    let batch = Batch::new(identity, info, timeout.unwrap_or(FORK_SECONDS), settings);
+    let spawn = Spawn {
+        from: parent.lease().into(),
+        labels: Record::labels(&batch.seed, &batch.info, &batch.end, Labels::new())?,
+        key: batch.key.clone(),
+        ..plain_spawn(parent.id.session, count)
+    };
+    let results = batch.spawn(&caller, spawn).await?.into_iter().map(|child| match child {
+        Ok(handle) => json!({ "sandbox": handle }),
+        Err(refusal) => json!({ "error": refusal.for_rest() }),
+    });
+    Ok((StatusCode::CREATED, Json(results.collect())))
+}

@@ -1,0 +1,109 @@
+//! What E2B's daemon serves in each sandbox: its processes and its files.
+
+mod connect;
+mod entries;
+mod filesystem;
+mod forms;
+mod helper;
+mod processes;
+mod transfers;
+mod watches;
+
+use std::sync::Arc;
+
+use axum::extract::Request;
+use axum::http::{HeaderMap, Method, StatusCode};
+use axum::response::{IntoResponse, Response};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+
+use self::connect::{answer_streamed, answer_unary};
+pub use self::helper::HELPER_NAME;
+use crate::front::Front;
+use crate::http::{Json, header};
+use crate::refusal::{Refusal, Result};
+use crate::routing::unknown;
+use crate::sandbox::{Entered, SandboxId, State};
+use crate::secret::are_equal;
+
+pub fn access_token(front: &Front, id: SandboxId) -> String {
+    front.secret.sign("access", &id.to_string())
+}
+
+/// A request's sandbox and user, once it has shown that it may use them.
+#[derive(Clone)]
+struct Visit {
+    front: Arc<Front>,
+    id: SandboxId,
+    user: Option<String>,
+}
+
+impl Visit {
+    fn of(front: Arc<Front>, id: SandboxId, headers: &HeaderMap) -> Result<Self> {
+        let shown = header(headers, "x-access-token").unwrap_or_default();
+        if !are_equal(shown, &access_token(&front, id)) {
+            return Err(Refusal::unauthorized("the sandbox's access token is missing or wrong"));
+        }
+        let user = header(headers, "authorization").map(|value| {
+            let pair = BASE64_STANDARD.decode(value.strip_prefix("Basic ")?).ok()?;
+            Some(String::from_utf8(pair).ok()?.split(':').next()?.to_owned())
+        });
+        let user =
+            user.map(|it| it.ok_or_else(|| Refusal::unauthorized("cannot read the user's name")));
+        Ok(Self { front, id, user: user.transpose()?.filter(|it| !it.is_empty()) })
+    }
+
+    async fn enter(&self) -> Result<Entered> {
+        self.front.enter(self.id).await
+    }
+}
+
+pub async fn serve(front: Arc<Front>, id: SandboxId, request: Request) -> Response {
+    let (method, path) = (request.method().clone(), request.uri().path().to_owned());
+    let visit = Visit::of(front.clone(), id, request.headers());
+    let (service, call) = path.rsplit_once('/').unwrap_or_default();
+    match (method, service, call) {
+        (Method::GET, "", "health") => health(&front, id).await.into_response(),
+        (Method::GET, "", "envs") => {
+            let variables =
+                async { Result::<_>::Ok(Json(visit?.enter().await?.settings.env.clone())) };
+            variables.await.into_response()
+        }
+        (Method::GET, "", "files") => transfers::download(front, id, request).await.into_response(),
+        (Method::POST, "", "files") => transfers::upload(front, id, request).await.into_response(),
+        (Method::POST, "/process.Process", "Start") => {
+            answer_streamed(visit, request, processes::start).await
+        }
+        (Method::POST, "/process.Process", "Connect") => {
+            answer_streamed(visit, request, processes::connect).await
+        }
+        (Method::POST, "/process.Process", "StreamInput") => {
+            answer_streamed(visit, request, processes::stream_input).await
+        }
+        (Method::POST, "/filesystem.Filesystem", "WatchDir") => {
+            answer_streamed(visit, request, watches::stream).await
+        }
+        (Method::POST, "/process.Process", _) => {
+            answer_unary(visit, request, |visit, body| processes::unary(visit, call, body)).await
+        }
+        (Method::POST, "/filesystem.Filesystem", _) => {
+            answer_unary(visit, request, |visit, body| filesystem::unary(visit, call, body)).await
+        }
+        _ => unknown(request).await.into_response(),
+    }
+}
+
+/// It wakes no sandbox.
+async fn health(front: &Front, id: SandboxId) -> Result<StatusCode> {
+    let state = async { front.state(&front.load(&front.client, id).await?).await };
+    match state.await {
+        Ok(State::Running(_) | State::Moving) => Ok(StatusCode::NO_CONTENT),
+        Ok(state) => Err(Refusal::not_running(state.refusal(id).message)),
+        Err(refusal) if refusal.is_not_found() => Err(Refusal::not_running(refusal.message)),
+        Err(refusal) => Err(refusal),
+    }
+}
+
+fn unknown_call(name: &str) -> Refusal {
+    Refusal::new(StatusCode::NOT_IMPLEMENTED, format!("forklog does not serve the call {name:?}"))
+}

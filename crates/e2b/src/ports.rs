@@ -1,0 +1,145 @@
+//! Carries an HTTP request, or a WebSocket, to a port of a sandbox.
+
+use std::io;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::header::{CONNECTION, COOKIE, HOST, UPGRADE};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, Version};
+use axum::response::Response;
+use forklog_protocol::Call;
+use forklog_protocol::api::ForwardPort;
+use forklog_protocol::stream::{STREAM_PIECE_BYTES_MAX, Stream};
+use futures::{StreamExt, stream};
+use hyper_util::rt::TokioIo;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_util::io::{ReaderStream, StreamReader};
+
+use crate::front::Front;
+use crate::http::{authority, header};
+use crate::refusal::{Refusal, Result};
+use crate::sandbox::SandboxId;
+use crate::secret::are_equal;
+
+const TOKEN_HEADER: &str = "e2b-traffic-access-token";
+/// They are about one connection, and not about the message.
+const HOP_HEADERS: [&str; 5] = ["connection", "keep-alive", "proxy-connection", "te", "upgrade"];
+
+/// A sandbox whose traffic is not public needs it.
+pub fn access_token(front: &Front, id: SandboxId) -> String {
+    front.secret.sign("traffic", &id.to_string())
+}
+
+pub async fn carry(
+    front: Arc<Front>,
+    id: SandboxId,
+    port: u16,
+    mut request: Request,
+) -> Result<Response> {
+    let shown = header(request.headers(), TOKEN_HEADER).unwrap_or_default();
+    let has_token = are_equal(shown, &access_token(&front, id));
+    // A stranger must not wake a private sandbox, so this comes before entering it.
+    let is_private = match front.live.get(&id.session).filter(|it| it.id == id) {
+        Some(live) => live.is_private,
+        None => {
+            !has_token
+                && front.load(&front.client, id).await.map_err(Refusal::of_sandbox)?.info.private
+        }
+    };
+    if is_private && !has_token {
+        let message = format!("the sandbox's ports need its token in the header {TOKEN_HEADER}");
+        return Err(Refusal::new(StatusCode::FORBIDDEN, message));
+    }
+    let sandbox = front.enter(id).await?;
+    let closed = |cause: &dyn std::fmt::Display| {
+        Refusal::new(
+            StatusCode::BAD_GATEWAY,
+            format!("The sandbox is running but port is not open: {port}: {cause}"),
+        )
+    };
+    let query = ForwardPort { lease: sandbox.lease, port }.query();
+    let stream = match sandbox.client.open_stream(ForwardPort::NAME, &query).await {
+        Ok(stream) => stream,
+        Err(error) if error.kind == forklog_core::ErrorKind::NotFound => {
+            return Err(closed(&error));
+        }
+        Err(error) => return Err(sandbox.explain(error).await),
+    };
+    let handshake = hyper::client::conn::http1::handshake(TokioIo::new(socket(stream)));
+    let (mut sender, connection) = handshake.await.map_err(|it| closed(&it))?;
+    tokio::spawn(async move {
+        let _ = connection.with_upgrades().await;
+        drop(sandbox);
+    });
+
+    let callers_side = hyper::upgrade::on(&mut request);
+    let mut response = sender.send_request(as_http1(request)?).await.map_err(|it| closed(&it))?;
+    if response.status() == StatusCode::SWITCHING_PROTOCOLS {
+        let services_side = hyper::upgrade::on(&mut response);
+        tokio::spawn(async move {
+            if let Ok((one, other)) = tokio::try_join!(callers_side, services_side) {
+                let _ =
+                    tokio::io::copy_bidirectional(&mut TokioIo::new(one), &mut TokioIo::new(other))
+                        .await;
+            }
+        });
+    } else {
+        remove_hop_headers(response.headers_mut());
+    }
+    *response.version_mut() = Version::HTTP_11;
+    Ok(response.map(Body::new))
+}
+
+fn as_http1(request: Request) -> Result<Request> {
+    let (mut head, body) = request.into_parts();
+    let host =
+        HeaderValue::from_str(authority(&head.uri, &head.headers)).map_err(Refusal::invalid)?;
+    head.headers.insert(HOST, host);
+    head.uri = head
+        .uri
+        .path_and_query()
+        .map_or("/", |it| it.as_str())
+        .parse()
+        .map_err(Refusal::invalid)?;
+    head.version = Version::HTTP_11;
+    // HTTP/2 may send each cookie apart, and HTTP/1 allows one such header.
+    let cookies = Vec::from_iter(head.headers.get_all(COOKIE).iter().map(HeaderValue::as_bytes));
+    if cookies.len() > 1 {
+        let joined =
+            HeaderValue::from_bytes(&cookies.join(&b"; "[..])).map_err(Refusal::invalid)?;
+        head.headers.insert(COOKIE, joined);
+    }
+    let upgrade = head.headers.get(UPGRADE).cloned();
+    remove_hop_headers(&mut head.headers);
+    head.headers.remove(TOKEN_HEADER);
+    if let Some(protocol) = upgrade {
+        head.headers
+            .extend([(UPGRADE, protocol), (CONNECTION, HeaderValue::from_static("upgrade"))]);
+    }
+    Ok(Request::from_parts(head, body))
+}
+
+fn remove_hop_headers(headers: &mut HeaderMap) {
+    for name in HOP_HEADERS {
+        headers.remove(name);
+    }
+}
+
+/// A stream that fails gives an error, and never what looks like the end of an answer.
+fn socket(Stream { mut sender, receiver }: Stream) -> impl AsyncRead + AsyncWrite + Unpin + Send {
+    let (writer, written) = tokio::io::duplex(STREAM_PIECE_BYTES_MAX);
+    tokio::spawn(async move {
+        let mut pieces = ReaderStream::with_capacity(written, STREAM_PIECE_BYTES_MAX);
+        while let Some(Ok(piece)) = pieces.next().await {
+            sender.send(piece).await?;
+        }
+        sender.finish().await
+    });
+    let pieces = stream::try_unfold(receiver, |mut receiver| async {
+        io::Result::Ok(
+            receiver.receive().await.map_err(io::Error::other)?.map(|piece| (piece, receiver)),
+        )
+    });
+    tokio::io::join(StreamReader::new(pieces.boxed()), writer)
+}

@@ -1,0 +1,13 @@
+//! A sandbox's life, as its session and its leases tell it.
+
+mod entering;
+mod life;
+mod record;
+mod sweeping;
+
+pub use entering::{Entered, Live};
+pub use life::{State, while_starting};
+pub use record::{
+    AutoPause, END, End, INFO, Info, KIND, Record, SEED, SETTINGS, SandboxId, Settings,
+};
+pub use sweeping::{Schedule, sweep};

@@ -1,0 +1,178 @@
+//! Ends sandboxes at their deadlines, and moves idle ones off draining hosts.
+//!
+//! A front knows at once of the deadlines that it sets, and lists the cluster's sessions to learn of
+//! others'. Every front acts on all of them, since each step is safe to take twice.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::{Result, SessionId};
+use forklog_protocol::api::{HostInfo, Labels, ListHosts, ListSessions, ShowNotices};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+
+use super::record::{KIND, Record};
+use crate::front::Front;
+use crate::http::now_ms;
+
+const TICK: Duration = Duration::from_millis(100);
+/// Bounds how late a sandbox ends if the front that set its deadline has died.
+const SCAN_PAUSE: Duration = Duration::from_secs(5);
+/// Keeps the scans of a large cluster to a few thousand sessions a second.
+const PAGE_PAUSE: Duration = Duration::from_millis(250);
+const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
+/// By then every front has heard of a drain, and moves a sandbox before it starts a command there.
+const NOTICE_SPREAD: Duration = Duration::from_millis(1500);
+const STEPS_AT_ONCE: usize = 256;
+
+#[derive(Default)]
+pub struct Schedule {
+    sandboxes: Mutex<HashMap<SessionId, Entry>>,
+    /// The hosts that are draining while another has room, each with when this front heard of it.
+    leaving: Mutex<HashMap<String, Instant>>,
+}
+
+struct Entry {
+    deadline: u64,
+    host: Option<String>,
+    noted: Instant,
+}
+
+impl Schedule {
+    pub fn note(&self, session: SessionId, record: Option<&Record>) {
+        let mut sandboxes = self.sandboxes.lock();
+        match record.and_then(Entry::of) {
+            Some(entry) => sandboxes.insert(session, entry),
+            None => sandboxes.remove(&session),
+        };
+    }
+
+    pub fn note_deadline(&self, session: SessionId, deadline: u64) {
+        let mut sandboxes = self.sandboxes.lock();
+        let host = sandboxes.remove(&session).and_then(|it| it.host);
+        sandboxes.insert(session, Entry { deadline, host, noted: Instant::now() });
+    }
+
+    pub fn note_host(&self, session: SessionId, host: &str) {
+        if let Some(entry) = self.sandboxes.lock().get_mut(&session) {
+            entry.host = Some(host.into());
+        }
+    }
+
+    pub fn should_leave(&self, host: &str) -> bool {
+        self.leaving.lock().contains_key(host)
+    }
+}
+
+impl Entry {
+    fn of(record: &Record) -> Option<Self> {
+        let host = record.session.holder.as_ref().map(|it| it.host.clone());
+        Some(Self { deadline: record.deadline()?, host, noted: Instant::now() })
+    }
+}
+
+pub async fn sweep(front: Arc<Front>) {
+    tokio::join!(
+        repeat("list the sandboxes", SCAN_PAUSE, || scan(&front)),
+        repeat("hear of drains", NOTICE_INTERVAL, || hear_of_drains(&front)),
+        repeat("move sandboxes", NOTICE_INTERVAL, || move_idle(&front)),
+        expire(&front),
+    );
+}
+
+async fn repeat<F: Future<Output = Result<()>>>(what: &str, pause: Duration, step: impl Fn() -> F) {
+    loop {
+        if let Err(error) = step().await {
+            tracing::warn!(%error, "cannot {what}");
+        }
+        sleep(pause).await;
+    }
+}
+
+async fn scan(front: &Front) -> Result<()> {
+    let (began, labels) = (Instant::now(), Labels::from([(KIND.into(), "sandbox".into())]));
+    let (mut call, mut found) =
+        (ListSessions { labels, ..ListSessions::default() }, HashMap::new());
+    loop {
+        let page = front.client.call(&call).await?;
+        let records = page.sessions.into_iter().filter_map(Record::of);
+        found.extend(records.filter_map(|it| Some((it.id.session, Entry::of(&it)?))));
+        call.after = page.next;
+        if call.after.is_none() {
+            break;
+        }
+        sleep(PAGE_PAUSE).await;
+    }
+    let sandboxes = &mut *front.schedule.sandboxes.lock();
+    found.extend(sandboxes.drain().filter(|(_, it)| it.noted >= began));
+    *sandboxes = found;
+    Ok(())
+}
+
+/// If a step fails, the next scan finds its sandbox again.
+async fn expire(front: &Arc<Front>) {
+    let turns = Arc::new(Semaphore::new(STEPS_AT_ONCE));
+    loop {
+        sleep(TICK).await;
+        let now = now_ms();
+        let due =
+            Vec::from_iter(front.schedule.sandboxes.lock().extract_if(|_, it| it.deadline <= now));
+        for (session, _) in due {
+            let (front, turn) = (front.clone(), turns.clone().acquire_owned().await);
+            tokio::spawn(async move {
+                if let Err(refusal) = front.load_session(&front.client, session).await {
+                    tracing::warn!(%session, error = refusal.message, "cannot end a sandbox");
+                }
+                drop(turn);
+            });
+        }
+    }
+}
+
+async fn hear_of_drains(front: &Front) -> Result<()> {
+    let hosts = {
+        let sandboxes = front.schedule.sandboxes.lock();
+        let hosts = HashSet::<&String>::from_iter(sandboxes.values().flat_map(|it| &it.host));
+        Vec::from_iter(hosts.into_iter().take(ShowNotices::HOSTS_MAX).cloned())
+    };
+    let mut draining = match hosts.is_empty() {
+        true => Vec::new(),
+        false => front.client.call(&ShowNotices { hosts }).await?.draining,
+    };
+    let is_news = draining.iter().any(|it| !front.schedule.should_leave(it));
+    // A sandbox with nowhere to go is better off on its draining host than in the queue.
+    let has_room = |it: &HostInfo| {
+        it.live && !it.draining && it.containers.is_some() && it.leases.len() < it.capacity as usize
+    };
+    if is_news && !front.client.call(&ListHosts {}).await?.hosts.iter().any(has_room) {
+        draining.clear();
+    }
+    let leaving = &mut *front.schedule.leaving.lock();
+    leaving.retain(|host, _| draining.contains(host));
+    for host in draining {
+        leaving.entry(host).or_insert_with(Instant::now);
+    }
+    Ok(())
+}
+
+async fn move_idle(front: &Front) -> Result<()> {
+    let mut hosts = front.schedule.leaving.lock().clone();
+    hosts.retain(|_, heard| heard.elapsed() >= NOTICE_SPREAD);
+    if hosts.is_empty() {
+        return Ok(());
+    }
+    let sessions: Vec<_> = {
+        let is_due = |entry: &Entry| entry.host.as_ref().is_some_and(|it| hosts.contains_key(it));
+        front.schedule.sandboxes.lock().iter().filter(|it| is_due(it.1)).map(|it| *it.0).collect()
+    };
+    let relocate = |session| async move {
+        while let Ok(Some(record)) = front.load_session(&front.client, session).await
+            && let Ok(None) = front.settle(&record).await
+        {}
+    };
+    stream::iter(sessions).for_each_concurrent(STEPS_AT_ONCE, relocate).await;
+    Ok(())
+}

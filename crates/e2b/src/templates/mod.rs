@@ -1,0 +1,219 @@
+//! Templates. Each is the base that has its name, and what an image cannot say is in its image's labels.
+
+mod building;
+mod dockerfile;
+mod uploads;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::StatusCode;
+use axum::routing::{delete, get, post, put};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use forklog_client::{Client, fresh_key};
+use forklog_core::{BaseId, ErrorKind};
+use forklog_protocol::api::{
+    BaseInfo, Cpus, Delete, DeleteBase, FilePath, ListBases, Memory, ReadFile, Service, ShowBase,
+    Startup, Subject,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+pub use self::building::Followers;
+use crate::api::snapshots;
+use crate::front::{Caller, Front};
+use crate::http::{Json, Path, date};
+use crate::refusal::{Refusal, Result};
+use crate::sandbox::Settings;
+
+/// The image's label that holds the [`Extras`].
+const EXTRAS: &str = "forklog.e2b";
+const DEFAULT_TAG: &str = "default";
+/// E2B's templates have this user, and run commands as it.
+const USUAL_USER: &str = "user";
+const NAME_BYTES_MAX: usize = 128;
+
+pub fn routes() -> Router<Arc<Front>> {
+    Router::new()
+        .route("/v3/templates", post(building::request))
+        .route("/v2/templates/{template}/builds/{build}", post(building::start))
+        .route("/templates/{template}/builds/{build}/status", get(building::status))
+        .route("/templates/{template}/files/{hash}", get(uploads::link))
+        .route("/uploads/{ticket}", put(uploads::receive))
+        .route("/templates/aliases/{alias}", get(exists))
+        .route("/templates/{template}/tags", get(tags))
+        .route("/templates/{template}", delete(remove))
+}
+
+/// What a build of E2B's says, beyond its image.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Extras {
+    workdir: Option<String>,
+    start: Option<String>,
+    ready: Option<String>,
+    cpus: Option<u16>,
+    memory_mb: Option<u32>,
+}
+
+pub struct Template {
+    pub base: BaseId,
+    pub settings: Settings,
+    pub startup: Startup,
+    pub cpus: Option<Cpus>,
+    pub memory: Option<Memory>,
+    extras: Extras,
+}
+
+impl Template {
+    pub async fn find(caller: &Caller, name: &str) -> Result<Option<Self>> {
+        let Some(BaseInfo { base, image, .. }) = show(&caller.client, name).await? else {
+            return Ok(None);
+        };
+        let image =
+            image.ok_or_else(|| Refusal::invalid(format!("the base {name:?} is not an image")))?;
+        let recorded = image.labels.get(EXTRAS).and_then(|it| BASE64_STANDARD.decode(it).ok());
+        let extras =
+            recorded.and_then(|it| serde_json::from_slice(&it).ok()).unwrap_or_else(|| Extras {
+                workdir: Some(image.working_dir).filter(|it| !it.is_empty()),
+                ..Extras::default()
+            });
+        let user = if image.user.is_empty() {
+            default_user(caller, base).await?.into()
+        } else {
+            image.user
+        };
+        let service = extras.start.as_deref().map(|script| Service {
+            command: dockerfile::in_shell(script, extras.workdir.is_none()).into(),
+            workdir: extras.workdir.clone(),
+            ..Service::default()
+        });
+        // A check that always passes still has each new lease start the service at once.
+        let ready = extras.ready.clone().or_else(|| service.as_ref().map(|_| "true".into()));
+        Ok(Some(Self {
+            base,
+            startup: Startup {
+                user: Some(user.clone()),
+                services: service.map(|it| ("start".into(), it)).into_iter().collect(),
+                ..Startup::default()
+            },
+            settings: Settings {
+                env: Default::default(),
+                user,
+                workdir: extras.workdir.clone(),
+                ready,
+            },
+            cpus: extras.cpus.map(|it| Cpus::whole(it.into())),
+            memory: extras.memory_mb.map(Memory::mebibytes),
+            extras,
+        }))
+    }
+
+    pub fn missing(name: &str) -> Refusal {
+        Refusal::not_found(format!(
+            "template '{name}' not found: build it, or give an image that name in forklog"
+        ))
+    }
+}
+
+async fn show(client: &Client, name: &str) -> Result<Option<BaseInfo>> {
+    match client.call(&ShowBase { base: name.into() }).await {
+        Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
+        shown => Ok(Some(shown?)),
+    }
+}
+
+/// For an image that names no user.
+async fn default_user(Caller { front, client, .. }: &Caller, base: BaseId) -> Result<&'static str> {
+    let look = async {
+        let (at, path) = (Subject::Base(base.to_string()), FilePath::new(b"etc/passwd"));
+        let table = match client.call(&ReadFile { at, path, offset: 0, length: None }).await {
+            Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Invalid) => {
+                Vec::new()
+            }
+            read => read?.data_base64.bytes()?,
+        };
+        let has_user = String::from_utf8_lossy(&table)
+            .lines()
+            .any(|it| it.split(':').next() == Some(USUAL_USER));
+        Ok(if has_user { USUAL_USER } else { "root" })
+    };
+    front.default_users.get_or_insert_async(&base, look).await
+}
+
+/// The default tag is the one that a name leaves out.
+pub fn short_name(name: &str) -> &str {
+    name.strip_suffix(DEFAULT_TAG).and_then(|it| it.strip_suffix(':')).unwrap_or(name)
+}
+
+pub fn check_name(name: &str) -> Result<()> {
+    let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_./:".contains(&it));
+    if is_plain && (1..=NAME_BYTES_MAX).contains(&name.len()) {
+        return Ok(());
+    }
+    Err(Refusal::invalid(format!(
+        "{name:?} is not a name of up to {NAME_BYTES_MAX} letters, digits and `-_./:`"
+    )))
+}
+
+/// Each base of the caller's own namespace whose name starts with `prefix`, with the rest of that name.
+async fn named_from(client: &Client, prefix: &str) -> Result<Vec<(String, BaseInfo)>> {
+    let (mut call, mut found) = (ListBases::default(), Vec::new());
+    loop {
+        let page = client.call(&call).await?;
+        let own = page.bases.into_iter().filter(|it| it.namespace.is_none());
+        found.extend(
+            own.filter_map(|it| Some((it.name.as_ref()?.strip_prefix(prefix)?.to_owned(), it))),
+        );
+        call.after = page.next;
+        if call.after.is_none() {
+            return Ok(found);
+        }
+    }
+}
+
+/// Each of a template's tags, with its base.
+async fn tagged(client: &Client, name: &str) -> Result<Vec<(String, BaseInfo)>> {
+    let tag_of = |rest: &str| {
+        Some(if rest.is_empty() { DEFAULT_TAG } else { rest.strip_prefix(':')? }.to_owned())
+    };
+    let all = named_from(client, short_name(name)).await?;
+    Ok(all.into_iter().filter_map(|(rest, base)| Some((tag_of(&rest)?, base))).collect())
+}
+
+async fn exists(Caller { client, .. }: Caller, Path(alias): Path<String>) -> Result<Json<Value>> {
+    let name = short_name(&alias);
+    let exists = show(&client, name).await?.is_some()
+        || !snapshots::named(&client, name).await?.is_empty()
+        || !tagged(&client, name).await?.is_empty();
+    exists
+        .then(|| Json(json!({ "templateID": name, "public": false })))
+        .ok_or_else(|| Template::missing(name))
+}
+
+async fn tags(Caller { client, .. }: Caller, Path(name): Path<String>) -> Result<Json<Vec<Value>>> {
+    let views =
+        tagged(&client, &name).await?.into_iter().map(|(tag, BaseInfo { base, created, .. })| {
+            // The SDKs want a UUID here.
+            let hex = blake3::hash(base.to_string().as_bytes()).to_hex();
+            let id = [0..8, 8..12, 12..16, 16..20, 20..32].map(|part| &hex[part]).join("-");
+            json!({ "tag": tag, "buildID": id, "createdAt": date(created as u64 * 1000) })
+        });
+    Some(Json(Vec::from_iter(views)))
+        .filter(|it| !it.0.is_empty())
+        .ok_or_else(|| Template::missing(&name))
+}
+
+/// It deletes one tag, or one snapshot. A base that a sandbox uses is refused.
+async fn remove(Caller { client, .. }: Caller, Path(name): Path<String>) -> Result<StatusCode> {
+    let name = short_name(&name);
+    let snapshots = snapshots::named(&client, name).await?;
+    if snapshots.is_empty() {
+        show(&client, name).await?.ok_or_else(|| Template::missing(name))?;
+        client.call(&DeleteBase { base: name.into(), key: Some(fresh_key()) }).await?;
+    }
+    for snapshot in snapshots {
+        client.call(&Delete::by_id(snapshot.session, false)).await?;
+    }
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,129 @@
+"""What E2B's SDK sees when a host or a front is lost, and when a host is drained."""
+
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from e2b import SandboxException, SandboxNotRunningException
+from harness import PATIENCE, Scene, eventually
+from harness.fronts import Front, output, session_of
+
+
+def assert_unscored(call: Callable[[], object]) -> None:
+    """A command's failure and every timeout have classes of their own, below this one."""
+    with pytest.raises(SandboxException, match="Do not score it") as raised:
+        call()
+    assert raised.type is SandboxException
+
+
+@pytest.mark.usefixtures("ahead_of_others")
+def test_a_lost_host_passes_for_no_failure_and_no_timeout(front_of_two_hosts: Front) -> None:
+    front = front_of_two_hosts
+    box = front.create()
+    output(box, "echo unsaved > note")
+    patient = box.commands.run("sleep 1000", background=True, timeout=0)
+    host = front.host(box)
+    # The SDK's own timer runs out before the cluster has found the host dead.
+    hasty = box.commands.run("sleep 1000", background=True, timeout=7)
+    front.cluster.call("cluster", "kill", host)
+
+    assert_unscored(hasty.wait)
+    assert_unscored(patient.wait)
+    front.cluster.call("cluster", "restart", host)
+    later = [lambda: output(box, "true"), lambda: box.files.exists("note"), box.get_info]
+    for call in [*later, lambda: box.files.read("note"), box.connect, box.fork, box.pause]:
+        assert_unscored(call)
+    assert [box.is_running(), box.kill()] == [False, True]
+
+
+def test_the_owners_own_kill_is_told_as_the_sandboxs_end(front: Front) -> None:
+    box = front.create()
+    running = box.commands.run("sleep 1000", background=True, timeout=0)
+    box.kill()
+    for call in (running.wait, lambda: output(box, "true"), lambda: box.files.read("note")):
+        with pytest.raises(SandboxNotRunningException):
+            call()
+
+
+def test_another_front_takes_over_everything_from_one_that_is_killed(front: Front) -> None:
+    other = front.another()
+    box, doomed = front.create(envs={"A": "a"}), front.create()
+    script = "read line; echo $line $A; exit 3"
+    waiting = box.commands.run(script, background=True, stdin=True, timeout=0)
+    # It writes far more than its host keeps, once no front is reading.
+    script = "until [ -e go ]; do sleep 0.1; done; seq 1000000; touch done"
+    box.commands.run(script, background=True, timeout=0)
+    watch = box.files.watch_dir("/tmp")
+    doomed.set_timeout(5)
+    front.cluster.call("cluster", "kill", "e2b")
+
+    same = other.connect(box)
+    same.files.write("go", "")
+    followed = same.commands.connect(waiting.pid, timeout=0)
+    followed.send_stdin("typed\n")
+    with pytest.raises(SandboxException, match="code 3") as ended:
+        followed.wait()
+    assert ended.value.stdout == "typed a\n"
+    eventually(lambda: front.cluster.run("--json", "show", session_of(doomed)).kind == "not_found")
+
+    front.cluster.call("cluster", "restart", "e2b")
+    output(box, "mkdir /tmp/new")
+    assert [it.name for it in watch.get_new_events()] == ["new"]
+    eventually(lambda: watch.get_new_events() == [] and box.files.exists("done"))
+
+    # The first front now has a lease in its cache that has ended.
+    same.pause(mode="filesystem")
+    same.connect()
+    assert output(box, "echo once >> turns; cat turns") == "once\n"
+
+
+def test_a_drain_moves_a_sandbox_only_if_it_could_not_tell(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runc", "--e2b", hosts=2)
+    front = Front.of(cluster)
+    cluster.call("cluster", "drain", "host-1")
+    idle, working, serving = (front.create() for _ in range(3))
+    cluster.call("cluster", "drain", "host-1", "--undo")
+    idle.files.write("note", "idle")
+    output(serving, "sleep 1000 >/dev/null 2>&1 & until pidof sleep; do :; done; echo kept > note")
+
+    def work() -> int:
+        turns = 0
+        while turns == 0 or front.host(working) != "host-1":
+            output(working, f"echo {turns} >> turns")
+            turns += 1
+        return turns
+
+    with ThreadPoolExecutor() as pool:
+        playing = pool.submit(work)
+        cluster.call("cluster", "drain", "host-0")
+        turns = playing.result(PATIENCE)
+    assert working.files.read("turns").split() == [str(it) for it in range(turns)]
+    eventually(lambda: front.host(idle) == "host-1")
+    assert idle.files.read("note") == "idle"
+
+    output(serving, "pidof sleep")
+    assert front.host(serving) == "host-0"
+    cluster.call("cluster", "drain", "host-0", "--deadline=1s", "--wait")
+    assert_unscored(lambda: output(serving, "true"))
+    with pytest.raises(SandboxException, match=r'without its processes \["sleep"\]'):
+        serving.connect()
+    assert serving.connect(on_resume="reboot").files.read("note") == "kept\n"
+
+
+def test_a_full_cluster_queues_a_sandbox_and_does_not_charge_it_for_that(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runc", "--e2b", "--host-arg=--capacity=1")
+    front = Front.of(cluster)
+    first = front.create()
+
+    def waiting() -> list[dict]:
+        return [it for it in cluster.call("list")["sessions"] if it["epoch"] == 0]
+
+    with ThreadPoolExecutor() as pool:
+        queued = pool.submit(front.create, timeout=60)
+        eventually(waiting)
+        first_end = waiting()[0]["labels"]["e2b.end"]
+        eventually(lambda: waiting()[0]["labels"]["e2b.end"] != first_end or queued.done())
+        first.kill()
+        info = queued.result(PATIENCE).get_info()
+    assert (info.end_at - info.started_at).total_seconds() > 60.3
