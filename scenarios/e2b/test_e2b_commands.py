@@ -58,6 +58,9 @@ def test_a_process_has_its_real_id_and_takes_input_and_signals(front: Front) -> 
     sleeper = box.commands.run("sleep 1000", background=True, timeout=0)
     found = box.commands.list()
     assert [(it.pid, it.envs) for it in found] == [(echo.pid, {"A": "a"}), (sleeper.pid, {})]
+    with front.cluster.client() as client:
+        listed = client.background_commands(front.session(box)["holder"]["lease"])
+    assert [(it.pid, it.input_closed) for it in listed] == [(echo.pid, False), (sleeper.pid, True)]
 
     echo.send_stdin("one ")
     box.commands.stream_input(echo.pid, ["two ", "", "x" * 1_000_000], timeout=PATIENCE)

@@ -252,6 +252,7 @@ class Client(_Facade[AsyncClient]):
     start = _making(Process, AsyncClient.start)
     services = _blocking(AsyncClient.services)
     processes = _blocking(AsyncClient.processes)
+    background_commands = _blocking(AsyncClient.background_commands)
     forward = _making(Forward, AsyncClient.forward)
     write_file = _blocking(AsyncClient.write_file)
     put = _blocking(AsyncClient.put)

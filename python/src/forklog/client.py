@@ -364,6 +364,11 @@ class AsyncClient:
         """As `AsyncWorkspace.processes`."""
         return (await self._list_processes(lease)).processes
 
+    async def background_commands(self, lease: str) -> list[models.BackgroundCommand]:
+        """Those that were started with `background`, as an E2B sandbox's are, oldest first."""
+        found = await self._call("exec/list", {"lease": lease})
+        return [models.BackgroundCommand(**it) for it in found["commands"]]
+
     async def forward(
         self, lease: str, port: int, *, listen: tuple[str, int] = ("127.0.0.1", 0)
     ) -> _ports.AsyncForward:

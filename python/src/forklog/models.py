@@ -212,6 +212,17 @@ class ProcessList(Model):
     left_behind: LeftBehind = LeftBehind()
 
 
+class BackgroundCommand(Model):
+    exec: dict[str, Any]
+    """The request that started it, without its input."""
+    pid: int
+    ended: bool
+    input_closed: bool
+    taken: list[int]
+    """The offsets in `stdout` and `stderr` before which its output has been taken or dropped."""
+    written: list[int]
+
+
 class SessionInfo(Model):
     session: str
     base: str

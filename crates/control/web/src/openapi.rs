@@ -35,8 +35,10 @@ fn document() -> Value {
     api.call::<Pull>().call::<ListBases>().call::<ShowBase>().call::<DiskUsage>();
     api.call::<ListFiles>().call::<ReadFile>().call::<DiffFiles>().call::<Check>();
     api.call::<ClusterStatus>().call::<ListHosts>().call::<AddShards>().call::<DrainHost>();
+    // Its answer holds an `exec`, whose schema would later replace the one that has `attempt`.
+    api.call::<ListBackground>();
     api.call::<Exec>().call::<ReadOutput>().call::<WriteInput>().call::<KillCommand>();
-    api.call::<ControlCommand>().call::<ListBackground>();
+    api.call::<ControlCommand>();
     api.call::<PlanBuild>().call::<Build>().call::<ListBuildCache>();
     api.call::<Put>().call::<Get>().channels();
     api.call::<StartServices>().call::<ListProcesses>().forward();
