@@ -36,7 +36,7 @@ SILENCE_MAX = 3.0
 CALLS_AT_ONCE = 512
 # These do not queue behind the others, which may all be waiting for commands' output.
 # Nor do renewals queue behind kills, which may all be waiting for one frozen host.
-RENEWING, SIGNALLING = ("renew", "renew-many"), ("exec/kill", "exec/control")
+RENEWING, SIGNALLING = ("/v1/renew", "/v1/renew-many"), ("/v1/exec/kill", "/v1/exec/control")
 URGENT_CALLS_AT_ONCE = 64
 # Each of these may wait for seconds. Past this many, they share HTTP/2 connections, so that they
 # take neither a descriptor each nor every turn.
@@ -108,8 +108,8 @@ class Servers:
         self._shared_session: aiohttp.ClientSession | None = None
         self._turns = asyncio.Semaphore(CALLS_AT_ONCE)
         self._urgent_turns = dict[str, asyncio.Semaphore]()
-        for names in RENEWING, SIGNALLING:
-            self._urgent_turns |= dict.fromkeys(names, asyncio.Semaphore(URGENT_CALLS_AT_ONCE))
+        for paths in RENEWING, SIGNALLING:
+            self._urgent_turns |= dict.fromkeys(paths, asyncio.Semaphore(URGENT_CALLS_AT_ONCE))
         self._waiting_apart = 0
         self._multiplexer: Multiplexer | None = None
         # By server: the attempts that it has kept waiting, and the task that watches it for them.
@@ -219,22 +219,22 @@ class Servers:
             raise
 
     async def _send(self, url: str, name: str, body: Mapping[str, Any]) -> Any:
-        content, waits = json.dumps(body).encode(), name in WAITING
+        path, content, waits = f"/v1/{name}", json.dumps(body).encode(), name in WAITING
         # A command whose output waits for a turn would be charged for a slow caller.
         if waits and (self._waiting_apart >= WAITING_CALLS_APART or self._turns.locked()):
-            status, stalls, reply = await self._multiplexed().post(url, f"/v1/{name}", content)
+            status, stalls, reply = await self._multiplexed().post(url, path, content)
             self._note_stalls(stalls)
             if status != 200:
-                raise _error_of(f"{url}/v1/{name}", status, reply)
+                raise _error_of(url + path, status, reply)
             return json.loads(reply)
         self._waiting_apart += waits
         try:
-            async with self._urgent_turns.get(name, self._turns):
-                response = await self._request(f"{url}/v1/{name}", data=content)
+            async with self._urgent_turns.get(path, self._turns):
+                response = await self._request(url + path, data=content)
                 # Reading it gives its connection back, or closes that after any failure.
                 return json.loads(await response.read())
         except aiohttp.ClientError as failure:
-            raise _cause_of(f"{url}/v1/{name}", failure) from None
+            raise _cause_of(url + path, failure) from None
         finally:
             self._waiting_apart -= waits
 
