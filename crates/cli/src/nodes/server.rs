@@ -6,7 +6,7 @@ use std::time::Duration;
 use forklog_build::{Builds, describe_plan};
 use forklog_client::machine_name;
 use forklog_core::retry::FOREVER;
-use forklog_core::{Env, Result, WorkBudget, membership_thread};
+use forklog_core::{Env, Result, WorkBudget, commit_threads, membership_thread};
 use forklog_net::{ListenArgs, Listener, SameStore, Throttle};
 use forklog_protocol::api::{ClusterStatus, Cpus, FileSystem, Limits, ListHosts, Memory, Network};
 use forklog_protocol::{Call, Caller, Incoming, Router};
@@ -82,6 +82,7 @@ impl ServerArgs {
     pub async fn run(self, signals: &mut Signals) -> Result<()> {
         let (metrics, throttle) = (Metrics::default(), Throttle::default());
         membership_thread::start();
+        commit_threads::start();
         let open = |args: &_| Ok(metrics.measure(TwoClients::open(args)?));
         let (store, log_bucket) = (open(&self.buckets.store)?, self.buckets.log_bucket(open)?);
         let listener = Listener::bind(&self.listen)?;

@@ -1,6 +1,7 @@
 //! The vocabulary that every part of forklog shares: ids, errors, saved state, and the few
 //! interfaces behind which a simulation can replace the outside world.
 
+pub mod commit_threads;
 mod duration;
 mod env;
 mod error;
@@ -13,6 +14,7 @@ pub mod membership_thread;
 pub mod memory;
 mod namespace;
 mod outages;
+mod own_runtime;
 mod packs;
 mod rereads;
 pub mod retry;

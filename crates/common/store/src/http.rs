@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use forklog_core::flow::Progress;
-use forklog_core::{DAMAGE_TRIAL_SUFFIX, Error, Result, TRIAL_PREFIX, is_read_back};
+use forklog_core::{
+    DAMAGE_TRIAL_SUFFIX, Error, Result, TRIAL_PREFIX, commit_threads, is_read_back,
+};
 use futures::{TryStreamExt, stream};
 use http_body_util::BodyExt;
 use object_store::ClientOptions;
@@ -57,6 +59,8 @@ pub fn causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn StdErro
 #[derive(Clone, Debug)]
 pub struct Http {
     client: reqwest::Client,
+    /// A server's second pool, for its [`commit_threads`].
+    for_commits: Option<reqwest::Client>,
 }
 
 impl Http {
@@ -74,19 +78,28 @@ impl Http {
         Ok(builder)
     }
 
-    fn build(builder: reqwest::ClientBuilder) -> Result<Self> {
+    fn build(builder: reqwest::ClientBuilder) -> Result<reqwest::Client> {
         let failed = |error| Error::invalid(format!("cannot set up TLS for the store: {error:?}"));
-        Ok(Self { client: builder.build().map_err(failed)? })
+        builder.build().map_err(failed)
     }
 
     /// For the services that give out keys. A cloud's has one of the system's authorities, whatever
     /// the store has, and a private store may be its own STS.
     pub fn for_roles(args: &StoreArgs) -> Result<Self> {
         let own = args.store_ca.as_deref().map(certificates).transpose()?;
-        Self::build(Self::builder(args)?.tls_certs_merge(own.unwrap_or_default()))
+        let client = Self::build(Self::builder(args)?.tls_certs_merge(own.unwrap_or_default()))?;
+        Ok(Self { client, for_commits: None })
     }
 
     pub fn new(bucket: &Url, args: &StoreArgs) -> Result<Self> {
+        let pool = || Self::pool_for(bucket, args);
+        Ok(Self {
+            client: pool()?,
+            for_commits: commit_threads::are_started().then(pool).transpose()?,
+        })
+    }
+
+    fn pool_for(bucket: &Url, args: &StoreArgs) -> Result<reqwest::Client> {
         let mut builder = Self::builder(args)?;
         let is_plain = bucket.scheme() == "http";
         // Plain text must stay on loopback, whatever a name server makes of `BUCKET.localhost`.
@@ -102,8 +115,10 @@ impl Http {
 
     /// The library would hand over a body in one piece, and so hide how far it has got.
     async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let own = self.for_commits.as_ref().filter(|_| commit_threads::is_current());
+        let client = own.unwrap_or(&self.client);
         if request.body().content_length() <= PIECE_BYTES {
-            return HttpService::call(&self.client, request).await;
+            return HttpService::call(client, request).await;
         }
         let ((head, body), progress) = (request.into_parts(), Progress::current());
         let pieces = body.into_data_stream().map_ok(|whole| {
@@ -118,7 +133,7 @@ impl Http {
             sent.bytes.fetch_max(offset, Relaxed);
             offset += piece.len() as u64;
         });
-        let request = self.client.request(head.method, head.uri.to_string()).headers(head.headers);
+        let request = client.request(head.method, head.uri.to_string()).headers(head.headers);
         let failed = |error| HttpError::new(HttpErrorKind::Request, error);
         let response = request.body(reqwest::Body::wrap_stream(body)).send().await;
         let response = http::Response::from(response.map_err(failed)?);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::memory::MemoryStore;
-use forklog_core::{Env, Error, Result, ShardId, Store, StorePacks, overdue_after};
+use forklog_core::{Env, Error, Result, ShardId, Store, StorePacks, commit_threads, overdue_after};
 use forklog_tree::{Chunks, Map};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -116,7 +116,7 @@ impl Shard {
         }));
         shard.spawn(Checkpointer::new(shard.clone(), driver.clone(), head).run(demanded));
         let prober = shard.clone();
-        shard.spawn(async move { prober.0.probes.run(&prober).await });
+        shard.spawn_ahead(async move { prober.0.probes.run(&prober).await });
         shard.spawn_vital(shard.clone().send_slots(driver, head.leader));
         shard.spawn_vital(shard.clone().yield_when_challenged(head.leader));
         Ok(shard)
@@ -239,6 +239,11 @@ impl Shard {
         tokio::spawn(self.0.ended.clone().run_until_cancelled_owned(work));
     }
 
+    /// As [`Self::spawn`], for work that calls wait for, and that must not wait behind them.
+    fn spawn_ahead(&self, work: impl Future<Output = ()> + Send + 'static) {
+        commit_threads::spawn(self.0.ended.clone().run_until_cancelled_owned(work));
+    }
+
     /// Ends the term. Edits that are not yet durable may or may not survive.
     pub fn resign(&self) {
         self.0.ended.cancel();
@@ -341,7 +346,7 @@ impl Shard {
     /// Runs `work`, which gives the reason why the term must end.
     fn spawn_vital(&self, work: impl Future<Output = Error> + Send + 'static) {
         let shard = self.clone();
-        self.spawn(async move {
+        self.spawn_ahead(async move {
             let reason = work.await;
             tracing::info!(shard = shard.0.id.0, term = shard.0.term, %reason, "stopped leading");
             shard.resign();
