@@ -1,19 +1,18 @@
 //! Lets calls in no faster than the node gets through the ones that it has.
 //!
 //! A node that began every call of a flood at once would finish them all late, and each step of each
-//! would wait behind all the others. So a call first holds one of a few places while the tasks that are
-//! ready have their turn. An idle node passes it at once, and a busy one passes few. The rest wait
-//! unread, at no cost, and are refused if that takes too long. The wait also paces their retries.
+//! would wait behind all the others. So each kind of call passes an [`Intake`]. Those that must wait
+//! do so unread, at no cost, and are refused if that takes too long. The wait also paces their retries.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::{Error, Result};
+use forklog_core::flow::Intake;
+use forklog_core::{Error, Result, membership_thread};
 use forklog_protocol::Call;
 use forklog_protocol::api::Resume;
 use forklog_protocol::node::Append;
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
-use tokio::task::yield_now;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until};
 
 const CALLS_MAX: usize = 20_000;
@@ -34,14 +33,14 @@ const DELAY_WORTH_TELLING: Duration = Duration::from_millis(500);
 /// What a node's kinds of call share.
 #[derive(Clone)]
 pub struct Lobby {
-    appends: Arc<Semaphore>,
+    appends: Arc<Intake>,
     on_delay: Arc<dyn Fn(&str) + Send + Sync>,
 }
 
 impl Lobby {
     pub fn new(on_delay: impl Fn(&str) + Send + Sync + 'static) -> Self {
         Self {
-            appends: Arc::new(Semaphore::new(APPENDS_ENTERING_MAX)),
+            appends: Arc::new(Intake::in_batches_of(APPENDS_ENTERING_MAX)),
             on_delay: Arc::new(on_delay),
         }
     }
@@ -52,7 +51,7 @@ pub struct Admission {
     name: &'static str,
     calls: Semaphore,
     bytes: Semaphore,
-    entering: Arc<Semaphore>,
+    entering: Arc<Intake>,
     oldest: Mutex<()>,
     lobby: Lobby,
 }
@@ -65,7 +64,7 @@ impl Admission {
             bytes: Semaphore::new(APPEND_BYTES_MAX as usize),
             entering: match name {
                 Append::NAME => lobby.appends.clone(),
-                _ => Arc::new(Semaphore::new(ENTERING_MAX)),
+                _ => Arc::new(Intake::in_batches_of(ENTERING_MAX)),
             },
             oldest: Mutex::default(),
             lobby: lobby.clone(),
@@ -83,14 +82,12 @@ impl Admission {
         let call = self.calls.try_acquire().map_err(|_| refusal())?;
         let bytes = self.bytes.try_acquire_many(counted).map_err(|_| refusal())?;
         let arrived = Instant::now();
-        let _entered = tokio::select! {
+        tokio::select! {
             biased;
-            place = self.enter() => place,
+            () = self.enter() => Ok([call, bytes]),
             never = self.tell_delays(arrived) => never,
-            () = sleep_until(arrived + DELAY_MAX) => return Err(refusal()),
-        };
-        yield_now().await;
-        Ok([call, bytes])
+            () = sleep_until(arrived + DELAY_MAX) => Err(refusal()),
+        }
     }
 
     /// Only the call that has waited longest keeps the time. If each did, twenty thousand would wake twice a
@@ -105,14 +102,16 @@ impl Admission {
         }
     }
 
-    async fn enter(&self) -> impl Sized {
-        let place = self.entering.acquire().await;
+    async fn enter(&self) {
+        // That thread has no backlog, and must not wait for a turn of the others.
+        if membership_thread::is_current() {
+            return;
+        }
         // A resume costs several saves, so at an equal rate a storm of them would starve the sessions
         // that are running. Waiting behind the saves slows resumes just when those queue.
-        if self.name == Resume::NAME {
-            drop(self.lobby.appends.acquire().await);
-        }
-        place
+        self.entering
+            .enter_behind((self.name == Resume::NAME).then_some(&*self.lobby.appends))
+            .await;
     }
 }
 
@@ -122,6 +121,16 @@ mod tests {
     use futures::poll;
 
     use super::*;
+
+    /// Lets a whole batch in. The next one waits until the result is awaited or dropped.
+    async fn fill(admission: &Admission, batch: usize) -> impl Future<Output = bool> {
+        for _ in 1..batch {
+            assert!(admission.admit(0).await.is_ok());
+        }
+        let mut last = Box::pin(async { admission.admit(0).await.is_ok() });
+        assert!(poll!(tokio::task::unconstrained(&mut last)).is_pending());
+        last
+    }
 
     #[tokio::test]
     async fn large_appends_are_refused_past_their_bytes_and_small_ones_are_not() {
@@ -139,12 +148,9 @@ mod tests {
         let (tell, told) = std::sync::mpsc::channel();
         let lobby = Lobby::new(move |name| tell.send(name.to_owned()).unwrap());
         let admission = Admission::new("fork", &lobby);
-        let mut starved = Vec::from_iter((0..ENTERING_MAX).map(|_| Box::pin(admission.admit(0))));
-        for call in &mut starved {
-            assert!(poll!(tokio::task::unconstrained(call)).is_pending());
-        }
+        let starved = fill(&admission, ENTERING_MAX).await;
         assert!(admission.admit(0).await.unwrap_err().is_retryable());
-        assert!(join_all(starved).await.iter().all(Result::is_ok));
+        assert!(starved.await);
         assert!(admission.admit(0).await.is_ok());
         assert_eq!(Vec::from_iter(told.try_iter()), ["fork"; 10]);
     }
@@ -153,7 +159,7 @@ mod tests {
     async fn a_long_queue_is_reported_no_more_often_than_a_short_one() {
         let (tell, told) = std::sync::mpsc::channel();
         let admission = Admission::new("fork", &Lobby::new(move |_| tell.send(()).unwrap()));
-        let _taken = admission.entering.acquire_many(ENTERING_MAX as u32).await;
+        let _taken = fill(&admission, ENTERING_MAX).await;
         let queue = join_all((0..1000).map(|_| admission.admit(0)));
         assert!(tokio::time::timeout(DELAY_MAX - DELAY_WORTH_TELLING / 2, queue).await.is_err());
         assert_eq!(told.try_iter().count(), 9);
@@ -164,11 +170,7 @@ mod tests {
         let lobby = Lobby::new(|_| ());
         let [appends, resumes, forks] =
             [Append::NAME, Resume::NAME, "fork"].map(|name| Admission::new(name, &lobby));
-        let mut starved =
-            Vec::from_iter((0..APPENDS_ENTERING_MAX).map(|_| Box::pin(appends.admit(0))));
-        for call in &mut starved {
-            assert!(poll!(tokio::task::unconstrained(call)).is_pending());
-        }
+        let starved = fill(&appends, APPENDS_ENTERING_MAX).await;
         assert!(forks.admit(0).await.is_ok() && resumes.admit(0).await.is_err());
         drop(starved);
         assert!(resumes.admit(0).await.is_ok());

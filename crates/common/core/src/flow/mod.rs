@@ -11,6 +11,7 @@
 mod bandwidth;
 mod budget;
 mod connection_speed;
+mod intake;
 mod limit;
 mod limiter;
 mod pace;
@@ -25,6 +26,7 @@ mod turnstile;
 
 pub use bandwidth::Bandwidth;
 pub use budget::{Backoff, Budget};
+pub use intake::Intake;
 pub use limiter::{Limiter, Permit, Transfer};
 pub use pace::Pace;
 pub use priority::{Demand, Interest, Priority};
