@@ -181,6 +181,38 @@ fn a_terminated_server() {
 }
 
 #[test]
+fn a_server_that_stays_behind_gives_all_its_shards_but_one_to_its_peers() {
+    for (seed, servers) in (0..6).zip([2, 3].into_iter().cycle()) {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, servers).await;
+            let victim = rig.fleet.servers().into_iter().find(|it| it.name() == VICTIM).unwrap();
+            let fall_behind = async |seconds| {
+                for _ in 0..2 * seconds {
+                    victim.note_delayed("show");
+                    sleep(SECOND / 2).await;
+                }
+            };
+            let at_first = rig.terms();
+            fall_behind(5).await;
+            sleep(10 * SECOND).await;
+            assert_eq!(rig.terms(), at_first, "seed {seed}: a storm moved a shard");
+
+            let (longest, ()) = futures::join!(rig.longest_call_in(30 * SECOND), fall_behind(30));
+            assert!(longest < 3 * SECOND / 2, "seed {seed}: {longest:?}");
+            assert_eq!(rig.shards_of(VICTIM), 1, "seed {seed}");
+            let settled = rig.terms();
+            sleep(30 * SECOND).await;
+            assert_eq!(rig.terms(), settled, "seed {seed} flaps");
+
+            rig.fleet.kill(VICTIM);
+            rig.mend();
+            sleep(6 * SECOND).await;
+            assert_eq!(rig.shards_of(VICTIM), usize::from(SHARDS) / servers, "seed {seed}");
+        });
+    }
+}
+
+#[test]
 fn a_server_that_reaches_only_the_store() {
     fails_over("isolated", 3 * SECOND, async |rig| rig.isolate(true, true));
 }

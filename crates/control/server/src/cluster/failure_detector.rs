@@ -11,6 +11,7 @@ use forklog_core::limits::LEASE_TERM;
 use forklog_protocol::Address;
 use serde::{Deserialize, Serialize};
 
+use super::balance::Load;
 use super::roster::{Member, Roster, Suspicion};
 
 pub const TICK: Duration = Duration::from_millis(250);
@@ -45,6 +46,7 @@ pub struct Report {
     pub holds_renewals: bool,
     /// The log's requests are failing there.
     pub doubts_log: bool,
+    pub load: Load,
 }
 
 /// A change to the roster that a verdict was reached on.
@@ -253,6 +255,11 @@ impl FailureDetector {
         self.peers.get(name).filter(|peer| peer.link.sound > 0)?.report.as_ref()
     }
 
+    /// The load of a peer that is answering, and could lead another shard.
+    pub fn load_of(&self, name: &str) -> Option<Load> {
+        self.report_of(name).filter(|said| !said.is_unfit && !said.doubts_log).map(|said| said.load)
+    }
+
     /// Whether it matters now if hosts can be reached.
     pub fn needs_witnesses(&self, roster: &Roster) -> bool {
         let is_quiet = |peer: &Peer| peer.link.silent >= WORRYING;
@@ -396,6 +403,7 @@ mod tests {
         detector.heard_store(true);
         for (name, member) in &roster.members {
             let report = Report {
+                load: Load::default(),
                 run: member.run,
                 revision: roster.revision,
                 leads: Vec::new(),

@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::STORE_TIMEOUT;
+use super::balance::time_worked;
 use super::failure_detector::{Report, TICK, Verdict};
 use super::roster::{Member, Roster};
 use crate::Node;
@@ -54,8 +55,8 @@ pub async fn answer_ping(node: Arc<Node>, ping: Ping) -> Result<Report> {
     let is_own_leader = |service| matches!(service, Service::Leader(Some(_)));
     let holds_renewals = node.stalled_renewals.is_failing(is_own_leader);
     let doubts_log = node.cluster.watched.is_log_failing();
-    let run = node.cluster.me.run;
-    Ok(Report { run, revision, leads, is_unfit, damaged, holds_renewals, doubts_log })
+    let (run, load) = (node.cluster.me.run, node.cluster.balance.lock().load());
+    Ok(Report { run, revision, leads, is_unfit, damaged, holds_renewals, doubts_log, load })
 }
 
 /// The loop never waits for anything but its tick, since ticks are how silence is measured. It runs
@@ -106,10 +107,19 @@ pub async fn keep_membership(node: Arc<Node>, usual_threads: Handle) {
         } else if counting.is_empty() {
             counting.spawn_on(keep_counting_hosts(node.clone()), &usual_threads);
         }
-        if amending.is_empty()
-            && let Some(verdict) = detector.judge(&roster)
-        {
+        // A simulation has no such thread, and must not depend on the real clock.
+        let worked = membership_thread::is_current().then(|| time_worked(&usual_threads.metrics()));
+        let mut balance = node.cluster.balance.lock();
+        balance.tick(roster.revision, node.cluster.delays.take(), worked.unwrap_or_default());
+        if !amending.is_empty() {
+            continue;
+        }
+        if let Some(verdict) = detector.judge(&roster) {
             amending.spawn(enact(node.clone(), roster.revision, verdict));
+        } else if let Some((shard, peer)) =
+            balance.shard_to_give(node.name(), &roster, |peer| detector.load_of(peer))
+        {
+            amending.spawn(give_away(node.clone(), roster.revision, shard, peer));
         }
     }
 }
@@ -213,6 +223,19 @@ async fn enact(node: Arc<Node>, revision: u64, verdict: Verdict) {
     };
     if cluster.amend(change).await.is_ok() {
         // The news travels with the pings, which can go on without holding up the next verdict.
+        tokio::spawn(ping_members(node));
+    }
+}
+
+/// Like a verdict, the choice holds only for the revision that it was made on.
+async fn give_away(node: Arc<Node>, revision: u64, shard: ShardId, peer: String) {
+    let change = |roster: &mut Roster| {
+        if roster.revision == revision {
+            tracing::warn!(shard = shard.0, peer, "this server is behind, and gives a shard away");
+            roster.move_shard(shard, peer);
+        }
+    };
+    if node.cluster.amend(change).await.is_ok() {
         tokio::spawn(ping_members(node));
     }
 }

@@ -5,6 +5,7 @@
 
 mod addresses;
 mod adoption;
+mod balance;
 mod departures;
 pub(crate) mod earlier_servers;
 mod failure_detector;
@@ -26,6 +27,7 @@ use std::time::Duration;
 
 pub use addresses::StoreAddress;
 pub use adoption::{Adoption, adopt};
+use balance::{Balance, Delays};
 use departures::Departures;
 use failure_detector::{FailureDetector, TICK};
 use forklog_core::retry::{FOREVER, retry};
@@ -78,6 +80,8 @@ pub struct Cluster {
     /// The shards led now, and those that cannot be opened.
     pub terms: watch::Sender<BTreeMap<ShardId, Result<Arc<ShardLeader>>>>,
     detector: Mutex<FailureDetector>,
+    balance: Mutex<Balance>,
+    pub(crate) delays: Delays,
     departures: Mutex<Departures>,
     /// When the newest read of the roster that has succeeded was sent.
     roster_read: Mutex<Instant>,
@@ -118,6 +122,8 @@ impl Cluster {
             seen_led: Default::default(),
             checkpoint_turns: Default::default(),
             terms: Default::default(),
+            balance: Default::default(),
+            delays: Default::default(),
             departures: Default::default(),
             roster_read: Mutex::new(Instant::now()),
             is_left_behind: Default::default(),
@@ -297,8 +303,9 @@ impl Cluster {
         Ok(found)
     }
 
-    /// Makes one attempt to change the stored roster, sharing the shards out again. It also
-    /// brings the roster to this release's version, and lists the shards that are known to have started.
+    /// Makes one attempt to change the stored roster, sharing the shards out again if members or
+    /// shards have come or gone. It also brings the roster to this release's version, and lists the shards
+    /// that are known to have started.
     async fn amend(&self, change: impl FnOnce(&mut Roster)) -> Result<()> {
         let (before, condition) = match self.read().await? {
             Some((roster, version)) => (roster, Condition::Matches(version)),
@@ -308,7 +315,9 @@ impl Cluster {
         after.version = roster::VERSION;
         change(&mut after);
         after.started.extend(&*self.started.lock());
-        after.share_out();
+        if after.is_out_of_balance(&before) {
+            after.share_out();
+        }
         if after == before {
             return Ok(());
         }

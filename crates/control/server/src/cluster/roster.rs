@@ -126,6 +126,20 @@ impl Roster {
         self.members.get(self.leader_name(shard)?)
     }
 
+    pub fn shards_of(&self, name: &str) -> impl Iterator<Item = ShardId> {
+        self.shards().filter(move |shard| self.leader_name(*shard).is_some_and(|it| it == name))
+    }
+
+    /// The move lasts until the shards are next shared out.
+    pub fn move_shard(&mut self, shard: ShardId, member: String) {
+        self.leaders[usize::from(shard.0)] = Some(member);
+    }
+
+    /// Whether the shards need sharing out, now that `earlier` has become this.
+    pub fn is_out_of_balance(&self, earlier: &Self) -> bool {
+        self.members != earlier.members || self.shards().any(|it| self.leader_of(it).is_none())
+    }
+
     pub fn grow_to(&mut self, shards: u16) {
         self.leaders.resize(self.leaders.len().max(shards.into()), None);
     }

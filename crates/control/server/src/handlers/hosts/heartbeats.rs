@@ -65,10 +65,8 @@ async fn heartbeat(node: Arc<Node>, beat: Heartbeat) -> Result<HeartbeatReply> {
     }
 
     let (roster, cell) = (node.cluster.roster(), node.hosts.cell_of(&name));
-    let members = roster.members.iter().map(|(name, member)| {
-        let shards = roster.shards().filter(|shard| roster.leader_name(*shard) == Some(name));
-        (member.address.clone(), shards.collect())
-    });
+    let members = roster.members.iter();
+    let members = members.map(|(name, it)| (it.address.clone(), roster.shards_of(name).collect()));
     Ok(HeartbeatReply {
         // Batches also fail when servers are busy, and other servers would then do no better.
         is_cut_off: node.relay.is_cut_off()

@@ -75,8 +75,9 @@ impl Standing {
 }
 
 impl Node {
-    /// Stops every term while a call that may be a renewal waits, unread, to be let in here.
+    /// Hears that a call waits, unread, to be let in here. Every term stops if it may be a renewal.
     pub fn note_delayed(&self, call: &str) {
+        self.cluster.delays.note();
         if [Renew::NAME, RenewMany::NAME, Forward::NAME].contains(&call) {
             self.stalled_renewals.note_failure(Service::Leader(Some(UNKNOWN_SHARD)));
         }
