@@ -16,9 +16,7 @@ use rustix::fs::{Mode, OFlags, fchmod, mkdirat, openat, symlinkat};
 use rustix::io::Errno;
 use rustix::mount::{MountFlags, UnmountFlags, mount, mount_remount, unmount};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
-use rustix::thread::{
-    ThreadNameSpaceType, UnshareFlags, move_into_thread_name_spaces, unshare_unsafe,
-};
+use rustix::thread::{ThreadNameSpaceType, move_into_thread_name_spaces};
 
 use super::limits::ContainerLimits;
 use super::mount_points::MountPoints;
@@ -27,8 +25,9 @@ use super::runtime::Runtime;
 use super::spec::{self, HOSTNAME, Plan};
 use crate::file_systems::{FileSystem, attach};
 use crate::network::frames::FrameGate;
-use crate::network::{ContainerNetwork, OWN_ADDRESS, RESOLVER_SETTINGS, in_new_thread};
+use crate::network::{ContainerNetwork, OWN_ADDRESS, RESOLVER_SETTINGS};
 use crate::shim::process::Settings;
+use crate::view::in_own_root;
 
 /// These are in the shim's own `/tmp`.
 pub const BUNDLE: &str = "/tmp";
@@ -151,9 +150,7 @@ pub fn finish_mounts(init: Pid, points: &MountPoints) -> io::Result<()> {
     let streams = FileSystem::empty()?;
     ["0", "1", "2"].into_iter().try_for_each(|it| symlinkat("/dev/null", &streams.mount, it))?;
     let init = pidfd_open(init, PidfdFlags::empty())?;
-    in_new_thread(|| {
-        // SAFETY: the flag does not take the thread's descriptors away.
-        unsafe { unshare_unsafe(UnshareFlags::FS) }?;
+    in_own_root(|| {
         move_into_thread_name_spaces(init.as_fd(), ThreadNameSpaceType::MOUNT)?;
         attach(&streams.mount, "/proc/1/fd".as_ref()).and_then(|()| streams.seal())?;
         for table in &points.tables {

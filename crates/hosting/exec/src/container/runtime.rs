@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use forklog_core::{Error, Result};
 use forklog_protocol::api::{Base64, FileSystem, Limits, Network};
 use forklog_protocol::node::Offer;
-use rustix::mount::{MountFlags, mount};
+use rustix::mount::mount_bind;
 use serde::{Deserialize, Serialize};
 
 use super::cgroups;
@@ -136,7 +136,7 @@ impl Runtime {
         let adapted = || {
             if self.kind == CRUN {
                 isolate_mounts()?;
-                self.adapt_mounts();
+                self.adapt_mounts(bundle.path());
             }
             // gVisor gives its streams to the user that it runs as, so none may be `/dev/null`.
             let mut run =
@@ -152,11 +152,13 @@ impl Runtime {
     }
 
     /// crun refuses a machine that has both versions of cgroups, although the second has no
-    /// controller there. The thread must have a mount namespace of its own.
-    pub(crate) fn adapt_mounts(&self) {
+    /// controller there. It still writes there, so the place is covered with a new directory in `bundle`.
+    /// The thread must have a mount namespace of its own.
+    pub(crate) fn adapt_mounts(&self, bundle: &Path) {
         if self.kind == CRUN && !cgroups::are_version_2() {
-            // It still writes there, so the place is covered, and not merely unmounted.
-            let _ = mount("tmpfs", cgroups::HYBRID_MOUNT_POINT, "tmpfs", MountFlags::NODEV, None);
+            let cover = bundle.join("unified");
+            let _ = fs::create_dir(&cover);
+            let _ = mount_bind(&cover, cgroups::HYBRID_MOUNT_POINT);
         }
     }
 
@@ -194,9 +196,8 @@ impl Runtime {
         self.kind == GVISOR
     }
 
-    /// What it needs of the machine, wherever that lies.
-    pub(crate) fn paths(&self) -> impl Iterator<Item = PathBuf> {
-        std::iter::once(self.program.clone())
+    pub(crate) fn program(&self) -> &Path {
+        &self.program
     }
 }
 

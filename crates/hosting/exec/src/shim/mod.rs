@@ -27,6 +27,7 @@ pub(crate) mod relay;
 pub(crate) mod running;
 mod services;
 pub(crate) mod streams;
+pub(crate) mod zygote;
 
 use std::time::Duration;
 

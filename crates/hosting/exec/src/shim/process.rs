@@ -1,12 +1,13 @@
 //! The process that answers one lease's remote calls.
 //!
 //! With a runtime it is process 1 of a PID namespace that holds the container's, so nothing that it
-//! started can outlive it. It also has a [`View`] of its own, whose `/tmp` takes the runtime's files
+//! started can outlive it. It also has a copy of the [`RuntimeView`], whose `/tmp` takes the runtime's files
 //! and goes with it, and in which the runtime need not copy or read thousands of other mounts.
 
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Write};
+use std::net::Shutdown;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
@@ -20,8 +21,8 @@ use forklog_protocol::version::NODE_VERSION;
 use forklog_protocol::{Caller, Incoming, Router, Wire};
 use forklog_tree::ImageConfig;
 use nix::sys::signal::SigSet;
+use rustix::fs::{Mode, OFlags, openat};
 use rustix::process::setsid;
-use rustix::thread::{UnshareFlags, unshare_unsafe};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Interest};
 use tokio::net::UnixStream;
@@ -38,9 +39,10 @@ use crate::container::lifecycle::Containers;
 use crate::container::limits::ContainerLimits;
 use crate::container::overlay;
 use crate::container::runtime::{Runtime, no_runtime};
-use crate::process::{close_all_but, exited, fork};
-use crate::registry::{ACCEPT_PAUSE, address, ask_host, is_listed, listen, registry_of};
-use crate::view::View;
+use crate::file_systems::{Access, Depth, clone_mount};
+use crate::process::{close_all_but, exited};
+use crate::registry::{ACCEPT_PAUSE, address, is_listed, listen, registry_of};
+use crate::view::{HostMounts, RuntimeView, lay};
 use crate::{LeaseMount, greeting};
 
 pub const NAME: &str = "forklog-shim";
@@ -72,39 +74,100 @@ impl Settings {
     }
 }
 
-/// A program that hosts workspaces calls this first of all. In a shim it does not return.
-///
-/// The [`Settings`] come on standard input. Standard output takes the cause of a failure, and closes
-/// once the shim is listening.
-pub fn serve_if_shim() {
-    if std::env::args_os().next().is_none_or(|name| name != NAME) {
-        return;
+/// The host's side: it gives a new `shim` its lease, and waits until that is served.
+pub async fn assign(mut shim: UnixStream, settings: &Settings) -> io::Result<()> {
+    // A shim that has failed takes nothing more, and what it has said tells more than that.
+    let sent = shim.write_all(&serde_json::to_vec(settings)?).await.and(shim.shutdown().await);
+    let mut cause = Vec::new();
+    let heard = shim.read_to_end(&mut cause).await;
+    match cause.is_empty() {
+        true => sent.and(heard).map(drop),
+        false => Err(io::Error::other(String::from_utf8_lossy(&cause))),
     }
-    let start = || {
-        let settings: Settings = serde_json::from_str(&io::read_to_string(io::stdin())?)?;
-        let mut report = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-        if settings.runtime.is_some() {
-            // SAFETY: the flag does not take the process's descriptors away.
-            unsafe { unshare_unsafe(UnshareFlags::NEWPID) }?;
-        }
-        fork(move || match Shim::prepare(settings, &report) {
-            Ok(shim) => {
-                drop(report);
-                let mut builder = tokio::runtime::Builder::new_current_thread();
-                let runtime = builder.enable_all().max_blocking_threads(THREADS_MAX).build();
-                // Dropping the runtime would wait for calls that a frozen mount holds up.
-                let runtime = runtime.map(|runtime| Box::leak(Box::new(runtime)));
-                let _ =
-                    shim.zip(runtime.ok()).map(|(shim, runtime)| runtime.block_on(shim.serve()));
-            }
-            Err(cause) => _ = write!(report, "{cause}"),
+}
+
+/// What a new shim has from its [zygote](super::zygote).
+pub struct Inheritance<'a> {
+    /// It brings the [`Settings`]. It takes the cause of a failure, and closes once the shim is listening.
+    pub caller: &'a std::os::unix::net::UnixStream,
+    pub mount_dir: &'a Path,
+    /// A pidfd.
+    pub host: &'a OwnedFd,
+    pub view: Option<(&'a RuntimeView, &'a Runtime)>,
+}
+
+/// All that a new fork of the zygote does.
+pub fn run(inheritance: Inheritance) {
+    let mut caller = inheritance.caller;
+    let run = || {
+        let newcomer = Newcomer::leave_zygote(&inheritance)?;
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.enable_all().max_blocking_threads(THREADS_MAX).build()?;
+        // Dropping the runtime would wait for calls that a frozen mount holds up.
+        Box::leak(Box::new(runtime)).block_on(async {
+            let settings = serde_json::from_str(&io::read_to_string(inheritance.caller)?)?;
+            let Some(shim) = newcomer.take_lease(settings)? else { return Ok(()) };
+            inheritance.caller.shutdown(Shutdown::Both)?;
+            shim.serve().await
         })
     };
-    if let Err(cause) = start() {
+    if let Err(cause) = run() {
         // The host stops listening if the call that wanted the shim is cancelled.
-        let _ = writeln!(io::stdout(), "{cause}");
+        let _ = write!(caller, "{cause}");
     }
-    std::process::exit(0);
+}
+
+/// A shim that has no lease yet.
+struct Newcomer {
+    registry: File,
+    host: OwnedFd,
+    /// `None` if it has not left them, since it has no runtime.
+    host_mounts: Option<HostMounts>,
+}
+
+impl Newcomer {
+    fn leave_zygote(inheritance: &Inheritance) -> io::Result<Self> {
+        let Inheritance { caller, mount_dir, host, view } = *inheritance;
+        setsid()?;
+        let registry = File::open(registry_of(mount_dir))?;
+        let host_mounts = view.map(|(view, runtime)| view.enter(runtime)).transpose()?;
+        let mut kept = vec![caller.as_fd(), host.as_fd(), registry.as_fd()];
+        kept.extend(host_mounts.iter().flat_map(HostMounts::descriptors));
+        close_all_but(&kept)?;
+        SigSet::empty().thread_set_mask()?;
+        let _ = std::fs::write("/proc/self/comm", NAME);
+        Ok(Self { registry, host: host.try_clone()?, host_mounts })
+    }
+
+    /// `None` if another shim got there first. Blocks.
+    fn take_lease(self, settings: Settings) -> io::Result<Option<Shim>> {
+        let Self { registry, host, host_mounts } = self;
+        let mount = LeaseMount { lease: settings.lease, mount_dir: settings.mount_dir.clone() };
+        let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
+        let registration =
+            File::from(openat(&registry, mount.lease.to_string(), flags, Mode::empty())?);
+        let workspace = match host_mounts {
+            Some(mounts) => {
+                let copy = || Ok(clone_mount(&mount.path(), Depth::Alone, Access::Unchanged)?);
+                lay(&mounts.visit(copy)?, WORKSPACE.as_ref())?;
+                WORKSPACE.into()
+            }
+            None => mount.path(),
+        };
+        // The socket gets its name once it listens, so one that refuses a call is a dead shim's.
+        let unnamed = format!("{SOCKET}-{}", rand::random::<u64>());
+        let listener = listen(&address(&registration, &unnamed))?;
+        let Some(record) = Record::take_over(&registration, &unnamed)? else {
+            return std::fs::remove_file(address(&registration, &unnamed)).map(|()| None);
+        };
+        if settings.limits.is_on_overlay() {
+            // A host of another kind is never given such a session, but an upgrade can change its flags.
+            settings.container_limits().map_err(io::Error::other)?;
+            overlay::assemble(&registry, settings.lease)?;
+        }
+        listener.set_nonblocking(true)?;
+        Ok(Some(Shim { settings, workspace, listener, registry, host, record: record.into() }))
+    }
 }
 
 struct Shim {
@@ -118,43 +181,6 @@ struct Shim {
 }
 
 impl Shim {
-    /// `None` if another shim got there first.
-    fn prepare(settings: Settings, report: &File) -> io::Result<Option<Self>> {
-        setsid()?;
-        close_all_but(&[report.as_fd()])?;
-        SigSet::empty().thread_set_mask()?;
-        let _ = std::fs::write("/proc/self/comm", NAME);
-        let mount = LeaseMount { lease: settings.lease, mount_dir: settings.mount_dir.clone() };
-        let registry = File::open(registry_of(&mount.mount_dir))?;
-        let (registration, host) = (File::open(mount.registration())?, ask_host(&registry)?);
-        let mut workspace = mount.path();
-        if let Some(runtime) = &settings.runtime {
-            workspace = WORKSPACE.into();
-            View::for_runtime(&mount, &workspace, runtime.paths())?.enter(Some(&host.bare))?;
-            runtime.adapt_mounts();
-        }
-        // The socket gets its name once it listens, so one that refuses a call is a dead shim's.
-        let unnamed = format!("{SOCKET}-{}", rand::random::<u64>());
-        let listener = listen(&address(&registration, &unnamed))?;
-        let Some(record) = Record::take_over(&registration, &unnamed)? else {
-            return std::fs::remove_file(address(&registration, &unnamed)).map(|()| None);
-        };
-        if settings.limits.is_on_overlay() {
-            // A host of another kind is never given such a session, but an upgrade can change its flags.
-            settings.container_limits().map_err(io::Error::other)?;
-            overlay::assemble(&registry, settings.lease)?;
-        }
-        listener.set_nonblocking(true)?;
-        Ok(Some(Self {
-            settings,
-            workspace,
-            listener,
-            registry,
-            host: host.process,
-            record: record.into(),
-        }))
-    }
-
     async fn serve(self) -> io::Result<()> {
         let Self { settings, workspace, listener, registry, host, record } = self;
         let (listener, lease) = (tokio::net::UnixListener::from_std(listener)?, settings.lease);

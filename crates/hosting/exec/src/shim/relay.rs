@@ -5,7 +5,6 @@ use std::fs::File;
 use std::io;
 use std::io::ErrorKind::{ConnectionRefused, NotFound};
 use std::path::PathBuf;
-use std::process::Stdio;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -22,7 +21,6 @@ use parking_lot::Mutex;
 use rustix::process::{Signal, geteuid};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
-use tokio::process::Command;
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{sleep, timeout};
 
@@ -31,6 +29,7 @@ use super::long_saves::AskAgain;
 use super::metrics::ContainerMetrics;
 use super::output_gate::OutputGate;
 use super::process as shim;
+use super::zygote::Zygote;
 use super::{SIGNAL_SPREAD, WAIT_MAX, to_the_end};
 use crate::LeaseMount;
 use crate::container::bundle::COVERED_PATHS;
@@ -62,6 +61,7 @@ pub struct Relay {
     lowers: Arc<Lowers>,
     overlays: Arc<Overlays>,
     chunks: Chunks,
+    zygote: Zygote,
     /// For containers on FUSE and on an overlay. The first shim waits for it, so that an upgrade need not.
     filters: [OnceCell<Option<Base64>>; 2],
     /// The shims that are being started.
@@ -81,6 +81,7 @@ impl Relay {
         is_signalled: fn() -> bool,
     ) -> Self {
         Self {
+            zygote: Zygote::new(mount_dir.clone(), runtime.clone()),
             host,
             is_signalled,
             mount_dir,
@@ -324,22 +325,10 @@ impl Relay {
             limits: terms.limits.clone(),
             start: terms.start.clone(),
         };
-        let start = async {
-            let mut command = Command::new("/proc/self/exe");
-            command.arg0(shim::NAME).current_dir("/").stdin(Stdio::piped()).stdout(Stdio::piped());
-            command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
-            let mut child = command.spawn()?;
-            let mut input = child.stdin.take().expect("it is piped");
-            input.write_all(&serde_json::to_vec(&settings)?).await?;
-            drop(input);
-            child.wait_with_output().await
-        };
-        let why = match start.await {
-            Ok(output) if output.stdout.is_empty() => return Ok(()),
-            Ok(output) => String::from_utf8_lossy(&output.stdout).into_owned(),
-            Err(cause) => cause.to_string(),
-        };
-        Err(Error::unavailable(format!("cannot start a shim for {}: {why}", mount.lease)))
+        let start = async { shim::assign(self.zygote.fork().await?, &settings).await };
+        start.await.map_err(|cause| {
+            Error::unavailable(format!("cannot start a shim for {}: {cause}", mount.lease))
+        })
     }
 }
 

@@ -14,6 +14,7 @@ mod layers;
 mod plan;
 mod rules;
 mod run_dir;
+mod runtime;
 mod watch;
 
 use std::collections::BTreeSet;
@@ -34,6 +35,7 @@ use self::layers::Layers;
 use self::plan::{Machine, Plan, Source, Step};
 pub(crate) use self::rules::hidden_paths;
 use self::rules::{Rule, Rules};
+pub(crate) use self::runtime::{HostMounts, RuntimeView, in_own_root};
 use self::watch::Name;
 pub(crate) use self::watch::{Inside, Watch};
 use crate::file_systems::{Access, Depth, FileSystem, attach, clone_mount};
@@ -84,7 +86,7 @@ fn replace_root(root: &OwnedFd) -> io::Result<()> {
 /// The mounts of a new root, each to go on top of those before it.
 pub struct View {
     steps: Vec<Step>,
-    layers: Option<Layers>,
+    layers: Layers,
     /// They stay writable until every mount point in them is made.
     to_seal: Vec<FileSystem>,
     /// Files and directories that appear empty, wherever the steps would show them.
@@ -94,8 +96,6 @@ pub struct View {
     pub watch: Watch,
     workspace: (OwnedFd, PathBuf),
     resolver_settings: Option<String>,
-    /// Whether untrusted commands run in it.
-    is_sandbox: bool,
 }
 
 impl View {
@@ -108,8 +108,8 @@ impl View {
     ) -> io::Result<Self> {
         // The host makes the disk while the mount table is read.
         let disk = DiskRequest::send(mount);
-        let machine = Machine::read(mount)?;
-        let rules = Rules::of_sandbox(at, sharing, secrets, &machine.hidden)?;
+        let machine = Machine::read(&mount.mount_dir)?;
+        let mut rules = Rules::of_sandbox(at, sharing, secrets, &machine.hidden)?;
         let is_watched = |it: &&PathBuf| {
             let is_covered = rules.secrets.contains(*it) || secrets.named.contains(it);
             // A name such as `/dev/stdin` leads elsewhere in each process.
@@ -120,41 +120,18 @@ impl View {
         let watched = secrets.named.iter().chain(&secrets.own).filter(is_watched);
         let watched = watched.chain(&rules.credentials).map(|it| Name::of(it)).collect();
         let resolver = fs::read_to_string(RESOLVER_SETTINGS).ok().filter(|_| !sharing.net);
-        let view = Self::follow(rules, machine, Some(Layers::new(disk)?), mount, at)?;
-        let resolver_settings = resolver.as_deref().and_then(resolver_settings);
-        let watch = Watch { secrets: watched, ..view.watch };
-        Ok(Self { resolver_settings, watch, is_sandbox: true, ..view })
-    }
-
-    /// As [`plan`](Self::plan), for a container's runtime. That is trusted, and writes to the
-    /// machine. It sees the `needed` paths even in a temporary directory.
-    pub fn for_runtime(
-        mount: &LeaseMount,
-        at: &Path,
-        needed: impl IntoIterator<Item = PathBuf>,
-    ) -> io::Result<Self> {
-        let machine = Machine::read(mount)?;
-        Self::follow(Rules::of_runtime(needed, &machine.hidden), machine, None, mount, at)
-    }
-
-    fn follow(
-        mut rules: Rules,
-        machine: Machine,
-        mut layers: Option<Layers>,
-        mount: &LeaseMount,
-        at: &Path,
-    ) -> io::Result<Self> {
+        let mut layers = Layers::new(disk)?;
         umask(Mode::from(0o777 & !DIRECTORY_MODE));
         let at = rules.make_room(at, &machine.hidden)?;
         let above = rules.nearest(at.parent().unwrap_or(&at)).1;
         let is_on_machine = matches!(above, Rule::ReadOnly | Rule::Shared);
-        let device = layers.as_ref().map(|it| fstat(it.root())).transpose()?.map(|it| it.st_dev);
+        let device = Some(fstat(layers.root())?.st_dev);
         let watch =
-            Watch { workspace: Name::of(&at), is_on_machine, secrets: Vec::new(), layers: device };
+            Watch { workspace: Name::of(&at), is_on_machine, secrets: watched, layers: device };
         let is_awaited = |it: &&PathBuf| rules.nearest(it).1 == Rule::Layered && !it.exists();
         let awaited = rules.secrets.iter().filter(is_awaited).cloned().collect();
         let workspace = (clone_mount(&mount.path(), Depth::Alone, Access::Unchanged)?, at);
-        let (steps, to_seal) = Plan::make(&rules, &machine, layers.as_mut())?;
+        let (steps, to_seal) = Plan::make(&rules, &machine, Some(&mut layers))?;
         Ok(Self {
             steps,
             layers,
@@ -163,37 +140,14 @@ impl View {
             awaited,
             watch,
             workspace,
-            resolver_settings: None,
-            is_sandbox: false,
+            resolver_settings: resolver.as_deref().and_then(resolver_settings),
         })
     }
 
     /// Makes this the root of a new mount namespace, which starts as a copy of the `bare` one. With
     /// none, the process must already have a user namespace and a mount namespace of its own.
     pub fn enter(mut self, bare: Option<&OwnedFd>) -> io::Result<()> {
-        if let Some(bare) = bare {
-            // Root of another user namespace may not, and copies the one that it is in.
-            let _ = move_into_link_name_space(bare.as_fd(), Some(LinkNameSpaceType::Mount));
-            leave_mount_namespace()?;
-        }
-        mount_change("/", ISOLATED)?;
-        let staged = self.layers.take().map(Layers::stage).transpose()?;
-        let mut mounts = Vec::with_capacity(self.steps.len());
-        for Step { source, path, is_named } in self.steps {
-            let layers = || staged.as_ref().expect("only a view with layers plans them");
-            let mount = match source {
-                Source::Mount(mount) => Ok(mount),
-                Source::Layer { lower, dir } => layers().overlay(&lower, &dir),
-                Source::InLayers(dir) => layers().part(&dir),
-            };
-            unless_out_of_reach(mount.map(|mount| mounts.push((mount, path, is_named))))?;
-        }
-        let mut mounts = mounts.into_iter();
-        let root = mounts.next().filter(|(_, path, _)| path == Path::new("/"));
-        replace_root(&root.ok_or_else(|| io::Error::other("the root cannot be copied"))?.0)?;
-        for (mount, path, is_named) in mounts {
-            unless_out_of_reach(if is_named { lay(&mount, &path) } else { attach(&mount, &path) })?;
-        }
+        build_root(self.steps, Some(self.layers), bare)?;
         for path in &self.awaited {
             // Where the layer is read-only, only the watch is left.
             let _ = fs::create_dir_all(path);
@@ -218,7 +172,7 @@ impl View {
         let (workspace, at) = self.workspace;
         lay(&workspace, &at)?;
         self.to_seal.into_iter().try_for_each(FileSystem::seal)?;
-        if self.is_sandbox && geteuid().is_root() {
+        if geteuid().is_root() {
             protect_kernel_settings()?;
             if bare.is_none() {
                 lock_in_nested_namespace()?;
@@ -226,6 +180,34 @@ impl View {
         }
         Ok(())
     }
+}
+
+/// Takes the `steps` in the namespace that [`View::enter`] describes.
+fn build_root(steps: Vec<Step>, layers: Option<Layers>, bare: Option<&OwnedFd>) -> io::Result<()> {
+    if let Some(bare) = bare {
+        // Root of another user namespace may not, and copies the one that it is in.
+        let _ = move_into_link_name_space(bare.as_fd(), Some(LinkNameSpaceType::Mount));
+        leave_mount_namespace()?;
+    }
+    mount_change("/", ISOLATED)?;
+    let staged = layers.map(Layers::stage).transpose()?;
+    let mut mounts = Vec::with_capacity(steps.len());
+    for Step { source, path, is_named } in steps {
+        let layers = || staged.as_ref().expect("only a view with layers plans them");
+        let mount = match source {
+            Source::Mount(mount) => Ok(mount),
+            Source::Layer { lower, dir } => layers().overlay(&lower, &dir),
+            Source::InLayers(dir) => layers().part(&dir),
+        };
+        unless_out_of_reach(mount.map(|mount| mounts.push((mount, path, is_named))))?;
+    }
+    let mut mounts = mounts.into_iter();
+    let root = mounts.next().filter(|(_, path, _)| path == Path::new("/"));
+    replace_root(&root.ok_or_else(|| io::Error::other("the root cannot be copied"))?.0)?;
+    for (mount, path, is_named) in mounts {
+        unless_out_of_reach(if is_named { lay(&mount, &path) } else { attach(&mount, &path) })?;
+    }
+    Ok(())
 }
 
 fn read_only(path: impl AsRef<Path>) -> io::Result<OwnedFd> {
@@ -255,7 +237,7 @@ fn lock_in_nested_namespace() -> io::Result<()> {
 }
 
 /// Attaches `mount` at `path`, which a private directory may lack.
-fn lay(mount: &OwnedFd, path: &Path) -> io::Result<()> {
+pub fn lay(mount: &OwnedFd, path: &Path) -> io::Result<()> {
     match attach(mount, path) {
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => {}
         attached => return attached,

@@ -21,7 +21,6 @@ use super::layers::{LATER_LAYERS, Layers};
 use super::rules::{Rule, Rules, is_writable};
 use super::{DIRECTORY_MODE, run_dir, unless_out_of_reach};
 use crate::file_systems::{Access, Depth, FileSystem, clone_mount, isolate};
-use crate::mount::LeaseMount;
 
 /// It gets no stand-in, since `ptmx` opens a terminal only where `pts` is beside it in one mount.
 const DEV: &str = "/dev";
@@ -36,14 +35,15 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn read(own: &LeaseMount) -> io::Result<Self> {
+    /// `own` is the host's directory of mounts.
+    pub fn read(own: &Path) -> io::Result<Self> {
         let (mut other_mounts, mut hidden) = (BTreeSet::new(), BTreeSet::new());
-        hidden.insert(own.mount_dir.clone());
+        hidden.insert(own.to_owned());
         for entry in mount_table("/proc/self")? {
             match (entry.is_workspace, mount_dir_of(&entry.path)) {
                 (false, _) => _ = other_mounts.insert(entry.path),
                 // Comparing bytes is much quicker than comparing paths, and there may be thousands.
-                (true, Some(dir)) if dir.as_os_str() == own.mount_dir => {}
+                (true, Some(dir)) if dir.as_os_str() == own.as_os_str() => {}
                 (true, Some(dir)) => _ = hidden.insert(dir.to_owned()),
                 (true, None) => _ = hidden.insert(entry.path),
             }

@@ -165,17 +165,9 @@ impl Rules {
         Ok(rules)
     }
 
-    pub fn of_runtime(
-        needed: impl IntoIterator<Item = PathBuf>,
-        hidden: &BTreeSet<PathBuf>,
-    ) -> Self {
+    pub fn of_runtime(hidden: &BTreeSet<PathBuf>) -> Self {
         let mut rules = Self::over(Rule::Shared);
         rules.hide(hidden.iter(), None);
-        for path in needed {
-            if rules.nearest(&path).1 != Rule::Shared {
-                rules.by_path.insert(path, Rule::Shared);
-            }
-        }
         rules
     }
 
