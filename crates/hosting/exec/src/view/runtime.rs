@@ -56,8 +56,9 @@ impl RuntimeView {
             (FileSystem::empty_like(&temporary)?.mount, &*temporary),
             (FileSystem::new("proc", &[])?.mount, "/proc".as_ref()),
         ];
-        // It may lie in a temporary directory.
-        let program = clone_mount(runtime.program(), Depth::Alone, Access::Unchanged);
+        // It may lie in a temporary directory. crun starts itself again from a read-only mount, so that
+        // no container can overwrite it, unless it is on one already.
+        let program = clone_mount(runtime.program(), Depth::Alone, Access::ReadOnly);
         join(&self.namespace)?;
         leave_mount_namespace()?;
         own.iter().try_for_each(|(mount, path)| attach(mount, path))?;
