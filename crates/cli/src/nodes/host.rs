@@ -247,7 +247,7 @@ impl HostArgs {
             checked => checked?,
         }
         let sandboxes: Arc<dyn Sandboxes> = match runtime {
-            Some(_) => Arc::new(CgroupSweeper::new(registry, &mount_dir, &inherited)),
+            Some(_) => Arc::new(CgroupSweeper::new(registry, &mount_dir)),
             None => Arc::new(registry),
         };
         let servers = Servers::new(net, seeds).with_outages(cache.outages());
@@ -259,7 +259,7 @@ impl HostArgs {
             chunks: chunk_cache(&cache, self.chunk_memory_mib),
             store: store.clone(),
             mounter: fuse,
-            sandboxes: vec![sandboxes],
+            sandboxes: vec![sandboxes.clone()],
             peers: Some(Arc::new(cache.clone())),
         };
         let meter = super::power::Meter::start().await;
@@ -336,7 +336,9 @@ impl HostArgs {
             let _ = signals.next().now_or_never();
             signals.next().await;
         };
-        host.shutdown_unless(told_again, patience).await
+        let outcome = host.shutdown_unless(told_again, patience).await;
+        sandboxes.close().await;
+        outcome
     }
 }
 

@@ -21,4 +21,7 @@ pub trait Sandboxes: Send + Sync + 'static {
 
     /// Kills the processes of a lease that is marked, and waits for them. It may be dropped.
     async fn kill(&self, lease: LeaseId);
+
+    /// Clears up after the leases that have ended, since the host is about to exit.
+    async fn close(&self) {}
 }

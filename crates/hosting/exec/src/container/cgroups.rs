@@ -1,11 +1,11 @@
-//! The names of containers' cgroups, and removing those that a killed shim leaves.
+//! The names of containers' cgroups, and their removal.
 //!
-//! A runtime makes a container's cgroups and removes them when the shim deletes the container. The
-//! kernel ends the processes of a shim that is killed, but not its cgroups, so the host looks for
-//! them when a lease ends and when it starts. Only an empty cgroup can be removed.
+//! A runtime makes a container's cgroups. To remove them takes a lock of the whole kernel's, for which
+//! a storm's starts queue too, so no pause waits for that: the host removes them once their shim has
+//! gone, whether that has ended or was killed. Only an empty cgroup can be removed.
 
 use std::collections::BTreeSet;
-use std::fs;
+use std::fs::{self, File};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -16,15 +16,24 @@ use async_trait::async_trait;
 use forklog_core::{LeaseId, Result};
 use forklog_host::Sandboxes;
 use forklog_protocol::api::{LeftBehind, Limits};
+use nix::fcntl::{FcntlArg, fcntl};
 use rustix::process::Pid;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::command_cgroups::remove_with_cells;
 
 const MOUNT_POINT: &str = "/sys/fs/cgroup";
-/// The processes of a shim that has just been killed may take this many pauses to finish dying.
-const PAUSES_MAX: u32 = 500;
-const PAUSE: Duration = Duration::from_millis(20);
-const RANDOM_DIGITS: usize = 8;
+/// The leases that end meanwhile share the next sweep.
+const SWEEP_PAUSE: Duration = Duration::from_millis(50);
+/// The processes of a shim that has been killed may still be dying.
+const BUSY_INTERVAL: Duration = Duration::from_millis(500);
+/// A shim can also go while no lease ends.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+/// A host that stops leaves the rest to its next start.
+const LAST_SWEEP_TIMEOUT: Duration = Duration::from_secs(5);
+const DIGITS: usize = 8;
 /// Version 1 has the first three, and version 2 the others.
 const CPU_LIMITS: [&str; 5] =
     ["cpu.cfs_period_us", "cpu.cfs_quota_us", "cpu.shares", "cpu.max", "cpu.weight"];
@@ -41,10 +50,53 @@ pub fn can_limit_swap() -> bool {
     are_version_2() || Path::new(MOUNT_POINT).join("memory/memory.memsw.limit_in_bytes").exists()
 }
 
-/// A new container's id. A machine may have several hosts, and several clusters whose leases have the
-/// same ids, so it says which host's it is. `mount_dir` is a real name.
-pub fn container_id(mount_dir: &Path, lease: LeaseId) -> String {
-    format!("forklog-{lease}-{}{:0RANDOM_DIGITS$x}", tag_of(mount_dir), rand::random::<u32>())
+/// Keeps the host from removing the cgroups of a shim's containers, for as long as that shim lives.
+///
+/// Their names have a random number, and the shim locks the byte at that offset of a directory that all
+/// processes of the machine share. The kernel lifts the lock however the shim ends, and an upgrade of the
+/// host has nothing to hand over.
+pub struct Claim {
+    _lock: Option<File>,
+    /// A machine may have several hosts, and each looks only at the names that have its own.
+    tag: String,
+    number: u32,
+}
+
+impl Claim {
+    /// `mount_dir` is a real name.
+    pub fn new(mount_dir: &Path) -> io::Result<Self> {
+        let (lock, number) = (directory_of_locks()?, rand::random());
+        if let Some(dir) = &lock {
+            fcntl(dir, FcntlArg::F_OFD_SETLK(&byte_lock(libc::F_RDLCK, number)))?;
+        }
+        Ok(Self { _lock: lock, tag: tag_of(mount_dir), number })
+    }
+
+    /// A new container's id.
+    pub fn container_id(&self, lease: LeaseId) -> String {
+        let (Self { tag, number, .. }, own) = (self, rand::random::<u32>());
+        format!("forklog-{lease}-{tag}{number:0DIGITS$x}{own:0DIGITS$x}")
+    }
+
+    fn is_held(locks: &File, number: u32) -> bool {
+        let mut lock = byte_lock(libc::F_WRLCK, number);
+        fcntl(locks, FcntlArg::F_OFD_GETLK(&mut lock)).is_err()
+            || i32::from(lock.l_type) != libc::F_UNLCK
+    }
+}
+
+/// `None` if the machine has no cgroups.
+fn directory_of_locks() -> io::Result<Option<File>> {
+    let top = Path::new(MOUNT_POINT);
+    match File::open(if are_version_2() { top.to_owned() } else { top.join("memory") }) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        opened => opened.map(Some),
+    }
+}
+
+fn byte_lock(kind: libc::c_int, offset: u32) -> libc::flock {
+    let (l_type, l_whence) = (kind as _, libc::SEEK_SET as _);
+    libc::flock { l_type, l_whence, l_start: offset.into(), l_len: 1, l_pid: 0 }
 }
 
 /// The absolute path of a sibling of the cgroup that `table` gives for version 2.
@@ -56,13 +108,13 @@ pub fn beside(table: &str, id: &str) -> PathBuf {
 /// Gives a network's `helper` a cgroup with the same share of cores as its `container`'s.
 ///
 /// In that one it would starve behind busy commands, and in version 2 it could be killed for their memory.
-/// All of a lease's containers use one name, which is swept with theirs.
+/// All of a shim's containers use one name, which is swept with theirs.
 pub fn limit_helper(container: &Path, id: &str, helper: Pid) -> io::Result<()> {
     // A runtime may have been told to leave its containers in the host's own cgroup.
     if !container.ends_with(id) {
         return Ok(());
     }
-    let own = container.with_file_name(format!("{}network", &id[..id.len() - RANDOM_DIGITS]));
+    let own = container.with_file_name(format!("{}network", &id[..id.len() - DIGITS]));
     fs::create_dir_all(&own)?;
     for name in CPU_LIMITS {
         if let Ok(limit) = fs::read(container.join(name)) {
@@ -87,10 +139,12 @@ fn tag_of(mount_dir: &Path) -> String {
     blake3::hash(mount_dir.as_os_str().as_bytes()).to_hex()[..12].to_owned()
 }
 
-/// Removes what is left of a lease's cgroups once the `sandboxes` have killed its processes.
+/// Removes the cgroups of a lease soon after the `sandboxes` have killed its processes.
 pub struct CgroupSweeper<S> {
     sandboxes: S,
     places: Arc<Places>,
+    is_wanted: Arc<Notify>,
+    _task: AbortOnDropHandle<()>,
 }
 
 struct Places {
@@ -100,12 +154,12 @@ struct Places {
 }
 
 impl<S> CgroupSweeper<S> {
-    /// It starts to remove those of this host's earlier runs, but for the `inherited` leases.
-    pub fn new(sandboxes: S, mount_dir: &Path, inherited: &[LeaseId]) -> Self {
+    /// It begins with those of this host's earlier runs.
+    pub fn new(sandboxes: S, mount_dir: &Path) -> Self {
         let places = Arc::new(Places { tag: tag_of(mount_dir), parents: real_parents() });
-        let left = places.find(|lease| !inherited.contains(&lease));
-        tokio::task::spawn_blocking(move || remove(left));
-        Self { sandboxes, places }
+        let is_wanted = Arc::new(Notify::new());
+        let task = tokio::spawn(places.clone().keep_swept(is_wanted.clone()));
+        Self { sandboxes, places, is_wanted, _task: AbortOnDropHandle::new(task) }
     }
 }
 
@@ -125,32 +179,50 @@ impl<S: Sandboxes> Sandboxes for CgroupSweeper<S> {
 
     async fn kill(&self, lease: LeaseId) {
         self.sandboxes.kill(lease).await;
-        let places = self.places.clone();
-        let _ = tokio::task::spawn_blocking(move || remove(places.find(|it| it == lease))).await;
+        self.is_wanted.notify_one();
+    }
+
+    async fn close(&self) {
+        let _ = timeout(LAST_SWEEP_TIMEOUT, self.places.clone().sweep()).await;
     }
 }
 
 impl Places {
-    fn find(&self, is_over: impl Fn(LeaseId) -> bool) -> Vec<PathBuf> {
-        let lease_of = |name: &str| {
-            let (lease, rest) = name.strip_prefix("forklog-")?.rsplit_once('-')?;
-            lease.parse().ok().filter(|_| rest.starts_with(&self.tag))
+    async fn keep_swept(self: Arc<Self>, is_wanted: Arc<Notify>) {
+        loop {
+            let is_any_busy = self.clone().sweep().await;
+            sleep(SWEEP_PAUSE).await;
+            let interval = if is_any_busy { BUSY_INTERVAL } else { SWEEP_INTERVAL };
+            let _ = timeout(interval, is_wanted.notified()).await;
+        }
+    }
+
+    /// Returns whether a cgroup that nobody claims still has a process.
+    async fn sweep(self: Arc<Self>) -> bool {
+        let is_busy = |cause: io::Error| cause.kind() == io::ErrorKind::ResourceBusy;
+        let sweep = move || {
+            let mut left = self.unclaimed();
+            left.retain(|cgroup| remove_with_cells(cgroup).is_err_and(is_busy));
+            !left.is_empty()
         };
+        tokio::task::spawn_blocking(sweep).await.unwrap_or(false)
+    }
+
+    /// A shim makes its claim before any cgroup, so one that is found without a claim will never have one.
+    fn unclaimed(&self) -> Vec<PathBuf> {
+        let Ok(Some(locks)) = directory_of_locks() else { return Vec::new() };
+        let number_in = |name: &str| {
+            let rest =
+                name.strip_prefix("forklog-")?.rsplit_once('-')?.1.strip_prefix(&self.tag)?;
+            // An earlier release gave a network's helper no number.
+            Some(rest.get(..DIGITS).and_then(|it| u32::from_str_radix(it, 16).ok()))
+        };
+        let is_unclaimed =
+            |number: Option<u32>| number.is_none_or(|it| !Claim::is_held(&locks, it));
         let all = self.parents.iter().flat_map(fs::read_dir).flatten().flatten();
         let left =
-            all.filter(|it| it.file_name().to_str().and_then(lease_of).is_some_and(&is_over));
+            all.filter(|it| it.file_name().to_str().and_then(number_in).is_some_and(is_unclaimed));
         left.map(|cgroup| cgroup.path()).collect()
-    }
-}
-
-fn remove(mut cgroups: Vec<PathBuf>) {
-    let is_busy = |cause: io::Error| cause.kind() == io::ErrorKind::ResourceBusy;
-    for _ in 0..PAUSES_MAX {
-        cgroups.retain(|cgroup| remove_with_cells(cgroup).is_err_and(is_busy));
-        if cgroups.is_empty() {
-            return;
-        }
-        std::thread::sleep(PAUSE);
     }
 }
 

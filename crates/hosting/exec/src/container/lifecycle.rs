@@ -28,7 +28,7 @@ use tokio::sync::Mutex;
 
 use super::accounts::Account;
 use super::bundle::{self, BUNDLE, INIT_FILE, Layout, WORKSPACE};
-use super::cgroups;
+use super::cgroups::{self, Claim};
 use super::children::{self, Children, Exits};
 use super::images;
 use super::losses::{Loss, Losses, Subject};
@@ -92,6 +92,14 @@ pub struct Launch<'a> {
     pub is_service: bool,
 }
 
+/// Who removes the cgroups of a container that has been stopped.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Sweeper {
+    /// It does so once the shim has exited.
+    Host,
+    Shim,
+}
+
 type Image = (Arc<ImageConfig>, Arc<BTreeSet<String>>);
 
 pub struct Containers {
@@ -107,6 +115,7 @@ pub struct Containers {
     settings: Settings,
     registry: Arc<File>,
     children: Children,
+    claim: Claim,
     /// The settings and the volumes of the workspace's own image, or of a named one that is mounted.
     image: parking_lot::Mutex<Option<Image>>,
     mounting_image: parking_lot::Mutex<()>,
@@ -128,6 +137,7 @@ impl Containers {
         let (mounting_image, image_names, current) = Default::default();
         Ok(Arc::new(Self {
             record,
+            claim: Claim::new(&settings.mount_dir)?,
             settings,
             registry: registry.into(),
             children,
@@ -209,7 +219,7 @@ impl Containers {
         *self.image.lock() = None;
         *self.has_volumes.lock().await = false;
         *self.has_workdir.lock().await = false;
-        self.stop().await;
+        self.stop(Sweeper::Shim).await;
         // A mount that stayed would only lie under the next image's.
         let detach = |path| _ = unmount(path, UnmountFlags::DETACH);
         blocking(move || Ok([OVERLAY, IMAGE, LAYER].map(detach))).await.map(drop)
@@ -298,7 +308,7 @@ impl Containers {
             let _ = tokio::time::timeout(STOP_TIMEOUT, dead.end()).await;
             self.delete(&dead.id).await;
         }
-        let id = cgroups::container_id(&self.settings.mount_dir, self.settings.lease);
+        let id = self.claim.container_id(self.settings.lease);
         let began = Instant::now();
         match self.create(&id).await {
             Ok(container) => {
@@ -432,13 +442,14 @@ impl Containers {
         blocking(|| check_all_told(WORKSPACE.as_ref(), Instant::now(), |_| true)).await.err()
     }
 
-    pub async fn stop(&self) {
+    pub async fn stop(&self, sweeper: Sweeper) {
         let stop = async {
             if let Some(container) = self.current.lock().await.take() {
                 container.end().await;
                 // All else that such a runtime has made goes with this process.
                 let is_plain = self.runtime().is_ok_and(Runtime::leaves_only_cgroups);
-                if !(is_plain && cgroups::remove_those_of(&container.id)) {
+                let sweep = || sweeper == Sweeper::Host || cgroups::remove_those_of(&container.id);
+                if !(is_plain && sweep()) {
                     self.delete(&container.id).await;
                 }
             }

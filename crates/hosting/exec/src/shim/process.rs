@@ -35,7 +35,7 @@ use super::ports::Ports;
 use super::record::Record;
 use super::services::Services;
 use crate::container::bundle::{COVERED_PATHS, WORKSPACE};
-use crate::container::lifecycle::Containers;
+use crate::container::lifecycle::{Containers, Sweeper};
 use crate::container::limits::ContainerLimits;
 use crate::container::overlay;
 use crate::container::runtime::{Runtime, no_runtime};
@@ -222,11 +222,14 @@ impl Shim {
                 tokio::spawn(answer(handlers.clone(), caller));
             }
         };
-        tokio::select! {
-            () = answer_calls => {}
-            _ = exited(host) => overlay::abandon(),
-        }
-        containers.stop().await;
+        let sweeper = tokio::select! {
+            () = answer_calls => Sweeper::Host,
+            _ = exited(host) => {
+                overlay::abandon();
+                Sweeper::Shim
+            }
+        };
+        containers.stop(sweeper).await;
         Ok(())
     }
 }
