@@ -97,8 +97,17 @@ pub fn clone_mount(path: &Path, depth: Depth, access: Access) -> rustix::io::Res
 
 /// One call serves a whole tree of mounts, however many it has.
 pub fn isolate(mount: &OwnedFd, access: Access) -> rustix::io::Result<()> {
+    let is_read_only = access == Access::ReadOnly;
+    restrict(
+        mount,
+        if is_read_only { MountAttrFlags::MOUNT_ATTR_RDONLY } else { MountAttrFlags::empty() },
+    )
+}
+
+/// As [`isolate`], and adds any `flags`.
+pub fn restrict(mount: &OwnedFd, flags: MountAttrFlags) -> rustix::io::Result<()> {
     let attributes = libc::mount_attr {
-        attr_set: if access == Access::ReadOnly { libc::MOUNT_ATTR_RDONLY } else { 0 },
+        attr_set: flags.bits().into(),
         attr_clr: 0,
         propagation: libc::MS_PRIVATE as _,
         userns_fd: 0,

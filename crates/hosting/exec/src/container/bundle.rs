@@ -5,29 +5,24 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::net::Ipv4Addr;
-use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use forklog_protocol::api::Network;
 use forklog_tree::ImageConfig;
 use oci_spec::runtime::Mount;
-use rustix::fs::{Mode, OFlags, fchmod, mkdirat, openat, symlinkat};
-use rustix::io::Errno;
+use rustix::fs::{Mode, OFlags, fchmod, mkdirat, openat};
 use rustix::mount::{MountFlags, UnmountFlags, mount, mount_remount, unmount};
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
-use rustix::thread::{ThreadNameSpaceType, move_into_thread_name_spaces};
 
+use super::launcher::Shape;
 use super::limits::ContainerLimits;
 use super::mount_points::MountPoints;
 use super::rooted::Root;
 use super::runtime::Runtime;
 use super::spec::{self, HOSTNAME, Plan};
-use crate::file_systems::{FileSystem, attach};
+use crate::file_systems::Access;
 use crate::network::frames::FrameGate;
 use crate::network::{ContainerNetwork, OWN_ADDRESS, RESOLVER_SETTINGS};
-use crate::shim::process::Settings;
-use crate::view::in_own_root;
 
 /// These are in the shim's own `/tmp`.
 pub const BUNDLE: &str = "/tmp";
@@ -36,11 +31,14 @@ pub const WORKSPACE: &str = "/tmp/workspace";
 pub const INIT_FILE: &str = "/tmp/init";
 const NETWORK: &str = "/tmp/network";
 const EMPTY_FILE: &str = "/tmp/empty";
+const EMPTY_ROOT: &str = "/tmp/empty-root";
 pub const NAME_SERVICE: &str = "/tmp/etc";
+/// An empty directory of an empty container.
+pub const UNUSED: &str = "/unused";
 /// It is in the container's own `/dev`, so it leaves no mount point in the workspace.
 const INIT: &str = "/dev/init";
 /// A container on an overlay finds the files of git's hook here.
-const CONTROL: &str = forklog_fuse::CONTROL_PATH;
+pub const CONTROL: &str = forklog_fuse::CONTROL_PATH;
 /// Where a container has files of its own, on top of its root.
 pub const COVERED_PATHS: [&str; 6] =
     ["/dev", "/proc", "/sys", "/etc/hostname", "/etc/hosts", RESOLVER_SETTINGS];
@@ -52,70 +50,111 @@ ff02::1\tip6-allnodes
 ff02::2\tip6-allrouters
 ";
 
-pub struct Layout<'a> {
+pub struct Layout {
     /// The container's root, as the shim sees it.
     pub root: &'static Path,
     pub image: Arc<ImageConfig>,
     pub volumes: Arc<BTreeSet<String>>,
     /// The workspace's path in the container.
-    pub seen_at: &'a Path,
+    pub seen_at: PathBuf,
 }
 
-/// Writes the bundle, and gives the container's way out if it has one.
-pub async fn prepare(
-    settings: &Settings,
-    runtime: &Runtime,
-    limits: ContainerLimits,
+/// A container's files, apart from those that every container has.
+#[derive(Clone)]
+pub struct Contents {
+    pub root: &'static Path,
+    pub binds: Vec<Bind>,
+    /// The root's tables of accounts, which are [covered](MountPoints) if the runtime is given the root.
+    pub tables: Vec<PathBuf>,
+    /// The workspace's path in the container.
+    seen_at: PathBuf,
+}
+
+/// No bind honours set-id bits or devices.
+#[derive(Clone)]
+pub struct Bind {
+    pub source: PathBuf,
+    pub destination: PathBuf,
+    pub access: Access,
+}
+
+impl Bind {
+    fn new(source: impl Into<PathBuf>, destination: impl Into<PathBuf>, access: Access) -> Self {
+        Self { source: source.into(), destination: destination.into(), access }
+    }
+}
+
+impl Contents {
+    /// Blocks.
+    pub fn of(
+        layout: &Layout,
+        points: MountPoints,
+        runtime: &Runtime,
+        limits: &ContainerLimits,
+        is_on_overlay: bool,
+    ) -> io::Result<Self> {
+        let Layout { root, image, seen_at, .. } = layout;
+        let mut binds = name_service_files(limits, &points.name_service)?;
+        let control = || Bind::new(super::overlay::CONTROL, CONTROL, Access::ReadOnly);
+        binds.extend(is_on_overlay.then(control));
+        match *root == Path::new(WORKSPACE) {
+            // Only this bind of the workspace honours set-id bits, which `sudo` needs.
+            true => mount_remount(*root, MountFlags::BIND | MountFlags::NODEV, "")?,
+            false => binds.push(Bind::new(WORKSPACE, points.workspace, Access::Unchanged)),
+        }
+        // A command that needs the directory is told that it is missing.
+        let _ = make_working_dir(root, &Path::new("/").join(&image.working_dir));
+        let tables = if runtime.is_gvisor() { Vec::new() } else { points.tables };
+        Ok(Self { root, binds, tables, seen_at: seen_at.clone() })
+    }
+
+    /// Those of a container into which a lease's will [move](super::mounts::move_in).
+    pub fn empty(is_on_overlay: bool) -> io::Result<Self> {
+        let unused = format!("{EMPTY_ROOT}{UNUSED}");
+        fs::create_dir_all(&unused)?;
+        // The init would take a name that came to `/dev` after its start for a command's.
+        let control = is_on_overlay.then(|| Bind::new(unused, CONTROL, Access::ReadOnly));
+        let binds = control.into_iter().collect();
+        Ok(Self { root: EMPTY_ROOT.as_ref(), binds, tables: Vec::new(), seen_at: "/".into() })
+    }
+}
+
+/// Writes the bundle, and gives the container's way out if it has one. Blocks.
+pub fn write(
+    Shape { runtime, filter, limits: session }: &Shape,
+    limits: &ContainerLimits,
     id: &str,
-    layout: &Layout<'_>,
-    points: &MountPoints,
+    contents: &Contents,
     gate: Option<FrameGate>,
 ) -> io::Result<Option<ContainerNetwork>> {
-    let mut binds = name_service_files(&limits, &points.name_service)?;
-    if !runtime.is_gvisor() {
+    let mut binds = vec![spec::bind(INIT_FILE, INIT, Access::ReadOnly)];
+    binds
+        .extend(contents.binds.iter().map(|it| spec::bind(&it.source, &it.destination, it.access)));
+    for table in &contents.tables {
         fs::write(EMPTY_FILE, "")?;
-        binds.extend(points.tables.iter().map(|table| spec::bind(EMPTY_FILE, table, "ro")));
+        binds.push(spec::bind(EMPTY_FILE, table, Access::ReadOnly));
     }
-    binds.push(spec::bind(INIT_FILE, INIT, "ro"));
-    let is_on_overlay = settings.limits.is_on_overlay();
-    binds.extend(is_on_overlay.then(|| spec::bind(super::overlay::CONTROL, CONTROL, "ro")));
-    match settings.image {
-        // Only this bind of the workspace honours set-id bits, which `sudo` needs.
-        Some(_) => mount_remount(layout.root, MountFlags::BIND | MountFlags::NODEV, "")?,
-        None => binds.push(spec::bind(WORKSPACE, &points.workspace, "rw")),
+    let (mut args, seen_at) = (vec![INIT], contents.seen_at.to_string_lossy());
+    if runtime.is_gvisor() {
+        // gVisor's `sync` reaches only the file systems in which it has something open.
+        args.extend(["container", &seen_at]);
+        binds.push(keep_tmp(contents.root)?);
     }
-    let (cgroup, root, processes) = (runtime.cgroup_for(id), layout.root, runtime.processes);
-    let working_dir = Path::new("/").join(&layout.image.working_dir);
-    let filter = settings.filter.clone();
-    let is_gvisor = runtime.is_gvisor();
-    // gVisor's `sync` reaches only the file systems in which it has something open.
-    let kept_open = runtime.is_gvisor().then(|| layout.seen_at.display().to_string());
-    let finish = move || {
-        let mut args = vec![INIT];
-        args.extend(kept_open.iter().flat_map(|dir| ["container", dir]));
-        // A command that needs the directory is told that it is missing.
-        let _ = make_working_dir(root, &working_dir);
-        if is_gvisor {
-            binds.push(keep_tmp(root)?);
-        }
-        let network =
-            ContainerNetwork::open(&limits.network, limits.memory, NETWORK.as_ref(), gate)?;
-        let plan = Plan {
-            cgroup,
-            root,
-            args: &args,
-            cwd: Path::new("/"),
-            binds,
-            limits: &limits,
-            processes,
-            is_gvisor,
-            is_on_overlay,
-            network: network.is_some().then_some(NETWORK.as_ref()),
-            filter: filter.as_ref(),
-        };
-        plan.write_to(BUNDLE.as_ref()).map(|()| network)
+    let network = ContainerNetwork::open(&limits.network, limits.memory, NETWORK.as_ref(), gate)?;
+    let plan = Plan {
+        cgroup: runtime.cgroup_for(id),
+        root: contents.root,
+        args: &args,
+        cwd: Path::new("/"),
+        binds,
+        limits,
+        processes: runtime.processes,
+        is_gvisor: runtime.is_gvisor(),
+        is_on_overlay: session.is_on_overlay(),
+        network: network.is_some().then_some(NETWORK.as_ref()),
+        filter: filter.as_ref(),
     };
-    tokio::task::spawn_blocking(finish).await?
+    plan.write_to(BUNDLE.as_ref()).map(|()| network)
 }
 
 /// An image may name a working directory that no layer has, and Docker makes it. A runtime would too,
@@ -144,33 +183,12 @@ fn keep_tmp(root: &Path) -> io::Result<Mount> {
     Ok(spec::placeholder("/tmp"))
 }
 
-/// Changes the mounts of a container that has started, and has run no command yet. Blocks.
-pub fn finish_mounts(init: Pid, points: &MountPoints) -> io::Result<()> {
-    // Programs log to `/proc/1/fd/1`, but the init's true descriptors must stay out of their reach.
-    let streams = FileSystem::empty()?;
-    ["0", "1", "2"].into_iter().try_for_each(|it| symlinkat("/dev/null", &streams.mount, it))?;
-    let init = pidfd_open(init, PidfdFlags::empty())?;
-    in_own_root(|| {
-        move_into_thread_name_spaces(init.as_fd(), ThreadNameSpaceType::MOUNT)?;
-        attach(&streams.mount, "/proc/1/fd".as_ref()).and_then(|()| streams.seal())?;
-        for table in &points.tables {
-            match unmount(table, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW) {
-                // A `put` has replaced it meanwhile, and the cover has gone with the old file.
-                Err(Errno::INVAL | Errno::NOENT) => {}
-                uncovered => uncovered?,
-            }
-        }
-        // crun mounts the root anew, without the flag that keeps a saved file from leading to a device.
-        Ok(mount_remount("/", MountFlags::BIND | MountFlags::NODEV, "")?)
-    })
-}
-
 pub fn own_address(network: &Network) -> Ipv4Addr {
     if *network == Network::None { [127, 0, 1, 1].into() } else { OWN_ADDRESS }
 }
 
 /// Images leave these to whoever runs them.
-fn name_service_files(limits: &ContainerLimits, points: &[PathBuf]) -> io::Result<Vec<Mount>> {
+fn name_service_files(limits: &ContainerLimits, points: &[PathBuf]) -> io::Result<Vec<Bind>> {
     // What a command writes to them counts towards its container's memory, and no kill would free it.
     let size = std::ffi::CString::new(format!("size={}", limits.memory.bytes / 16))?;
     let _ = unmount(NAME_SERVICE, UnmountFlags::DETACH);
@@ -188,7 +206,7 @@ fn name_service_files(limits: &ContainerLimits, points: &[PathBuf]) -> io::Resul
         fs::write(&source, text)?;
         // The host's umask must not hide them from a container's users.
         fs::set_permissions(&source, std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
-        Ok(spec::bind(source, point, "rw"))
+        Ok(Bind::new(source, point, Access::Unchanged))
     };
     files.into_iter().zip(points).map(bind).collect()
 }

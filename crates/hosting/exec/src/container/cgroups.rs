@@ -72,8 +72,9 @@ impl Claim {
         Ok(Self { _lock: lock, tag: tag_of(mount_dir), number })
     }
 
-    /// A new container's id.
-    pub fn container_id(&self, lease: LeaseId) -> String {
+    /// A new container's id. A spare one has no `lease` yet, and the kernel renames no cgroup.
+    pub fn container_id(&self, lease: Option<&LeaseId>) -> String {
+        let lease = lease.map_or_else(|| "spare".into(), LeaseId::to_string);
         let (Self { tag, number, .. }, own) = (self, rand::random::<u32>());
         format!("forklog-{lease}-{tag}{number:0DIGITS$x}{own:0DIGITS$x}")
     }

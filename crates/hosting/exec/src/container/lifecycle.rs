@@ -8,48 +8,40 @@ use std::net::Ipv4Addr;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use forklog_core::{Error, ErrorKind, Result};
 use forklog_init::{Ids, Rank, Request};
-use forklog_protocol::api::{Done, Exec, Network, TerminalSize};
+use forklog_protocol::api::{Done, Exec, TerminalSize};
 use forklog_protocol::call;
 use forklog_protocol::node::SessionStart;
 use forklog_tree::ImageConfig;
-use futures::FutureExt;
 use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
-use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
 use super::accounts::Account;
-use super::bundle::{self, BUNDLE, INIT_FILE, Layout, WORKSPACE};
-use super::cgroups::{self, Claim};
-use super::children::{self, Children, Exits};
+use super::bundle::{self, Contents, Layout, WORKSPACE};
 use super::images;
+use super::launcher::{Launcher, STOP_TIMEOUT, Sweeper};
 use super::losses::{Loss, Losses, Subject};
 use super::mount_points::MountPoints;
 use super::outer_files::OuterFiles;
 use super::rooted::Root;
 use super::runtime::{Runtime, no_runtime};
 use super::spec;
-use super::tenancy::{Channel, Container, Exit};
+use super::tenancy::Container;
 use crate::clock::{Clock, Limits};
 use crate::file_systems::attach;
 use crate::mount::{check_all_told, check_undamaged};
-use crate::network::frames::FrameGate;
-use crate::process::ErrorLog;
 use crate::shim::metrics::Event;
 use crate::shim::process::Settings;
 use crate::shim::record::{Fact, Record};
 use crate::shim::running::terminal_size;
 
-/// gVisor's file server.
-const GOFER: &str = "runsc-gofer";
 const IMAGE: &str = "/tmp/image";
 const LAYER: &str = "/tmp/layer";
 /// What a full layer leaves of the container's memory, for its processes and `/dev/shm`.
@@ -57,8 +49,6 @@ const LAYER_HEADROOM_BYTES: u64 = 256 << 20;
 /// Each container has a new one, in which only its own processes can make a directory.
 const IN_MEMORY: &str = "/dev";
 const OVERLAY: &str = "/tmp/root";
-/// The end of the lease kills what is left in any case. Only an empty cgroup would stay behind.
-const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 /// A name that is pushed out by this many others has to be looked up again.
 const IMAGE_NAMES_MAX: usize = 64;
 
@@ -92,14 +82,6 @@ pub struct Launch<'a> {
     pub is_service: bool,
 }
 
-/// Who removes the cgroups of a container that has been stopped.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Sweeper {
-    /// It does so once the shim has exited.
-    Host,
-    Shim,
-}
-
 type Image = (Arc<ImageConfig>, Arc<BTreeSet<String>>);
 
 pub struct Containers {
@@ -114,8 +96,8 @@ pub struct Containers {
     pub first_ended: Arc<AtomicBool>,
     settings: Settings,
     registry: Arc<File>,
-    children: Children,
-    claim: Claim,
+    /// `None` on a host with no runtime.
+    launcher: Option<Launcher>,
     /// The settings and the volumes of the workspace's own image, or of a named one that is mounted.
     image: parking_lot::Mutex<Option<Image>>,
     mounting_image: parking_lot::Mutex<()>,
@@ -131,16 +113,20 @@ pub struct Containers {
 }
 
 impl Containers {
-    pub fn new(settings: Settings, registry: File, record: Arc<Record>) -> io::Result<Arc<Self>> {
-        let children = Children::watch()?;
+    pub fn new(
+        settings: Settings,
+        registry: File,
+        record: Arc<Record>,
+        launcher: Option<Launcher>,
+    ) -> Arc<Self> {
         let own = settings.image.clone().map(|own| (own.into(), settings.volumes.clone().into()));
         let (mounting_image, image_names, current) = Default::default();
-        Ok(Arc::new(Self {
+        Arc::new(Self {
+            first_ended: launcher.as_ref().map(|it| it.first_ended.clone()).unwrap_or_default(),
             record,
-            claim: Claim::new(&settings.mount_dir)?,
             settings,
             registry: registry.into(),
-            children,
+            launcher,
             image: own.into(),
             mounting_image,
             image_names,
@@ -150,10 +136,9 @@ impl Containers {
             outer_files: OuterFiles::default(),
             commands: AtomicU64::new(0),
             is_closed: AtomicBool::new(false),
-            first_ended: Arc::default(),
             has_workdir: Mutex::default(),
             has_volumes: Mutex::default(),
-        }))
+        })
     }
 
     pub fn clock(&self, limits: Limits) -> Clock {
@@ -256,7 +241,7 @@ impl Containers {
         let find = move || Account::find(&Root(File::open(root).map_err(failed)?), &who);
         let user = blocking(find).await?;
 
-        let mut cwd = seen_at.to_owned();
+        let mut cwd = seen_at.clone();
         cwd.extend(self.settings.image.as_ref().map(|own| &own.working_dir));
         cwd.extend(&startup.workdir);
         let usual = cwd.clone();
@@ -304,13 +289,11 @@ impl Containers {
                 return Ok(container.clone());
             }
         }
-        if let Some(dead) = current.take() {
-            let _ = tokio::time::timeout(STOP_TIMEOUT, dead.end()).await;
-            self.delete(&dead.id).await;
+        if let Some((dead, launcher)) = current.take().zip(self.launcher.as_ref()) {
+            launcher.discard(&dead).await;
         }
-        let id = self.claim.container_id(self.settings.lease);
         let began = Instant::now();
-        match self.create(&id).await {
+        match self.create().await {
             Ok(container) => {
                 self.report(&Event::ContainerStarted(began.elapsed()));
                 self.outer_files.note_start(&Path::new(LAYER).join("upper"));
@@ -318,7 +301,6 @@ impl Containers {
             }
             Err(error) => {
                 self.report(&Event::ContainerFailed);
-                self.delete(&id).await;
                 Err(error)
             }
         }
@@ -443,16 +425,10 @@ impl Containers {
     }
 
     pub async fn stop(&self, sweeper: Sweeper) {
+        let Some(launcher) = &self.launcher else { return };
         let stop = async {
-            if let Some(container) = self.current.lock().await.take() {
-                container.end().await;
-                // All else that such a runtime has made goes with this process.
-                let is_plain = self.runtime().is_ok_and(Runtime::leaves_only_cgroups);
-                let sweep = || sweeper == Sweeper::Host || cgroups::remove_those_of(&container.id);
-                if !(is_plain && sweep()) {
-                    self.delete(&container.id).await;
-                }
-            }
+            let mut current = self.current.lock().await;
+            launcher.stop(current.take(), sweeper).await;
         };
         let _ = tokio::time::timeout(STOP_TIMEOUT, stop).await;
     }
@@ -469,7 +445,7 @@ impl Containers {
         self.settings.runtime.as_ref().ok_or_else(no_runtime)
     }
 
-    fn layout(&self) -> Result<Layout<'_>> {
+    fn layout(&self) -> Result<Layout> {
         self.runtime()?;
         let Some((image, volumes)) = self.image.lock().clone() else {
             return Err(Error::invalid(
@@ -481,95 +457,24 @@ impl Containers {
             Some(_) => (WORKSPACE, Path::new("/")),
             None => (OVERLAY, &*self.settings.fixed_path),
         };
-        Ok(Layout { root: root.as_ref(), image, volumes, seen_at })
+        Ok(Layout { root: root.as_ref(), image, volumes, seen_at: seen_at.to_owned() })
     }
 
-    async fn create(&self, id: &str) -> Result<Arc<Container>> {
-        let (runtime, layout) = (self.runtime()?, self.layout()?);
+    async fn create(&self) -> Result<Arc<Container>> {
+        let (launcher, layout) = (self.launcher.as_ref().ok_or_else(no_runtime)?, self.layout()?);
         let limits = self.settings.container_limits()?;
-        let has_network = limits.network != Network::None;
-        let (root, seen_at) = (layout.root, layout.seen_at.to_owned());
-        let points = blocking(move || MountPoints::make(root, &seen_at)).await?;
-        let create = async {
-            write_init()?;
-            let gate = || FrameGate::new(self.registry.clone(), self.settings.lease);
-            let gate = self.settings.limits.is_sealed().then(gate);
-            let network =
-                bundle::prepare(&self.settings, runtime, limits, id, &layout, &points, gate)
-                    .await?;
-            let (log, mut run) =
-                (ErrorLog::new()?, runtime.command(Path::new(BUNDLE), has_network));
-            let (mut channel, inits_end) = Channel::new()?;
-            // gVisor gives its streams to the user that it runs as, so none may be `/dev/null`.
-            run.arg("run").stdin(inits_end).stdout(log.stream()?).stderr(log.stream()?);
-            let exits = self.children.later_exits();
-            let started = self.detach(run, id).await?.ok_or_else(|| log.error())?;
-            channel.greeted().await.map_err(|_| log.error())?;
-            let is_gvisor = runtime.is_gvisor();
-            if !is_gvisor {
-                let init = started.0;
-                // The init will die with its parent, and crun returns before its own last process has gone.
-                tokio::time::timeout(STOP_TIMEOUT, children::adopted(init)).await?;
-                tokio::task::spawn_blocking(move || bundle::finish_mounts(init, &points)).await??;
-            }
-            let gofer = is_gvisor.then(|| children::find(GOFER)).flatten();
-            let gofers_exit = gofer.map(|gofer| follow(exits, gofer));
-            let first_ended = self.first_ended.clone();
-            let container =
-                Container::new(id, started, gofers_exit, channel, network, is_gvisor, first_ended)?;
-            let container = Arc::new(container);
-            tokio::spawn(container.clone().watch_signals());
-            container.depend_on_network().map(|()| container)
+        let (runtime, is_on_overlay) =
+            (self.runtime()?.clone(), self.settings.limits.is_on_overlay());
+        let prepare = move || {
+            let points = MountPoints::make(layout.root, &layout.seen_at)?;
+            Contents::of(&layout, points, &runtime, &limits, is_on_overlay).map_err(failed)
         };
-        create.await.map_err(failed)
-    }
-
-    /// Has the runtime start a process and leave it to this one. Its own exit code then says only
-    /// whether the process started, and cannot be taken for the process's.
-    async fn detach(&self, mut runtime: Command, id: &str) -> io::Result<Option<(Pid, Exit)>> {
-        let pid_file = tempfile::NamedTempFile::new_in(BUNDLE)?.into_temp_path();
-        runtime.args(["--detach", "--pid-file"]).arg(&pid_file).arg(id);
-        let exits = self.children.later_exits();
-        if !self.succeeds(runtime).await? {
-            return Ok(None);
-        }
-        let process = fs::read_to_string(&pid_file)?.trim().parse().ok().and_then(Pid::from_raw);
-        let process = process.ok_or_else(|| io::Error::other("the runtime named no process"))?;
-        Ok(Some((process, follow(exits, process))))
-    }
-
-    async fn delete(&self, id: &str) {
-        if let Ok(runtime) = self.runtime() {
-            let mut delete = runtime.command(Path::new(BUNDLE), false);
-            delete.args(["delete", "--force", id]);
-            let _ = self.succeeds(delete).await;
-        }
-    }
-
-    async fn succeeds(&self, mut command: Command) -> io::Result<bool> {
-        let exits = self.children.later_exits();
-        let child = Pid::from_child(&command.spawn()?);
-        drop(command);
-        Ok(exits.of(child).await.exit_status() == Some(0))
+        launcher.start(blocking(prepare).await?).await.map_err(failed)
     }
 }
 
 pub fn unknown_image() -> Error {
     Error::not_found("the lease has no image of that name")
-}
-
-fn follow(exits: Exits, process: Pid) -> Exit {
-    let exit = exits.of(process).boxed().shared();
-    // It must keep up with the log of exits, whether or not anyone is waiting.
-    tokio::spawn(exit.clone());
-    exit
-}
-
-/// A container that has died may still be running the last copy.
-fn write_init() -> io::Result<()> {
-    let _ = fs::remove_file(INIT_FILE);
-    fs::write(INIT_FILE, forklog_init::PROGRAM)?;
-    fs::set_permissions(INIT_FILE, fs::Permissions::from_mode(0o555))
 }
 
 /// Puts a writable layer in memory over an image. It counts towards the container's memory, but no

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::cgroups;
 use super::limits::{ContainerLimits, OfferArgs};
 use super::spec::{self, Plan};
+use crate::file_systems::Access;
 use crate::view::isolate_mounts;
 
 /// Where a trial finds the machine's shell and its libraries.
@@ -118,13 +119,16 @@ impl Runtime {
         let [root, state] = ["root", "state"].map(|name| bundle.path().join(name));
         [&root, &state].into_iter().try_for_each(fs::create_dir)?;
         let system = SYSTEM_DIRECTORIES.into_iter().filter(|dir| Path::new(dir).exists());
-        let state = spec::bind(&state, "/state", "ro");
+        let state = spec::bind(&state, "/state", Access::ReadOnly);
         let plan = Plan {
             cgroup: self.cgroup_for(&id),
             root: &root,
             args: &["/bin/sh", "-c", script],
             cwd: Path::new("/"),
-            binds: system.map(|dir| spec::bind(dir, dir, "ro")).chain([state]).collect(),
+            binds: system
+                .map(|dir| spec::bind(dir, dir, Access::ReadOnly))
+                .chain([state])
+                .collect(),
             limits: &limits,
             processes: self.processes,
             is_gvisor: self.is_gvisor(),
@@ -162,8 +166,9 @@ impl Runtime {
         }
     }
 
-    /// Whether deleting a container that has exited only removes its cgroups and its state.
-    pub(crate) fn leaves_only_cgroups(&self) -> bool {
+    /// Whether it is runc or crun, and does only what a bundle says. It then adds nothing to a root, and
+    /// to delete a container that has exited it only removes its cgroups and its state.
+    pub(crate) fn is_plain(&self) -> bool {
         // A script under another name may add arguments.
         let is_plain = self.arguments.is_empty() && self.program.ends_with(&self.kind);
         is_plain && [RUNC, CRUN].contains(&&*self.kind)

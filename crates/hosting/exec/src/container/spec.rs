@@ -16,6 +16,7 @@ use rustix::process::{Resource, getrlimit};
 use super::cgroups;
 use super::limits::ContainerLimits;
 use super::seccomp;
+use crate::file_systems::Access;
 
 pub const HOSTNAME: &str = "forklog";
 pub const DEFAULT_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
@@ -84,7 +85,8 @@ pub struct Plan<'a> {
     pub filter: Option<&'a Base64>,
 }
 
-pub fn bind(source: impl AsRef<Path>, destination: impl AsRef<Path>, access: &str) -> Mount {
+pub fn bind(source: impl AsRef<Path>, destination: impl AsRef<Path>, access: Access) -> Mount {
+    let access = if access == Access::ReadOnly { "ro" } else { "rw" };
     let options = format!("bind,private,nosuid,nodev,{access}");
     mount(destination.as_ref(), "bind", source.as_ref(), &options)
 }

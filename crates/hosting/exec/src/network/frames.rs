@@ -13,7 +13,7 @@ use std::io::{self, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use forklog_core::LeaseId;
 use forklog_host::Host;
@@ -74,12 +74,13 @@ async fn answer(host: Host, shim: tokio::net::UnixStream) -> io::Result<()> {
 /// A shim's way to ask its host whether frames may leave.
 pub struct FrameGate {
     registry: Arc<File>,
-    lease: LeaseId,
+    /// A spare container has none yet, and nothing in it sends a frame.
+    lease: Arc<OnceLock<LeaseId>>,
     host: Option<UnixStream>,
 }
 
 impl FrameGate {
-    pub fn new(registry: Arc<File>, lease: LeaseId) -> Self {
+    pub fn new(registry: Arc<File>, lease: Arc<OnceLock<LeaseId>>) -> Self {
         Self { registry, lease, host: None }
     }
 
@@ -135,7 +136,7 @@ impl FrameGate {
         loop {
             match self.ask() {
                 Ok(answer) => return answer == PASS,
-                Err(_) if !is_listed(&self.registry, self.lease) => return false,
+                Err(_) if !is_listed(&self.registry, *self.lease.wait()) => return false,
                 Err(_) => std::thread::sleep(ACCEPT_PAUSE),
             }
         }
@@ -151,8 +152,9 @@ impl FrameGate {
     }
 
     fn connect(&self) -> io::Result<UnixStream> {
+        let line = format!("{}\n", self.lease.wait());
         let mut host = UnixStream::connect(address(&self.registry, SOCKET))?;
-        host.write_all(format!("{}\n", self.lease).as_bytes())?;
+        host.write_all(line.as_bytes())?;
         Ok(host)
     }
 }

@@ -7,14 +7,13 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Write};
-use std::net::Shutdown;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use forklog_core::{LeaseId, Result};
-use forklog_protocol::api::{Base64, Channel, Done, ForwardPort, Limits, ListProcesses};
+use forklog_protocol::api::{Channel, Done, ForwardPort, Limits, ListProcesses};
 use forklog_protocol::node::{CheckStream, OpenChannel, SessionStart};
 use forklog_protocol::stream::Stream;
 use forklog_protocol::version::NODE_VERSION;
@@ -35,7 +34,8 @@ use super::ports::Ports;
 use super::record::Record;
 use super::services::Services;
 use crate::container::bundle::{COVERED_PATHS, WORKSPACE};
-use crate::container::lifecycle::{Containers, Sweeper};
+use crate::container::launcher::{Launcher, Shape, Sweeper};
+use crate::container::lifecycle::Containers;
 use crate::container::limits::ContainerLimits;
 use crate::container::overlay;
 use crate::container::runtime::{Runtime, no_runtime};
@@ -61,8 +61,6 @@ pub struct Settings {
     /// The volumes that this image names.
     pub volumes: BTreeSet<String>,
     pub runtime: Option<Runtime>,
-    /// See [`Runtime::compile_filter`].
-    pub filter: Option<Base64>,
     /// The session's.
     pub limits: Limits,
     pub start: SessionStart,
@@ -74,15 +72,44 @@ impl Settings {
     }
 }
 
+/// What a new shim is told first, on one line. Its [`Settings`] may come much later.
+#[derive(Serialize, Deserialize)]
+struct Opening<S> {
+    /// `None` on a host with no runtime.
+    shape: Option<S>,
+    /// Whether it is to start an empty container now, and then answer [`SPARE_IS_READY`].
+    is_spare: bool,
+}
+
+const SPARE_IS_READY: u8 = 0;
+
+/// The host's side: it tells a new `shim` what its containers will be like. It waits for the container
+/// of one that `is_spare`.
+pub async fn open(shim: &mut UnixStream, shape: Option<&Shape>, is_spare: bool) -> io::Result<()> {
+    let mut line = serde_json::to_vec(&Opening { shape, is_spare })?;
+    line.push(b'\n');
+    if let Err(cause) = shim.write_all(&line).await {
+        return outcome(shim, Vec::new()).await.and(Err(cause));
+    }
+    match if is_spare { shim.read_u8().await? } else { SPARE_IS_READY } {
+        SPARE_IS_READY => Ok(()),
+        first => outcome(shim, vec![first]).await,
+    }
+}
+
 /// The host's side: it gives a new `shim` its lease, and waits until that is served.
 pub async fn assign(mut shim: UnixStream, settings: &Settings) -> io::Result<()> {
-    // A shim that has failed takes nothing more, and what it has said tells more than that.
     let sent = shim.write_all(&serde_json::to_vec(settings)?).await.and(shim.shutdown().await);
-    let mut cause = Vec::new();
-    let heard = shim.read_to_end(&mut cause).await;
-    match cause.is_empty() {
-        true => sent.and(heard).map(drop),
-        false => Err(io::Error::other(String::from_utf8_lossy(&cause))),
+    outcome(&mut shim, Vec::new()).await.and(sent)
+}
+
+/// Fails with what a shim says until it closes its socket, if it has `said` anything.
+async fn outcome(shim: &mut UnixStream, mut said: Vec<u8>) -> io::Result<()> {
+    // One that fails before it has read everything also resets the connection.
+    let heard = shim.read_to_end(&mut said).await;
+    match said.is_empty() {
+        true => heard.map(drop),
+        false => Err(io::Error::other(String::from_utf8_lossy(&said))),
     }
 }
 
@@ -104,12 +131,7 @@ pub fn run(inheritance: Inheritance) {
         let mut builder = tokio::runtime::Builder::new_current_thread();
         let runtime = builder.enable_all().max_blocking_threads(THREADS_MAX).build()?;
         // Dropping the runtime would wait for calls that a frozen mount holds up.
-        Box::leak(Box::new(runtime)).block_on(async {
-            let settings = serde_json::from_str(&io::read_to_string(inheritance.caller)?)?;
-            let Some(shim) = newcomer.take_lease(settings)? else { return Ok(()) };
-            inheritance.caller.shutdown(Shutdown::Both)?;
-            shim.serve().await
-        })
+        Box::leak(Box::new(runtime)).block_on(newcomer.await_lease(&inheritance))
     };
     if let Err(cause) = run() {
         // The host stops listening if the call that wanted the shim is cancelled.
@@ -137,6 +159,40 @@ impl Newcomer {
         SigSet::empty().thread_set_mask()?;
         let _ = std::fs::write("/proc/self/comm", NAME);
         Ok(Self { registry, host: host.try_clone()?, host_mounts })
+    }
+
+    async fn await_lease(self, inheritance: &Inheritance<'_>) -> io::Result<()> {
+        let caller = inheritance.caller.try_clone()?;
+        caller.set_nonblocking(true)?;
+        let (mut caller, mut text) = (BufReader::new(UnixStream::from_std(caller)?), String::new());
+        caller.read_line(&mut text).await?;
+        let Opening { shape, is_spare } = serde_json::from_str(&text)?;
+        let launcher =
+            |shape| Launcher::new(shape, self.registry.try_clone()?, inheritance.mount_dir);
+        let launcher = shape.map(launcher).transpose()?;
+        let spare = launcher.as_ref().filter(|_| is_spare);
+        let hear = async {
+            if let Some(launcher) = spare {
+                launcher.start_spare().await?;
+                caller.write_u8(SPARE_IS_READY).await?;
+            }
+            text.clear();
+            caller.read_to_string(&mut text).await?;
+            io::Result::Ok(serde_json::from_str::<Settings>(&text)?)
+        };
+        let settings = match (hear.await, spare) {
+            // The host has no more use for it, or has gone.
+            (Err(cause), Some(launcher)) => {
+                launcher.stop(None, Sweeper::Shim).await;
+                return Err(cause);
+            }
+            (settings, _) => settings?,
+        };
+        launcher.as_ref().inspect(|it| it.set_lease(settings.lease));
+        let Some(shim) = self.take_lease(settings)? else { return Ok(()) };
+        caller.shutdown().await?;
+        drop(caller);
+        shim.serve(launcher).await
     }
 
     /// `None` if another shim got there first. Blocks.
@@ -181,7 +237,7 @@ struct Shim {
 }
 
 impl Shim {
-    async fn serve(self) -> io::Result<()> {
+    async fn serve(self, launcher: Option<Launcher>) -> io::Result<()> {
         let Self { settings, workspace, listener, registry, host, record } = self;
         let (listener, lease) = (tokio::net::UnixListener::from_std(listener)?, settings.lease);
         let mut router = Router::default();
@@ -191,7 +247,7 @@ impl Shim {
         let files = Files::new(workspace, root.to_owned(), covered);
         files.register(&mut router);
         router.on(|_: CheckStream| std::future::ready(Ok(Done {})));
-        let containers = Containers::new(settings, registry.try_clone()?, record.clone())?;
+        let containers = Containers::new(settings, registry.try_clone()?, record.clone(), launcher);
         // If this fails, the next call starts another shim.
         containers.recall_image().await.map_err(io::Error::other)?;
         let services = Services::new(containers.clone());

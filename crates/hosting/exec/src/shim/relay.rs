@@ -33,6 +33,7 @@ use super::zygote::Zygote;
 use super::{SIGNAL_SPREAD, WAIT_MAX, to_the_end};
 use crate::LeaseMount;
 use crate::container::bundle::COVERED_PATHS;
+use crate::container::launcher::Shape;
 use crate::container::lifecycle::{DropImage, StartContainer, UseImage, unknown_image};
 use crate::container::runtime::{Runtime, no_runtime};
 use crate::container::{images, overlay};
@@ -315,7 +316,6 @@ impl Relay {
         };
         let (image, extras) = tree.image_settings().await?.map(|it| (it.config, it.extras)).unzip();
         let settings = shim::Settings {
-            filter: self.filters[usize::from(is_on_overlay)].get_or_init(compile).await.clone(),
             lease: mount.lease,
             mount_dir: mount.mount_dir.clone(),
             fixed_path: tree.fixed_path().await?.to_string().into(),
@@ -325,7 +325,14 @@ impl Relay {
             limits: terms.limits.clone(),
             start: terms.start.clone(),
         };
-        let start = async { shim::assign(self.zygote.fork().await?, &settings).await };
+        let filter = self.filters[usize::from(is_on_overlay)].get_or_init(compile).await.clone();
+        let limits = terms.limits.clone();
+        let shape = settings.runtime.clone().map(|runtime| Shape { runtime, filter, limits });
+        let start = async {
+            let mut new = self.zygote.fork().await?;
+            shim::open(&mut new, shape.as_ref(), false).await?;
+            shim::assign(new, &settings).await
+        };
         start.await.map_err(|cause| {
             Error::unavailable(format!("cannot start a shim for {}: {cause}", mount.lease))
         })

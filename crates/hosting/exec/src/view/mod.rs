@@ -77,6 +77,11 @@ pub fn bare_namespace() -> io::Result<OwnedFd> {
 /// The calling thread must have a mount namespace of its own, which is [`ISOLATED`].
 fn replace_root(root: &OwnedFd) -> io::Result<()> {
     attach(root, Path::new("/"))?;
+    pivot_to(root)
+}
+
+/// Makes a mount the root of this thread's namespace, and of every process that has the old one.
+pub fn pivot_to(root: impl AsFd) -> io::Result<()> {
     fchdir(root)?;
     // The old root ends up on top of the new one, from where it is taken off.
     pivot_root(".", ".")?;
