@@ -40,6 +40,10 @@ pub struct RuntimeArgs {
     /// The most processes and threads in a container, for new sessions of a cluster of such hosts
     #[arg(long, value_name = "N", default_value_t = 4096, value_parser = clap::value_parser!(u32).range(16..))]
     container_processes: u32,
+    /// The most empty containers to start after a storm, so that the next one need not wait for runc or
+    /// crun. Each takes about 3 MiB
+    #[arg(long, value_name = "N", default_value_t = 32, value_parser = clap::value_parser!(u16).range(..=1024))]
+    spare_containers: u16,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +56,7 @@ pub struct Runtime {
     pub(crate) processes: u32,
     #[serde(default)]
     pub(crate) zombies: usize,
+    spares: u16,
 }
 
 impl RuntimeArgs {
@@ -76,6 +81,7 @@ impl RuntimeArgs {
             offer,
             processes: self.container_processes,
             zombies: super::zombies::allowance(),
+            spares: self.spare_containers,
         }))
     }
 }
@@ -172,6 +178,11 @@ impl Runtime {
         // A script under another name may add arguments.
         let is_plain = self.arguments.is_empty() && self.program.ends_with(&self.kind);
         is_plain && [RUNC, CRUN].contains(&&*self.kind)
+    }
+
+    /// The most empty containers to keep. Any other runtime must be given a container's real root.
+    pub(crate) fn spares(&self) -> usize {
+        if self.is_plain() { self.spares.into() } else { 0 }
     }
 
     /// The runtime, working in `bundle` and keeping its state there.

@@ -26,6 +26,7 @@ pub(crate) mod refusals;
 pub(crate) mod relay;
 pub(crate) mod running;
 mod services;
+mod spares;
 pub(crate) mod streams;
 pub(crate) mod zygote;
 

@@ -29,6 +29,7 @@ use super::long_saves::AskAgain;
 use super::metrics::ContainerMetrics;
 use super::output_gate::OutputGate;
 use super::process as shim;
+use super::spares::Spares;
 use super::zygote::Zygote;
 use super::{SIGNAL_SPREAD, WAIT_MAX, to_the_end};
 use crate::LeaseMount;
@@ -62,7 +63,7 @@ pub struct Relay {
     lowers: Arc<Lowers>,
     overlays: Arc<Overlays>,
     chunks: Chunks,
-    zygote: Zygote,
+    spares: Arc<Spares>,
     /// For containers on FUSE and on an overlay. The first shim waits for it, so that an upgrade need not.
     filters: [OnceCell<Option<Base64>>; 2],
     /// The shims that are being started.
@@ -81,8 +82,9 @@ impl Relay {
         overlays: Arc<Overlays>,
         is_signalled: fn() -> bool,
     ) -> Self {
+        let zygote = Zygote::new(mount_dir.clone(), runtime.clone());
         Self {
-            zygote: Zygote::new(mount_dir.clone(), runtime.clone()),
+            spares: Spares::start(zygote, runtime.as_ref().map_or(0, Runtime::spares)),
             host,
             is_signalled,
             mount_dir,
@@ -328,11 +330,7 @@ impl Relay {
         let filter = self.filters[usize::from(is_on_overlay)].get_or_init(compile).await.clone();
         let limits = terms.limits.clone();
         let shape = settings.runtime.clone().map(|runtime| Shape { runtime, filter, limits });
-        let start = async {
-            let mut new = self.zygote.fork().await?;
-            shim::open(&mut new, shape.as_ref(), false).await?;
-            shim::assign(new, &settings).await
-        };
+        let start = async { shim::assign(self.spares.take(shape).await?, &settings).await };
         start.await.map_err(|cause| {
             Error::unavailable(format!("cannot start a shim for {}: {cause}", mount.lease))
         })
