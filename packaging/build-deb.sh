@@ -45,7 +45,7 @@ Maintainer: forklog developers
 Installed-Size: $(du -sk "$root" | cut -f1)
 Depends: $libraries, e2fsprogs, passwd, procps
 Recommends: ca-certificates, fuse3, git, slirp4netns
-Suggests: runc
+Suggests: crun | runc
 Section: admin
 Priority: optional
 Description: workspace filesystem that forks and merges

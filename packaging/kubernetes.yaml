@@ -32,6 +32,7 @@ data:
     servers = ["https://server-0.server.forklog.svc:7400", "https://server-1.server.forklog.svc:7400"]
     mount-dir = "/run/forklog"
     cache-dir = "/var/cache/forklog"
+    # The image has crun too, which starts containers faster. Sessions stay with their first runtime.
     runtime = "runc"
     container-network = true
     # Sessions reserve nothing, so this is what keeps their sum within the machine.
