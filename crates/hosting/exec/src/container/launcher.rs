@@ -14,6 +14,7 @@ use forklog_protocol::api::{Base64, Limits, Network};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use rustix::process::Pid;
+use scopeguard::ScopeGuard;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -101,13 +102,13 @@ impl Launcher {
             _ => mounts::finish,
         };
         let init = container.process;
-        match spawn_blocking(move || finish(init, &contents)).await? {
-            Ok(()) => Ok(container),
-            Err(cause) => {
-                self.discard(&container).await;
-                Err(cause)
-            }
+        // Nobody else has it yet, and the caller may be cancelled.
+        let unfinished = scopeguard::guard(container, |it| it.kill());
+        if let Err(cause) = spawn_blocking(move || finish(init, &contents)).await? {
+            self.discard(&unfinished).await;
+            return Err(cause);
         }
+        Ok(ScopeGuard::into_inner(unfinished))
     }
 
     /// Ends a container that another may follow, and leaves nothing of it.
