@@ -6,8 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from e2b import SandboxException, SandboxNotRunningException
-from harness import PATIENCE, Scene, eventually
+from harness import PATIENCE, Mount, Scene, eventually
 from harness.fronts import Front, output, session_of
+from harness.processes import child_of, kill_and_await, listening_shim
 
 
 def assert_unscored(call: Callable[[], object]) -> None:
@@ -35,6 +36,20 @@ def test_a_lost_host_passes_for_no_failure_and_no_timeout(front_of_two_hosts: Fr
     for call in [*later, lambda: box.files.read("note"), box.connect, box.fork, box.pause]:
         assert_unscored(call)
     assert [box.is_running(), box.kill()] == [False, True]
+
+
+def test_a_killed_container_is_told_to_the_next_command_too(front: Front) -> None:
+    """The front has read the first one's end, and its caller may never."""
+    box = front.create()
+    unread = box.commands.run("sleep 1000", background=True, timeout=0)
+    session = front.session(box)
+    lease = session["holder"]["lease"]
+    mount = Mount(
+        session["session"], lease, front.cluster.directory / f"mounts/host-0/{lease}/files"
+    )
+    kill_and_await(child_of(listening_shim(mount), "/dev/init"))
+    assert_unscored(unread.wait)
+    assert_unscored(lambda: output(box, "true"))
 
 
 def test_the_owners_own_kill_is_told_as_the_sandboxs_end(front: Front) -> None:

@@ -2,6 +2,8 @@
 
 import json
 import re
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import httpx
 import pytest
@@ -46,6 +48,58 @@ def test_a_sandbox_is_a_sealed_session_that_hides_its_variables(front: Front) ->
 
     assert [box.kill(), box.kill(), box.is_running()] == [True, False, False]
     assert session_of(box) not in sessions(front)
+
+
+def test_metadata_may_be_more_than_labels_can_hold(front: Front) -> None:
+    metadata = {f"key-{it}": "v" * 30 * it for it in range(20)} | {"e2b": "x", "a=b": "c\n"}
+    box = front.create(metadata=metadata)
+    (child,) = box.fork(timeout=3600)
+    front.create(metadata=metadata | {"key-19": "other"})
+    assert child.get_info().metadata == metadata
+    for query in (metadata, {"key-19": metadata["key-19"], "key-1": metadata["key-1"]}):
+        assert listed(front, metadata=query) == [child.sandbox_id, box.sandbox_id]
+    assert front.create(box.create_snapshot().snapshot_id).get_info().metadata == {}
+
+
+def test_a_paused_sandbox_outlives_its_deadline(front: Front) -> None:
+    box = front.create()
+
+    def keep_alive() -> None:
+        with suppress(SandboxNotFoundException):
+            while True:
+                box.set_timeout(3600)
+
+    # A change of the deadline that overlaps a pause must not erase the record of that.
+    for _ in range(8):
+        with ThreadPoolExecutor() as pool:
+            keepers = [pool.submit(keep_alive) for _ in range(3)]
+            assert box.pause()
+        assert [it.result() for it in keepers] == [None] * 3
+        shown = httpx.get(
+            f"{front.url}/sandboxes/{box.sandbox_id}", headers={"X-API-Key": front.key}
+        )
+        assert shown.json()["pauseMode"] == "full"
+        box.connect()
+
+    front.cluster.call("pause", front.session(box)["holder"]["lease"])
+    front.cluster.call("label", session_of(box), 'e2b.end={"at":1}')
+    assert box.connect().is_running()
+
+
+def test_callers_that_race_to_pause_and_connect_never_hear_of_a_loss(front: Front) -> None:
+    box = front.create()
+
+    def race(_: int) -> set[str]:
+        refusals = set()
+        for call in [box.connect, lambda: box.pause(mode="filesystem"), box.get_info] * 25:
+            try:
+                call()
+            except SandboxException as error:
+                refusals.add(str(error))
+        return refusals
+
+    with ThreadPoolExecutor() as pool:
+        assert set().union(*pool.map(race, range(4))) == set()
 
 
 def test_a_deadline_ends_only_its_own_sandbox(front: Front) -> None:
@@ -143,7 +197,7 @@ def test_what_is_not_served_is_refused_by_name_and_makes_nothing(front: Front) -
     refused = {
         "network.allowOut": {"network": {"allow_out": ["a.example"], "deny_out": ["0.0.0.0/0"]}},
         "volumeMounts": {"volume_mounts": {"/data": "shared"}},
-        "metadata of more than": {"metadata": {"note": "x" * 2000}},
+        "at most 16384 bytes": {"metadata": {"note": "x" * 20_000}},
         "lacks network=out": {"allow_internet_access": True},
         "template 'missing' not found": {"template": "missing"},
     }

@@ -27,10 +27,11 @@ def test_a_template_gives_its_sandboxes_files_settings_and_a_service(front: Fron
         )
     )
     assert not Template.exists("task", **front.options)
-    Template.build(template, "task", tags=["default", "v1"], memory_mb=256, **front.options)
-    assert {it.tag for it in Template.get_tags("task", **front.options)} == {"default", "v1"}
+    built = Template.build(template, "task", tags=["default", "v1"], memory_mb=256, **front.options)
+    tags = {it.tag: it.build_id for it in Template.get_tags("task", **front.options)}
+    assert tags == dict.fromkeys(["default", "v1"], built.build_id)
 
-    box = front.create("task:v1", metadata={"forklog.drop_processes": "true"})
+    box = front.create(f"task:{built.build_id}", metadata={"forklog.drop_processes": "true"})
     script = "ls /dev/shm; pwd; cat built-by ~/sources/deep/a.txt; stat -c ' %a %U %n' it*"
     expected = """up\n/work/my $app\n1001\nsay "hi" \\\na 600 user it's $one\n"""
     assert [output(it, script) for it in (box, *box.fork(timeout=3600))] == [expected] * 2

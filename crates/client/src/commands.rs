@@ -79,6 +79,13 @@ impl RemoteCommand<'_> {
         self.pid
     }
 
+    /// Says that nobody may ever look at what it reads, so the next command is told of a loss too.
+    #[must_use]
+    pub fn peeking(mut self) -> Self {
+        self.read.peek = true;
+        self
+    }
+
     /// The input that an earlier call with the same key has given the command.
     pub fn earlier_input(&self) -> Option<&EarlierInput> {
         self.earlier_input.as_ref()

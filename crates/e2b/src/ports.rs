@@ -44,7 +44,7 @@ pub async fn carry(
         Some(live) => live.is_private,
         None => {
             !has_token
-                && front.load(&front.client, id).await.map_err(Refusal::of_sandbox)?.info.private
+                && front.load(&front.client, id).await.map_err(Refusal::of_sandbox)?.0.info.private
         }
     };
     if is_private && !has_token {

@@ -217,6 +217,7 @@ class BackgroundCommand(Model):
     """The request that started it, without its input."""
     pid: int
     ended: bool
+    answered: bool
     input_closed: bool
     taken: list[int]
     """The offsets in `stdout` and `stderr` before which its output has been taken or dropped."""

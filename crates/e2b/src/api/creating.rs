@@ -86,13 +86,7 @@ impl Batch {
 
     fn new((key, seed): (String, String), info: Info, seconds: u32, settings: Settings) -> Self {
         let at = info.started + u64::from(seconds) * 1000;
-        Self {
-            seed,
-            key,
-            end: End { at, floats: info.parent.is_some(), pause: None },
-            info,
-            settings,
-        }
+        Self { seed, key, end: End { at, floats: info.parent.is_some() }, info, settings }
     }
 
     /// Takes in a sandbox that has just been given its first lease. One that does not get ready is killed.
@@ -119,8 +113,7 @@ impl Batch {
         let resume = Resume { key, ..Client::resume_call(session, Some("any")) };
         let start =
             async { self.welcome(caller, client.resume_in_turn(&resume, |_| true).await?).await };
-        or_delete(client, session, while_starting(front, client, session, self.end.clone(), start))
-            .await
+        or_delete(client, session, while_starting(front, client, session, self.end.at, start)).await
     }
 
     async fn spawn(&self, caller: &Caller, spawn: Spawn) -> Result<Vec<Result<Value>>> {
@@ -135,12 +128,12 @@ impl Batch {
             }
             spawned => spawned?.children,
         };
-        let end = End { at: now_ms() + (self.end.at - self.info.started), ..End::default() };
+        let deadline = now_ms() + (self.end.at - self.info.started);
         let start = async |child: Resumed| {
             let session = child.session;
-            front.schedule.note_deadline(session, end.at);
+            front.schedule.note_deadline(session, deadline);
             let start =
-                while_starting(front, client, session, end.clone(), self.welcome(caller, child));
+                while_starting(front, client, session, deadline, self.welcome(caller, child));
             or_delete(client, session, start).await
         };
         Ok(join_all(children.into_iter().map(start)).await)
@@ -209,7 +202,9 @@ pub async fn create<const SECONDS: u32>(
         Source::Template(template) => (template.settings.clone(), None),
         Source::Snapshot(session) => (Settings::of(session, &front.secret)?, Some(session.session)),
     };
+    let (mut labels, more_metadata) = Record::split_metadata(metadata.clone())?;
     settings.env.extend(env);
+    settings.metadata = more_metadata;
     let mode =
         if new.auto_pause_memory == Some(false) { AutoPause::Files } else { AutoPause::Full };
     let info = Info {
@@ -223,8 +218,8 @@ pub async fn create<const SECONDS: u32>(
     let env = BTreeMap::from([(SETTINGS.into(), front.secret.encrypt(SETTINGS, &settings))]);
     let identity = Batch::identify(&caller, &headers, &request);
     let batch = Batch::new(identity, info, new.timeout.unwrap_or(SECONDS), settings);
-    let (labels, key) =
-        (Record::labels(&batch.seed, &batch.info, &batch.end, metadata)?, batch.key.clone());
+    labels.extend(Record::labels(&batch.seed, &batch.info, &batch.end));
+    let key = batch.key.clone();
     let handle = match source {
         Source::Template(template) => {
             (limits.cpus, limits.memory) =
@@ -258,9 +253,9 @@ pub async fn fork(
     if !(1..=FORKS_MAX).contains(&count) {
         return Err(Refusal::invalid(format!("count is from 1 to {FORKS_MAX}")));
     }
-    let parent = front.load(&caller.client, id.parse()?).await?;
-    match front.state(&parent).await? {
-        State::Running(_) => front.check_nothing_lost(&parent, "fork").await?,
+    let (parent, state) = front.load(&caller.client, id.parse()?).await?;
+    match state {
+        State::Running => front.check_nothing_lost(&parent, "fork").await?,
         State::Moving | State::Paused { lost: None } => {}
         state => return Err(state.refusal(parent.id)),
     }
@@ -270,7 +265,7 @@ pub async fn fork(
     let batch = Batch::new(identity, info, timeout.unwrap_or(FORK_SECONDS), settings);
     let spawn = Spawn {
         from: parent.lease().into(),
-        labels: Record::labels(&batch.seed, &batch.info, &batch.end, Labels::new())?,
+        labels: Record::labels(&batch.seed, &batch.info, &batch.end),
         key: batch.key.clone(),
         ..plain_spawn(parent.id.session, count)
     };

@@ -9,7 +9,7 @@ use super::views;
 use crate::front::Caller;
 use crate::http::{Json, Path, now_ms};
 use crate::refusal::{Refusal, Result};
-use crate::sandbox::{End, Record, State};
+use crate::sandbox::{Record, State};
 
 const REFRESH_SECONDS: u32 = 15;
 
@@ -49,7 +49,7 @@ pub async fn kill(
     Caller { front, client, .. }: Caller,
     Path(id): Path<String>,
 ) -> Result<StatusCode> {
-    let session = front.load(&client, id.parse()?).await?.id.session;
+    let session = front.load(&client, id.parse()?).await?.0.id.session;
     client.call(&Delete::by_id(session, true)).await?;
     front.live.remove(&session);
     front.schedule.note(session, None);
@@ -80,9 +80,9 @@ pub async fn refresh(
 }
 
 async fn running(Caller { front, client, .. }: &Caller, id: &str) -> Result<Record> {
-    let record = front.load(client, id.parse()?).await?;
-    match front.state(&record).await? {
-        State::Running(_) | State::Moving => Ok(record),
+    let (record, state) = front.load(client, id.parse()?).await?;
+    match state {
+        State::Running | State::Moving => Ok(record),
         state => Err(state.refusal(record.id)),
     }
 }
@@ -92,8 +92,7 @@ async fn set_deadline(
     record: &Record,
     at: u64,
 ) -> Result<StatusCode> {
-    let end = End { at, ..record.end.clone() };
-    front.set_end(client, record.id.session, &end).await.map(|()| StatusCode::NO_CONTENT)
+    front.set_deadline(client, record.id.session, at).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 fn after(seconds: u32) -> u64 {
@@ -106,10 +105,10 @@ pub async fn pause(
     Json(pause): Json<Pause>,
 ) -> Result<StatusCode> {
     let (Caller { front, client, .. }, is_full) = (&caller, pause.memory != Some(false));
-    let record = front.load(client, id.parse()?).await?;
-    match front.state(&record).await? {
-        State::Running(_) if is_full => front.check_nothing_lost(&record, "pause").await?,
-        State::Running(_) | State::Moving => {}
+    let (record, state) = front.load(client, id.parse()?).await?;
+    match state {
+        State::Running if is_full => front.check_nothing_lost(&record, "pause").await?,
+        State::Running | State::Moving => {}
         State::Paused { .. } => {
             return Err(Refusal::conflict(format!("sandbox {id} is paused already")));
         }
@@ -125,16 +124,16 @@ pub async fn connect<const SECONDS: u32>(
     Json(connect): Json<Connect>,
 ) -> Result<(StatusCode, Json<Value>)> {
     let (Caller { front, client, .. }, seconds) = (&caller, connect.timeout.unwrap_or(SECONDS));
-    let record = front.load(client, id.parse()?).await?;
-    let sizes = views::details(&record, false);
+    let (record, state) = front.load(client, id.parse()?).await?;
+    let sizes = views::details(&record, Default::default(), false);
     for (name, asked) in [("cpuCount", connect.cpus), ("memoryMB", connect.memory_mb)] {
         if asked.is_some_and(|it| sizes[name] != it) {
             return Err(Refusal::not_served(format!("a change of {name}")));
         }
     }
     let reboots = connect.memory == Some(false);
-    let is_paused = match front.state(&record).await? {
-        State::Running(_) | State::Moving => false,
+    let is_paused = match state {
+        State::Running | State::Moving => false,
         State::Paused { lost: None } => true,
         State::Paused { .. } | State::Evicted(_) if reboots => true,
         state => return Err(state.refusal(record.id)),

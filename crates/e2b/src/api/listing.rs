@@ -1,5 +1,7 @@
 //! Describes and lists sandboxes.
 
+use std::collections::BTreeMap;
+
 use axum::response::Response;
 use chrono::DateTime;
 use forklog_client::Client;
@@ -10,10 +12,10 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::views;
-use crate::front::{Caller, Front};
+use crate::front::Caller;
 use crate::http::{Json, Path, Query, now_ms};
 use crate::refusal::{Refusal, Result};
-use crate::sandbox::{KIND, Record, State};
+use crate::sandbox::{KIND, MORE, Record, State};
 use crate::templates::short_name;
 
 /// E2B lists by age and the cluster by id, so a listing reads every session that matches.
@@ -43,16 +45,15 @@ pub async fn show(
     Caller { front, client, .. }: Caller,
     Path(id): Path<String>,
 ) -> Result<Json<Value>> {
-    let record = front.load(&client, id.parse()?).await?;
-    let state = front.state(&record).await?;
+    let (record, state) = front.load(&client, id.parse()?).await?;
     let is_paused = is_paused(&state).ok_or_else(|| state.refusal(record.id))?;
-    Ok(Json(views::details(&record, is_paused)))
+    Ok(Json(views::details(&record, record.metadata(&front.secret)?, is_paused)))
 }
 
 /// `None` for a state that E2B does not have.
 fn is_paused(state: &State) -> Option<bool> {
     match state {
-        State::Running(_) | State::Moving => Some(false),
+        State::Running | State::Moving => Some(false),
         State::Paused { .. } | State::Evicted(_) => Some(true),
         State::Starting | State::Lost(_) => None,
     }
@@ -68,11 +69,7 @@ pub async fn list(caller: Caller, Query(filter): Query<Filter>) -> Result<Respon
     find(&caller, filter, size).await
 }
 
-async fn find(
-    Caller { front, client, .. }: &Caller,
-    filter: Filter,
-    size: usize,
-) -> Result<Response> {
+async fn find(caller: &Caller, filter: Filter, size: usize) -> Result<Response> {
     let wanted =
         filter.state.as_deref().unwrap_or("running,paused").split(',').map(|state| match state {
             "running" | "paused" => Ok(state == "paused"),
@@ -82,15 +79,13 @@ async fn find(
     let since = filter.started_after.as_deref().map(DateTime::parse_from_rfc3339).transpose();
     let since =
         since.map_err(|cause| Refusal::invalid(format!("startedAfter is not a time: {cause}")))?;
-    let mut labels = metadata(filter.metadata.as_deref().unwrap_or_default())?;
-    labels.insert(KIND.into(), "sandbox".into());
+    let metadata = metadata(filter.metadata.as_deref().unwrap_or_default())?;
 
     let (is_ascending, now) = (filter.order == Some(Order::Asc), now_ms());
     let place = |it: &Record| {
         format!("{:016x}{}", if is_ascending { it.info.started } else { !it.info.started }, it.id)
     };
-    let mut records =
-        Vec::from_iter(sessions(client, labels).await?.into_iter().filter_map(Record::of));
+    let mut records = candidates(&caller.client, &metadata).await?;
     records.retain(|it| {
         (it.info.pause.is_some() || it.deadline().is_none_or(|deadline| deadline > now))
             && since.is_none_or(|since| it.info.started as i64 >= since.timestamp_millis())
@@ -99,18 +94,48 @@ async fn find(
             && (wanted.contains(&true) || it.deadline().is_some())
     });
     records.sort_by_cached_key(place);
-    let rows = stream::iter(records).map(|it| with_state(front, it)).buffered(LOOKS_AT_ONCE);
-    let rows = rows.try_filter_map(|(record, is_paused)| {
-        let is_paused = is_paused.filter(|it| wanted.contains(it));
-        std::future::ready(Ok(is_paused.map(|it| (place(&record), views::details(&record, it)))))
-    });
+    let rows = stream::iter(records).map(|it| with_state(caller, it)).buffered(LOOKS_AT_ONCE);
+    let describe = |found: Option<(Record, bool)>| {
+        let Some((record, is_paused)) = found.filter(|it| wanted.contains(&it.1)) else {
+            return Ok(None);
+        };
+        let own = record.metadata(&caller.front.secret)?;
+        let matches = metadata.iter().all(|(name, value)| own.get(name) == Some(value));
+        Ok(matches.then(|| (place(&record), views::details(&record, own, is_paused))))
+    };
+    let rows = rows.try_filter_map(|found| std::future::ready(describe(found)));
     Ok(views::page(rows.take(size + 1).try_collect().await?, size))
 }
 
-async fn with_state(front: &Front, record: Record) -> Result<(Record, Option<bool>)> {
-    match front.state(&record).await {
-        Err(refusal) if refusal.is_not_found() => Ok((record, None)),
-        state => Ok((record, is_paused(&state?))),
+/// The sandboxes that may have all of `metadata`, as far as their labels tell.
+async fn candidates(client: &Client, metadata: &Labels) -> Result<Vec<Record>> {
+    let with_more = Labels::from([(KIND.into(), "sandbox".into()), (MORE.into(), "true".into())]);
+    let mut found = BTreeMap::new();
+    for labels in
+        Record::query(metadata).into_iter().chain((!metadata.is_empty()).then_some(with_more))
+    {
+        found.extend(sessions(client, labels).await?.into_iter().map(|it| (it.session, it)));
+    }
+    let may_match = |it: &SessionInfo| {
+        let is_own = |name: &str| name == KIND || name.starts_with("e2b.");
+        metadata
+            .iter()
+            .all(|(name, value)| is_own(name) || it.labels.get(name).is_none_or(|it| it == value))
+    };
+    Ok(found.into_values().filter(may_match).filter_map(Record::of).collect())
+}
+
+/// Gives the sandbox with whether it is paused, unless it is in neither state.
+async fn with_state(
+    Caller { front, client, .. }: &Caller,
+    record: Record,
+) -> Result<Option<(Record, bool)>> {
+    if record.session.holder.as_ref().is_some_and(|it| it.live) && !record.has_more_metadata() {
+        return Ok(Some((record, false)));
+    }
+    match front.load(client, record.id).await {
+        Err(refusal) if refusal.is_not_found() => Ok(None),
+        loaded => loaded.map(|(record, state)| Some((record, is_paused(&state)?))),
     }
 }
 

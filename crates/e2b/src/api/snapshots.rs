@@ -44,7 +44,7 @@ pub async fn take(
     Json(new): Json<NewSnapshot>,
 ) -> Result<(StatusCode, Json<Value>)> {
     let Caller { front, client, .. } = &caller;
-    let record = front.load(client, id.parse()?).await?;
+    let (record, state) = front.load(client, id.parse()?).await?;
     let given = new.name.as_deref().map(short_name);
     if let Some(name) = given {
         check_name(name)?;
@@ -53,9 +53,9 @@ pub async fn take(
         }
     }
     let is_full = new.memory != Some(false);
-    match front.state(&record).await? {
-        State::Running(_) if is_full => front.check_nothing_lost(&record, "snapshot").await?,
-        State::Running(_) | State::Moving | State::Paused { lost: None } => {}
+    match state {
+        State::Running if is_full => front.check_nothing_lost(&record, "snapshot").await?,
+        State::Running | State::Moving | State::Paused { lost: None } => {}
         State::Paused { .. } if !is_full => {}
         state => return Err(state.refusal(record.id)),
     }
@@ -79,7 +79,8 @@ pub async fn take(
     // A fork cannot drop labels, and the snapshot's sandboxes must not inherit this one's metadata.
     let own = [(NAME, name.clone()), (SOURCE, id), (TAKEN, format!("{:016x}", now_ms()))];
     let labels = Labels::from(own.map(|(name, value)| (name.into(), value)));
-    let remove = record.metadata().into_keys();
+    let remove =
+        record.session.labels.into_keys().filter(|it| it != KIND && !labels.contains_key(it));
     client.call(&Label { session, remove: remove.collect(), labels, key: fresh_key() }).await?;
     if given.is_some() {
         for replaced in named(client, &name).await?.iter().skip(1) {

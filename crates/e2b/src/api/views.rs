@@ -1,7 +1,7 @@
 //! Sandboxes and pages as E2B's answers have them.
 
 use axum::response::{IntoResponse, Response};
-use forklog_protocol::api::Network;
+use forklog_protocol::api::{Labels, Network};
 use serde_json::{Value, json};
 
 use crate::front::Front;
@@ -36,8 +36,9 @@ pub fn handle(front: &Front, id: SandboxId, info: &Info) -> Value {
     view
 }
 
-pub fn details(record: &Record, is_paused: bool) -> Value {
-    let (Record { id, info, end, session }, mut view) = (record, identity(record.id, &record.info));
+pub fn details(record: &Record, metadata: Labels, is_paused: bool) -> Value {
+    let (Record { id, info, end, session, .. }, mut view) =
+        (record, identity(record.id, &record.info));
     let limits = &session.limits;
     let more = json!({
         "startedAt": date(info.started),
@@ -48,7 +49,7 @@ pub fn details(record: &Record, is_paused: bool) -> Value {
         "memoryMB": limits.memory.map_or(0, |it| it.bytes >> 20),
         "diskSizeMB": 0,
         "allowInternetAccess": limits.network != Some(Network::None),
-        "metadata": record.metadata(),
+        "metadata": metadata,
         "state": if is_paused { "paused" } else { "running" },
         "lifecycle": { "autoResume": info.wakes, "onTimeout": if info.pause.is_some() { "pause" } else { "kill" } },
         "forklogSession": id.session,

@@ -56,13 +56,13 @@ impl<'a> Helper<'a> {
             is_ours: true,
             has_ended: false,
         };
-        helper.command = Some(sandbox.attempt(sandbox.client.start(exec)).await?);
+        helper.command = Some(sandbox.attempt(sandbox.client.start(exec)).await?.peeking());
         Ok(helper)
     }
 
     /// Takes up one that was [left running](Self::leave_running), from these offsets.
     pub fn follow(sandbox: &'a Entered, exec: &'a Exec, offsets: [u64; 2]) -> Self {
-        let command = Some(sandbox.client.follow(sandbox.lease, &exec.key, offsets));
+        let command = Some(sandbox.client.follow(sandbox.lease, &exec.key, offsets).peeking());
         Self { sandbox, exec, command, errors: Vec::new(), is_ours: false, has_ended: false }
     }
 

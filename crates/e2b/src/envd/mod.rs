@@ -95,9 +95,8 @@ pub async fn serve(front: Arc<Front>, id: SandboxId, request: Request) -> Respon
 
 /// It wakes no sandbox.
 async fn health(front: &Front, id: SandboxId) -> Result<StatusCode> {
-    let state = async { front.state(&front.load(&front.client, id).await?).await };
-    match state.await {
-        Ok(State::Running(_) | State::Moving) => Ok(StatusCode::NO_CONTENT),
+    match front.load(&front.client, id).await.map(|(_, state)| state) {
+        Ok(State::Running | State::Moving) => Ok(StatusCode::NO_CONTENT),
         Ok(state) => Err(Refusal::not_running(state.refusal(id).message)),
         Err(refusal) if refusal.is_not_found() => Err(Refusal::not_running(refusal.message)),
         Err(refusal) => Err(refusal),

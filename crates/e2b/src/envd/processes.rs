@@ -122,7 +122,8 @@ pub async fn start(visit: Visit, Streams { mut requests, replies, limit }: Strea
         background: true,
         ..exec
     };
-    let mut command = sandbox.attempt(sandbox.client.start(&exec)).await?;
+    // Nothing shows whether the caller reads its stream, which for a command in the background it may never.
+    let mut command = sandbox.attempt(sandbox.client.start(&exec)).await?.peeking();
     let pid = command.pid().unwrap_or_default();
     if let Some(ending) = relay(&sandbox, pid, &exec, &mut command, &replies, false).await {
         return ending;
@@ -140,7 +141,7 @@ pub async fn connect(visit: Visit, Streams { mut requests, replies, .. }: Stream
     let sandbox = visit.enter().await?;
     let BackgroundCommand { exec, pid, taken, .. } = find(&sandbox, &process).await?;
     sandbox.connected.send_modify(|counts| *counts.entry(pid).or_default() += 1);
-    let mut command = sandbox.client.follow(sandbox.lease, &exec.key, taken);
+    let mut command = sandbox.client.follow(sandbox.lease, &exec.key, taken).peeking();
     let ending = relay(&sandbox, pid, &exec, &mut command, &replies, true).await;
     sandbox.connected.send_modify(|counts| {
         counts.entry(pid).and_modify(|count| *count -= 1);
@@ -226,7 +227,7 @@ async fn processes(sandbox: &Entered, pid: Option<u32>) -> Result<Vec<Background
     Ok(commands)
 }
 
-/// It may have ended, if nobody has heard how.
+/// It may have ended a short while ago.
 async fn find(sandbox: &Entered, selector: &Selector) -> Result<BackgroundCommand> {
     let found = match selector {
         Selector::Pid(pid) => processes(sandbox, Some(*pid)).await?.pop(),

@@ -13,15 +13,13 @@ use forklog_core::{EndCause, Error, ErrorKind, LeaseId};
 use forklog_protocol::api::{BackgroundCommand, Exec, ListBackground, Show};
 use tokio::sync::{OwnedRwLockReadGuard, RwLock, watch};
 
-use super::life::{State, obstacle};
+use super::life::{LOOKS_MAX, State, obstacle};
 use super::record::{Record, SETTINGS, SandboxId, Settings};
 use crate::front::Front;
 use crate::refusal::{Refusal, Result};
 
 /// E2B gives a sandbox that a request has woken at least this long.
 const WOKEN_SECONDS: u32 = 300;
-/// Each look follows a change of state, such as a move, and few of those can come in a row.
-const LOOKS_MAX: usize = 8;
 /// E2B waits as long for a template to be ready.
 const READY_TIME_MAX: Duration = Duration::from_secs(600);
 
@@ -69,9 +67,9 @@ impl Front {
             }
         }
         for _ in 0..LOOKS_MAX {
-            let record = self.load(&self.client, id).await?;
-            match self.settle(&record).await? {
-                Some(State::Running(_)) => return Ok(self.share(self.remember(&record)?).await),
+            let (record, state) = self.load(&self.client, id).await?;
+            match self.settle(&record, state).await? {
+                Some(State::Running) => return Ok(self.share(self.remember(&record)?).await),
                 Some(State::Paused { lost: None }) if record.info.wakes => {
                     Box::pin(self.wake(&self.client, &record, WOKEN_SECONDS)).await?;
                 }
@@ -86,12 +84,10 @@ impl Front {
     }
 
     /// Takes the next step of a move, if the sandbox has one to take, and otherwise gives its state.
-    pub async fn settle(&self, record: &Record) -> Result<Option<State>> {
-        match self.state(record).await? {
+    pub async fn settle(&self, record: &Record, state: State) -> Result<Option<State>> {
+        match state {
             State::Moving => self.resume(&self.client, record).await.map(|()| None),
-            State::Running(_) if self.leave_draining_host(&*self.remember(record)?).await => {
-                Ok(None)
-            }
+            State::Running if self.leave_draining_host(&*self.remember(record)?).await => Ok(None),
             state => Ok(Some(state)),
         }
     }
@@ -143,8 +139,9 @@ impl Front {
             let left = self.survey(lease).await?;
             // A drain that has been undone would leave the pause looking like the owner's.
             let is_draining = self.client.renew(lease).await?.draining;
-            let is_free =
-                commands.is_empty() && left.processes.is_empty() && obstacle(&left).is_none();
+            let is_free = commands.iter().all(|it| it.answered)
+                && left.processes.is_empty()
+                && obstacle(&left).is_none();
             if is_free && is_draining {
                 self.client.pause(lease).await?;
                 tracing::info!(sandbox = %live.id, host = live.host, "leaving a draining host");

@@ -9,7 +9,7 @@ use axum::http::StatusCode;
 use forklog_client::{Client, fresh_key};
 use forklog_core::{EndCause, Error, ErrorCode, ErrorKind, LeaseId, SessionId};
 use forklog_protocol::api::{
-    Delete, HolderInfo, Label, LeftBehind, ListProcesses, ProcessList, RollBack, Show, ShowLease,
+    Delete, Label, Labels, LeftBehind, ListProcesses, ProcessList, RollBack, Show, ShowLease,
 };
 use tokio::time::{sleep, timeout};
 
@@ -23,13 +23,15 @@ use crate::refusal::{Refusal, Result};
 const QUICK_START: Duration = Duration::from_millis(400);
 /// How far the deadline of a queued sandbox is kept ahead, and so for how long it outlives its caller.
 const QUEUED_GRACE: Duration = Duration::from_secs(60);
+/// Each look at a sandbox follows a change of its state, and few of those can come in a row.
+pub const LOOKS_MAX: usize = 16;
 /// It bounds a label.
 const LOST_BYTES_MAX: usize = 80;
 
 pub enum State {
     /// It is waiting for its first lease.
     Starting,
-    Running(HolderInfo),
+    Running,
     /// `lost` is what its owner expects to find again, and will not.
     Paused {
         lost: Option<String>,
@@ -46,7 +48,7 @@ impl State {
     /// Why a sandbox in this state cannot be used as a running one.
     pub fn refusal(&self, id: SandboxId) -> Refusal {
         let message = match self {
-            Self::Starting | Self::Running(_) | Self::Moving => {
+            Self::Starting | Self::Running | Self::Moving => {
                 return Refusal::new(
                     StatusCode::SERVICE_UNAVAILABLE,
                     format!("sandbox {id} is starting"),
@@ -72,42 +74,48 @@ impl State {
 
 impl Front {
     /// Reads a sandbox with the caller's rights, after seeing to its deadline.
-    pub async fn load(&self, client: &Client, id: SandboxId) -> Result<Record> {
-        let record = self.load_session(client, id.session).await?;
-        record.filter(|it| it.id == id).ok_or_else(|| id.missing())
+    pub async fn load(&self, client: &Client, id: SandboxId) -> Result<(Record, State)> {
+        let found = self.load_session(client, id.session).await?;
+        found.filter(|(record, _)| record.id == id).ok_or_else(|| id.missing())
     }
 
     pub async fn load_session(
         &self,
         client: &Client,
         session: SessionId,
-    ) -> Result<Option<Record>> {
-        loop {
+    ) -> Result<Option<(Record, State)>> {
+        let (mut synced, mut suspected) = (None, None);
+        for _ in 0..LOOKS_MAX {
             let record = match client.call(&Show { session }).await {
                 Err(error) if error.kind == ErrorKind::NotFound => None,
                 shown => Record::of(shown?),
             };
-            match record {
-                Some(record) if record.deadline().is_some_and(|it| it <= now_ms()) => {
-                    self.expire(&record).await?
+            self.schedule.note(session, record.as_ref());
+            let Some(record) = record else { return Ok(None) };
+            let lease = record.lease();
+            let state = match &record.session.holder {
+                // A lease that shows as lapsed may yet go on. A save either ends it or proves it live.
+                Some(holder) if !holder.live && synced.replace(lease) != Some(lease) => {
+                    let _ = self.client.sync(lease).await;
+                    continue;
                 }
-                record => {
-                    self.schedule.note(session, record.as_ref());
-                    return Ok(record);
-                }
+                Some(_) => State::Running,
+                None if lease.epoch.0 == 0 => State::Starting,
+                None => match self.state_after_lease(&record).await? {
+                    // How a lease ended is sure only while it is the last, which the next look shows.
+                    State::Lost(_) if suspected.replace(lease) != Some(lease) => continue,
+                    state => state,
+                },
+            };
+            if record.deadline().is_none_or(|it| it > now_ms()) {
+                return Ok(Some((record, state)));
             }
+            self.expire(&record, state).await?;
         }
+        Err(Error::unavailable(format!("{session} keeps changing")).into())
     }
 
-    pub async fn state(&self, record: &Record) -> Result<State> {
-        if let Some(holder) = &record.session.holder {
-            return Ok(match holder.live {
-                true => State::Running(holder.clone()),
-                false => State::Lost("its host has failed"),
-            });
-        } else if record.session.epoch.0 == 0 {
-            return Ok(State::Starting);
-        }
+    async fn state_after_lease(&self, record: &Record) -> Result<State> {
         let lease = self.client.call(&ShowLease { lease: record.lease() }).await?;
         let note = record.pause_note();
         Ok(match (lease.ended.and_then(|it| it.cause), note) {
@@ -154,11 +162,9 @@ impl Front {
         list.map(|ProcessList { left_behind, .. }| left_behind)
     }
 
-    pub async fn set_end(&self, client: &Client, session: SessionId, end: &End) -> Result<()> {
-        client
-            .call(&Label { session, labels: end.labels(), remove: Vec::new(), key: fresh_key() })
-            .await?;
-        self.schedule.note_deadline(session, end.at);
+    pub async fn set_deadline(&self, client: &Client, session: SessionId, at: u64) -> Result<()> {
+        set_labels(client, session, End { at, floats: false }.labels()).await?;
+        self.schedule.note_deadline(session, at);
         Ok(())
     }
 
@@ -172,8 +178,8 @@ impl Front {
     ) -> Result<()> {
         let lost =
             lost.map(|it| it[..it.floor_char_boundary(LOST_BYTES_MAX)].replace(['"', '\\'], "'"));
-        let pause = Some(PauseNote { epoch: record.session.epoch, full, lost });
-        self.set_end(client, record.id.session, &End { pause, ..record.end.clone() }).await?;
+        let note = PauseNote { epoch: record.session.epoch, full, lost };
+        set_labels(client, record.id.session, note.labels()).await?;
         self.live.remove(&record.id.session);
         client.pause(record.lease()).await.map(drop).map_err(|it| lost_lease(record, it))
     }
@@ -202,35 +208,39 @@ impl Front {
 
     /// Resumes a paused sandbox for this many seconds.
     pub async fn wake(&self, client: &Client, record: &Record, seconds: u32) -> Result<()> {
-        let end = End { at: now_ms() + u64::from(seconds) * 1000, ..record.end.clone() };
-        self.set_end(client, record.id.session, &end).await?;
+        let deadline = now_ms() + u64::from(seconds) * 1000;
+        self.set_deadline(client, record.id.session, deadline).await?;
         let resume = async {
             self.resume(client, record).await?;
             self.await_ready(record.id).await
         };
-        while_starting(self, client, record.id.session, end, resume).await
+        while_starting(self, client, record.id.session, deadline, resume).await
     }
 
-    async fn expire(&self, record: &Record) -> Result<()> {
-        if let Some(mode) = record.info.pause {
-            let lost = match self.state(record).await? {
-                State::Running(holder) => match self.survey(holder.lease).await {
-                    // Another front may be pausing it, or its host is gone. The next look tells which.
-                    Err(error) if error.kind == ErrorKind::Fenced => return Ok(()),
-                    found => Some(losses(&found?)),
-                },
-                State::Paused { lost } => Some(lost),
-                State::Evicted(lost) => Some(Some(lost)),
-                State::Moving => Some(None),
-                State::Starting | State::Lost(_) => None,
-            };
-            if let Some(lost) = lost {
-                return self.pause(&self.client, record, mode == AutoPause::Full, lost).await;
-            }
+    /// Takes a step towards the end of a sandbox whose time is up. One that is paused, or that somebody has
+    /// begun to pause, is never killed.
+    async fn expire(&self, record: &Record, state: State) -> Result<()> {
+        let is_full = record
+            .pause_note()
+            .map(|it| it.full)
+            .or(record.info.pause.map(|it| it == AutoPause::Full));
+        let pause = match (state, is_full) {
+            (State::Paused { lost }, is_full) => Some((is_full.unwrap_or(false), lost)),
+            (State::Running, Some(is_full)) => match self.survey(record.lease()).await {
+                // Another front may be pausing it, or its host is gone. The next look tells which.
+                Err(error) if error.kind == ErrorKind::Fenced => return Ok(()),
+                found => Some((is_full, losses(&found?))),
+            },
+            (State::Evicted(lost), Some(is_full)) => Some((is_full, Some(lost))),
+            (State::Moving, Some(is_full)) => Some((is_full, None)),
+            _ => None,
+        };
+        if let Some((is_full, lost)) = pause {
+            return self.pause(&self.client, record, is_full, lost).await;
         }
-        // The label spares a sandbox whose deadline has just been put off.
+        // The labels spare a sandbox whose deadline has just been put off, or whose pause has just begun.
         let delete =
-            Delete { labels: record.end_label(), ..Delete::by_id(record.id.session, true) };
+            Delete { labels: record.changing_labels(), ..Delete::by_id(record.id.session, true) };
         match self.client.call(&delete).await {
             Err(error) if !error.is(ErrorCode::OtherLabels) => Err(error.into()),
             _ => Ok(()),
@@ -244,24 +254,30 @@ pub async fn while_starting<T>(
     front: &Front,
     client: &Client,
     session: SessionId,
-    end: End,
+    deadline: u64,
     start: impl Future<Output = Result<T>>,
 ) -> Result<T> {
-    let (term, mut start) = (end.at.saturating_sub(now_ms()), std::pin::pin!(start));
+    let (term, mut start) = (deadline.saturating_sub(now_ms()), std::pin::pin!(start));
     if let Ok(started) = timeout(QUICK_START, &mut start).await {
         return started;
     }
-    let after =
-        |extra: Duration| End { at: now_ms() + term + extra.as_millis() as u64, ..end.clone() };
+    let after = |extra: Duration| now_ms() + term + extra.as_millis() as u64;
     let started = loop {
         // No label is left on its way, where it could overtake the last.
-        let _ = front.set_end(client, session, &after(QUEUED_GRACE)).await;
+        let _ = front.set_deadline(client, session, after(QUEUED_GRACE)).await;
         tokio::select! {
             started = &mut start => break started?,
             () = sleep(QUEUED_GRACE / 3) => {}
         }
     };
-    front.set_end(client, session, &after(Duration::ZERO)).await.map(|()| started)
+    front.set_deadline(client, session, after(Duration::ZERO)).await.map(|()| started)
+}
+
+async fn set_labels(client: &Client, session: SessionId, labels: Labels) -> Result<()> {
+    Ok(client
+        .call(&Label { session, labels, remove: Vec::new(), key: fresh_key() })
+        .await
+        .map(drop)?)
 }
 
 fn lost_lease(record: &Record, error: Error) -> Refusal {

@@ -8,6 +8,6 @@ mod sweeping;
 pub use entering::{Entered, Live};
 pub use life::{State, while_starting};
 pub use record::{
-    AutoPause, END, End, INFO, Info, KIND, Record, SEED, SETTINGS, SandboxId, Settings,
+    AutoPause, END, End, INFO, Info, KIND, MORE, Record, SEED, SETTINGS, SandboxId, Settings,
 };
 pub use sweeping::{Schedule, sweep};

@@ -1,4 +1,7 @@
-//! How a sandbox is kept in its session: in four labels beside its metadata, and in one variable.
+//! How a sandbox is kept in its session: in a few labels beside its metadata, and in one variable.
+//!
+//! The cluster cannot change a label on condition of its value. So each label that changes holds one fact,
+//! which is replaced whole and never written back from an earlier read.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -17,13 +20,16 @@ pub const KIND: &str = "e2b";
 pub const SEED: &str = "e2b.seed";
 pub const INFO: &str = "e2b.info";
 pub const END: &str = "e2b.end";
-const OWN_LABELS: [&str; 4] = [KIND, SEED, INFO, END];
+const PAUSE: &str = "e2b.pause";
+/// A sandbox has it if some of its metadata is in its [`Settings`], for want of room in its labels.
+pub const MORE: &str = "e2b.more";
+const OWN_LABELS: [&str; 6] = [KIND, SEED, INFO, END, PAUSE, MORE];
 /// The variable that holds the [`Settings`].
 pub const SETTINGS: &str = "FORKLOG_E2B";
 /// A session has 16 labels, of 1,024 bytes in all. These leave room for the sandbox's own.
-const METADATA_MAX: usize = 12;
-const METADATA_BYTES_MAX: usize = 560;
-const TEMPLATE_CHARACTERS_MAX: usize = 128;
+const METADATA_MAX: usize = 10;
+const METADATA_BYTES_MAX: usize = 440;
+const TEMPLATE_BYTES_MAX: usize = 128;
 /// The metadata by which a caller accepts that only files are kept.
 pub const DROP_PROCESSES: &str = "forklog.drop_processes";
 /// A queued fork's deadline is put off by its wait, which is known only to the second.
@@ -100,8 +106,6 @@ pub struct End {
     /// Whether `at` is put off by however long the session's making waited in the queue.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub floats: bool,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub pause: Option<PauseNote>,
 }
 
 /// It is written before a pause, which could otherwise not be told from a drain's.
@@ -113,6 +117,12 @@ pub struct PauseNote {
     /// What a pause at the deadline has lost, when there was nobody to refuse.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost: Option<String>,
+}
+
+impl PauseNote {
+    pub fn labels(&self) -> Labels {
+        Labels::from([(PAUSE.into(), json(self))])
+    }
 }
 
 impl End {
@@ -130,6 +140,8 @@ pub struct Settings {
     pub workdir: Option<String>,
     /// A script that succeeds once the template's service is ready.
     pub ready: Option<String>,
+    /// The part of the metadata that its labels do not have.
+    pub metadata: Labels,
 }
 
 impl Settings {
@@ -150,6 +162,7 @@ pub struct Record {
     pub info: Info,
     pub end: End,
     pub session: SessionInfo,
+    pause: Option<PauseNote>,
 }
 
 impl Record {
@@ -164,48 +177,72 @@ impl Record {
         let is_own =
             label(KIND)? == "sandbox" && info.parent == session.parent.map(|it| it.session);
         let id = SandboxId::new(session.session, label(SEED)?);
-        is_own.then_some(Self { id, info, end, session })
+        let pause = serde_json::from_str(label(PAUSE)?).ok()?;
+        is_own.then_some(Self { id, info, end, session, pause })
     }
 
-    /// Those of a new sandbox. A fork inherits its metadata.
-    pub fn labels(seed: &str, info: &Info, end: &End, metadata: Labels) -> Result<Labels> {
-        let bytes: usize = metadata.iter().map(|(name, value)| name.len() + value.len()).sum();
-        if metadata.len() > METADATA_MAX || bytes > METADATA_BYTES_MAX {
-            return Err(Refusal::not_served(format!(
-                "metadata of more than {METADATA_MAX} entries or {METADATA_BYTES_MAX} bytes"
-            )));
-        } else if let Some(name) = OWN_LABELS.iter().find(|name| metadata.contains_key(**name)) {
-            return Err(Refusal::not_served(format!("metadata with the key {name:?}")));
-        } else if metadata.get(DROP_PROCESSES).is_some_and(|it| it != "true" && it != "false") {
+    /// Those of a new sandbox, beside its metadata.
+    pub fn labels(seed: &str, info: &Info, end: &End) -> Labels {
+        let template =
+            info.template[..info.template.floor_char_boundary(TEMPLATE_BYTES_MAX)].into();
+        let info = json(&Info { template, ..info.clone() });
+        let own = [(KIND, "sandbox"), (SEED, seed), (INFO, &info), (PAUSE, "null")];
+        own.into_iter()
+            .map(|(name, value)| (name.into(), value.into()))
+            .chain(end.labels())
+            .collect()
+    }
+
+    /// The labels of every sandbox that has all of `metadata` in its labels, if there can be one.
+    pub fn query(metadata: &Labels) -> Option<Labels> {
+        let (mut labels, rest) = Self::split_metadata(metadata.clone()).ok()?;
+        labels.insert(KIND.into(), "sandbox".into());
+        rest.is_empty().then_some(labels)
+    }
+
+    /// Gives the labels for as much of a new sandbox's metadata as they can hold, and the rest.
+    pub fn split_metadata(metadata: Labels) -> Result<(Labels, Labels)> {
+        if metadata.get(DROP_PROCESSES).is_some_and(|it| it != "true" && it != "false") {
             return Err(Refusal::invalid(format!("{DROP_PROCESSES} is \"true\" or \"false\"")));
         }
-        let template = info.template.chars().take(TEMPLATE_CHARACTERS_MAX).collect();
-        let own = [
-            (KIND, "sandbox".into()),
-            (SEED, seed.into()),
-            (INFO, json(&Info { template, ..info.clone() })),
-        ];
-        Ok(own
-            .into_iter()
-            .map(|(name, value)| (name.into(), value))
-            .chain(end.labels())
-            .chain(metadata)
-            .collect())
+        let (mut labels, mut rest, mut bytes) = (Labels::new(), Labels::new(), 0);
+        let mut entries = Vec::from_iter(metadata);
+        entries.sort_by_key(|(name, value)| (name != DROP_PROCESSES, name.len() + value.len()));
+        for (name, value) in entries {
+            let more = bytes + name.len() + value.len();
+            if labels.len() < METADATA_MAX && more <= METADATA_BYTES_MAX && is_label(&name, &value)
+            {
+                bytes = more;
+                labels.insert(name, value);
+            } else {
+                rest.insert(name, value);
+            }
+        }
+        labels.extend((!rest.is_empty()).then(|| (MORE.into(), "true".into())));
+        Ok((labels, rest))
     }
 
-    pub fn metadata(&self) -> Labels {
+    pub fn has_more_metadata(&self) -> bool {
+        self.session.labels.contains_key(MORE)
+    }
+
+    /// If it has more than its labels hold, its session must come from `show`, and not from a listing.
+    pub fn metadata(&self, secret: &Secret) -> Result<Labels> {
         let mut labels = self.session.labels.clone();
         labels.retain(|name, _| !OWN_LABELS.contains(&name.as_str()));
-        labels
+        if self.has_more_metadata() {
+            labels.extend(Settings::of(&self.session, secret)?.metadata);
+        }
+        Ok(labels)
     }
 
     pub fn waives_processes(&self) -> bool {
         self.session.labels.get(DROP_PROCESSES).is_some_and(|it| it == "true")
     }
 
-    /// The label that has its deadline, as it was read.
-    pub fn end_label(&self) -> Labels {
-        Labels::from([(END.into(), self.session.labels[END].clone())])
+    /// The labels that have its deadline and its pause, as they were read.
+    pub fn changing_labels(&self) -> Labels {
+        Labels::from([END, PAUSE].map(|name| (name.into(), self.session.labels[name].clone())))
     }
 
     /// Its current lease, or else its last.
@@ -215,13 +252,19 @@ impl Record {
 
     /// The note of the pause that has ended, or was to end, its last lease.
     pub fn pause_note(&self) -> Option<&PauseNote> {
-        self.end.pause.as_ref().filter(|it| it.epoch == self.session.epoch)
+        self.pause.as_ref().filter(|it| it.epoch == self.session.epoch)
     }
 
     /// A paused sandbox has none.
     pub fn deadline(&self) -> Option<u64> {
         (self.session.holder.is_some() || self.pause_note().is_none()).then_some(self.end.at)
     }
+}
+
+/// Whether an entry of metadata can be a label.
+fn is_label(name: &str, value: &str) -> bool {
+    let is_plain = [name, value].iter().all(|it| !it.contains(char::is_control));
+    is_plain && !name.is_empty() && !name.contains('=') && !OWN_LABELS.contains(&name)
 }
 
 fn json(value: &impl Serialize) -> String {

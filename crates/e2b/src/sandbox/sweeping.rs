@@ -169,8 +169,8 @@ async fn move_idle(front: &Front) -> Result<()> {
         front.schedule.sandboxes.lock().iter().filter(|it| is_due(it.1)).map(|it| *it.0).collect()
     };
     let relocate = |session| async move {
-        while let Ok(Some(record)) = front.load_session(&front.client, session).await
-            && let Ok(None) = front.settle(&record).await
+        while let Ok(Some((record, state))) = front.load_session(&front.client, session).await
+            && let Ok(None) = front.settle(&record, state).await
         {}
     };
     stream::iter(sessions).for_each_concurrent(STEPS_AT_ONCE, relocate).await;

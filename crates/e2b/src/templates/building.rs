@@ -1,37 +1,39 @@
 //! Builds a template.
 //!
-//! E2B's build is asked for, started and polled in separate calls, which may reach different fronts. So its
-//! id holds all that the first call said, and the second stores its plan in a base. A front that is polled
-//! about a build which it is not following reads that plan, and sends the cluster the same request again.
+//! E2B's build is asked for, started and polled in separate calls, which may reach different fronts. So the
+//! first stores its order in a base, and the second its plan. A front that is polled about a build which it is
+//! not following reads that plan, and sends the cluster the same request again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use base64::Engine;
-use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use forklog_client::{Client, fresh_key};
+use forklog_client::Client;
 use forklog_core::ErrorKind;
 use forklog_protocol::api::{
-    Build, BuildEvent, BuildEventKind, Cpus, DeleteBase, FilePath, Limits, Login, Memory,
-    PlanBuild, ReadFile, Subject,
+    Build, BuildEvent, BuildEventKind, Cpus, DeleteBase, FilePath, Limits, Login, Memory, ReadFile,
+    Subject,
 };
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use super::dockerfile::{Dockerfile, Step};
-use super::{DEFAULT_TAG, Extras, Template, check_name, named_from, short_name, uploads};
+use super::{
+    DEFAULT_TAG, Extras, Template, build_id, check_name, is_build_id, named_from, short_name,
+    uploads,
+};
 use crate::front::Caller;
 use crate::http::{Json, Path, Query, date, now_ms};
 use crate::refusal::{Refusal, Result};
 
-const PURPOSE: &str = "build";
-const PLAN_PREFIX: &str = "e2b/builds/";
-const PLAN_FILE: &str = "plan";
+const RECORDS_PREFIX: &str = "e2b/builds/";
+const ORDER: &str = "order";
+const PLAN: &str = "plan";
 /// The cluster forgets a failure after a day, and would then take the same request for a new build.
 const PLAN_MS: u64 = 23 * 3_600_000;
 const FOLLOWERS_MAX: usize = 1024;
@@ -54,10 +56,11 @@ pub struct NewBuild {
     _free_disk: Option<u64>,
 }
 
-/// Its JSON, in base64, is the build's id.
+/// What the first call says.
 #[derive(Serialize, Deserialize)]
 struct Order {
-    key: String,
+    id: String,
+    name: String,
     asked: u64,
     tags: Vec<String>,
     cpus: Option<u16>,
@@ -83,7 +86,7 @@ pub struct LogPage {
     limit: Option<usize>,
 }
 
-/// One build for each tag. The later ones find every step in the cache.
+/// One build for each name that the result gets. The later ones find every step in the cache.
 type Plan = Vec<Build>;
 
 #[derive(Default)]
@@ -93,7 +96,7 @@ struct Progress {
     outcome: Option<Result<(), String>>,
 }
 
-/// The builds that this front has followed, by their callers' tokens and their plans' names.
+/// The builds that this front has followed, by their callers' tokens and their ids.
 pub struct Followers(Cache<(String, String), Arc<Mutex<Progress>>>);
 
 impl Default for Followers {
@@ -102,19 +105,33 @@ impl Default for Followers {
     }
 }
 
-impl Order {
-    fn read(id: &str) -> Result<Self> {
-        let order = BASE64_URL_SAFE_NO_PAD
-            .decode(id)
-            .ok()
-            .and_then(|it| serde_json::from_slice::<Self>(&it).ok());
-        let order =
-            order.filter(|it| now_ms().abs_diff(it.asked) < PLAN_MS && it.tags.len() <= TAGS_MAX);
-        order.ok_or_else(|| Refusal::not_found("there is no such build, or it is over a day old"))
-    }
+/// Keeps one `part` of what is known of a build. It is encrypted, since a plan may have a password.
+async fn store(caller: &Caller, id: &str, part: &str, value: &impl Serialize) -> Result<()> {
+    let dir = tempfile::tempdir().map_err(Refusal::internal)?;
+    let written =
+        tokio::fs::write(dir.path().join(part), caller.front.secret.encrypt(part, value)).await;
+    written.map_err(Refusal::internal)?;
+    uploads::store(&caller.client, dir.path(), &format!("{RECORDS_PREFIX}{id}/{part}")).await
+}
 
-    fn plan_name(&self) -> String {
-        format!("{PLAN_PREFIX}{}", self.key)
+async fn fetch<T: DeserializeOwned>(caller: &Caller, id: &str, part: &str) -> Result<T> {
+    let (at, path) =
+        (Subject::Base(format!("{RECORDS_PREFIX}{id}/{part}")), FilePath::new(part.as_bytes()));
+    let text = caller
+        .client
+        .call(&ReadFile { at, path, offset: 0, length: None })
+        .await?
+        .data_base64
+        .bytes()?;
+    let value = caller.front.secret.decrypt(part, &String::from_utf8_lossy(&text));
+    value.ok_or_else(|| Refusal::internal("the build was begun by a front with another secret"))
+}
+
+async fn fetch_order(caller: &Caller, id: &str) -> Result<Order> {
+    match fetch::<Order>(caller, id, ORDER).await {
+        Ok(order) if order.asked + PLAN_MS > now_ms() => Ok(order),
+        Err(refusal) if !refusal.is_not_found() => Err(refusal),
+        _ => Err(Refusal::not_found(format!("build {id} not found, or over a day old"))),
     }
 }
 
@@ -129,22 +146,21 @@ pub async fn request(
     tags.extend(tags.is_empty().then(|| DEFAULT_TAG.into()));
     check_name(name)?;
     tags.iter().try_for_each(|tag| check_name(&format!("{name}:{tag}")))?;
-    if tags.len() > TAGS_MAX {
+    if tags.iter().any(|it| is_build_id(it)) {
+        return Err(Refusal::invalid("a tag must not look like a build's id"));
+    } else if tags.len() > TAGS_MAX {
         return Err(Refusal::not_served(format!("more than {TAGS_MAX} tags for a build")));
     }
-    // Only this shows that the caller may build.
-    caller
-        .client
-        .call(&PlanBuild { dockerfile: "FROM scratch".into(), ..PlanBuild::default() })
-        .await?;
+    let id = build_id(&rand::random::<[u8; 16]>());
     let order = Order {
-        key: fresh_key(),
+        id: id.clone(),
+        name: name.into(),
         asked: now_ms(),
         tags,
         cpus: new.cpu_count,
         memory_mb: new.memory_mb,
     };
-    let id = BASE64_URL_SAFE_NO_PAD.encode(json!(order).to_string());
+    store(&caller, &id, ORDER, &order).await?;
     let view = json!({
         "templateID": name, "buildID": id, "public": false, "names": [name], "aliases": [name], "tags": order.tags,
     });
@@ -153,21 +169,16 @@ pub async fn request(
 
 pub async fn start(
     caller: Caller,
-    Path((name, id)): Path<(String, String)>,
+    Path((_, id)): Path<(String, String)>,
     Json(recipe): Json<Recipe>,
 ) -> Result<StatusCode> {
-    let (Caller { front, client, .. }, order) = (&caller, Order::read(&id)?);
-    let plan = plan(&caller, &name, &order, recipe).await?;
-    let dir = tempfile::tempdir().map_err(Refusal::internal)?;
-    let written =
-        tokio::fs::write(dir.path().join(PLAN_FILE), front.secret.encrypt(PURPOSE, &plan)).await;
-    written.map_err(Refusal::internal)?;
-    uploads::store(client, dir.path(), &order.plan_name()).await?;
-    tokio::spawn(delete_old_plans(client.clone()));
-    follower(&caller, &order).await.map(|_| StatusCode::ACCEPTED)
+    let plan = plan(&caller, &fetch_order(&caller, &id).await?, recipe).await?;
+    store(&caller, &id, PLAN, &plan).await?;
+    tokio::spawn(delete_old_records(caller.client.clone()));
+    follower(&caller, &id).await.map(|_| StatusCode::ACCEPTED)
 }
 
-async fn plan(caller: &Caller, name: &str, order: &Order, recipe: Recipe) -> Result<Plan> {
+async fn plan(caller: &Caller, order: &Order, recipe: Recipe) -> Result<Plan> {
     let given = |text: Option<String>| text.filter(|it| !it.is_empty());
     let (mut file, inherited, image) = match (given(recipe.from_image), given(recipe.from_template))
     {
@@ -191,6 +202,7 @@ async fn plan(caller: &Caller, name: &str, order: &Order, recipe: Recipe) -> Res
         own => own,
     };
     let dockerfile = file.finish(Extras {
+        build: Some(order.id.clone()),
         workdir: None,
         start,
         ready,
@@ -207,8 +219,8 @@ async fn plan(caller: &Caller, name: &str, order: &Order, recipe: Recipe) -> Res
     };
     let no_cache = recipe.force == Some(true) || steps.iter().any(|it| it.force == Some(true));
     let build = |(index, tag)| Build {
-        key: format!("e2b {} {index}", order.key),
-        name: short_name(&format!("{name}:{tag}")).into(),
+        key: format!("e2b {} {index}", order.id),
+        name: short_name(&format!("{}:{tag}", order.name)).into(),
         dockerfile: dockerfile.clone(),
         no_cache: no_cache && index == 0,
         limits: limits.clone(),
@@ -216,7 +228,8 @@ async fn plan(caller: &Caller, name: &str, order: &Order, recipe: Recipe) -> Res
         after: Some(String::new()),
         ..Build::default()
     };
-    Ok(order.tags.iter().enumerate().map(build).collect())
+    // `NAME:ID` stands for this very build, wherever its tags have moved since.
+    Ok([&order.id].into_iter().chain(&order.tags).enumerate().map(build).collect())
 }
 
 fn login(registry: Value) -> Result<Login> {
@@ -231,38 +244,36 @@ fn login(registry: Value) -> Result<Login> {
     }
 }
 
-async fn delete_old_plans(client: Client) -> Result<()> {
-    for (_, plan) in named_from(&client, PLAN_PREFIX).await? {
-        if plan.created as u64 * 1000 + PLAN_MS < now_ms() {
-            client.call(&DeleteBase::of(plan.base)).await?;
+async fn delete_old_records(client: Client) -> Result<()> {
+    for (_, record) in named_from(&client, RECORDS_PREFIX).await? {
+        if record.created as u64 * 1000 + PLAN_MS < now_ms() {
+            client.call(&DeleteBase::of(record.base)).await?;
         }
     }
     Ok(())
 }
 
 /// `None` if the build has not been started.
-async fn follower(
-    Caller { front, client, token }: &Caller,
-    order: &Order,
-) -> Result<Option<Arc<Mutex<Progress>>>> {
+async fn follower(caller: &Caller, id: &str) -> Result<Option<Arc<Mutex<Progress>>>> {
+    // Whatever it gives as an error is not cached.
     let begin = async {
-        let (at, path) = (Subject::Base(order.plan_name()), FilePath::new(PLAN_FILE.as_bytes()));
-        let text = client
-            .call(&ReadFile { at, path, offset: 0, length: None })
-            .await?
-            .data_base64
-            .bytes()?;
-        let plan = front.secret.decrypt(PURPOSE, &String::from_utf8_lossy(&text));
-        let plan = plan.ok_or_else(|| {
-            Refusal::internal("the build was started by a front with another secret")
-        })?;
+        let until = fetch_order(caller, id).await.map_err(Some)?.asked + PLAN_MS;
+        let plan =
+            fetch(caller, id, PLAN).await.map_err(|it| Some(it).filter(|it| !it.is_not_found()))?;
         let progress = Arc::<Mutex<Progress>>::default();
-        tokio::spawn(follow(client.clone(), plan, progress.clone(), order.asked + PLAN_MS));
-        Result::<_>::Ok(progress)
+        tokio::spawn(follow(caller.client.clone(), plan, progress.clone(), until));
+        Ok(progress)
     };
-    match front.builds.0.get_or_insert_async(&(token.clone(), order.plan_name()), begin).await {
-        Err(refusal) if refusal.is_not_found() => Ok(None),
-        found => found.map(Some),
+    match caller
+        .front
+        .builds
+        .0
+        .get_or_insert_async(&(caller.token.clone(), id.to_owned()), begin)
+        .await
+    {
+        Ok(progress) => Ok(Some(progress)),
+        Err(None) => Ok(None),
+        Err(Some(refusal)) => Err(refusal),
     }
 }
 
@@ -320,7 +331,7 @@ pub async fn status(
     Query(page): Query<LogPage>,
 ) -> Result<Json<Value>> {
     let mut view = json!({ "templateID": name, "buildID": id, "status": "waiting", "logs": [], "logEntries": [] });
-    if let Some(progress) = follower(&caller, &Order::read(&id)?).await? {
+    if let Some(progress) = follower(&caller, &id).await? {
         let Progress { log, outcome, .. } = &*progress.lock();
         let entries =
             log.iter().skip(page.logs_offset.unwrap_or(0)).take(page.limit.unwrap_or(PAGE_MAX));

@@ -11,7 +11,7 @@ use axum::http::StatusCode;
 use axum::routing::{delete, get, post, put};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use forklog_client::{Client, fresh_key};
+use forklog_client::Client;
 use forklog_core::{BaseId, ErrorKind};
 use forklog_protocol::api::{
     BaseInfo, Cpus, Delete, DeleteBase, FilePath, ListBases, Memory, ReadFile, Service, ShowBase,
@@ -49,6 +49,8 @@ pub fn routes() -> Router<Arc<Front>> {
 /// What a build of E2B's says, beyond its image.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Extras {
+    /// The id of the build.
+    build: Option<String>,
     workdir: Option<String>,
     start: Option<String>,
     ready: Option<String>,
@@ -99,6 +101,7 @@ impl Template {
             },
             settings: Settings {
                 env: Default::default(),
+                metadata: Default::default(),
                 user,
                 workdir: extras.workdir.clone(),
                 ready,
@@ -191,29 +194,48 @@ async fn exists(Caller { client, .. }: Caller, Path(alias): Path<String>) -> Res
         .ok_or_else(|| Template::missing(name))
 }
 
-async fn tags(Caller { client, .. }: Caller, Path(name): Path<String>) -> Result<Json<Vec<Value>>> {
-    let views =
-        tagged(&client, &name).await?.into_iter().map(|(tag, BaseInfo { base, created, .. })| {
-            // The SDKs want a UUID here.
-            let hex = blake3::hash(base.to_string().as_bytes()).to_hex();
-            let id = [0..8, 8..12, 12..16, 16..20, 20..32].map(|part| &hex[part]).join("-");
-            json!({ "tag": tag, "buildID": id, "createdAt": date(created as u64 * 1000) })
-        });
-    Some(Json(Vec::from_iter(views)))
-        .filter(|it| !it.0.is_empty())
-        .ok_or_else(|| Template::missing(&name))
+/// A UUID, which is what the SDKs take for one.
+fn build_id(seed: &[u8]) -> String {
+    let hex = blake3::hash(seed).to_hex();
+    [0..8, 8..12, 12..16, 16..20, 20..32].map(|part| &hex[part]).join("-")
 }
 
-/// It deletes one tag, or one snapshot. A base that a sandbox uses is refused.
+fn is_build_id(text: &str) -> bool {
+    text.split('-').map(str::len).eq([8, 4, 4, 4, 12])
+        && text.bytes().all(|it| it == b'-' || it.is_ascii_hexdigit())
+}
+
+async fn tags(caller: Caller, Path(name): Path<String>) -> Result<Json<Vec<Value>>> {
+    let mut views = Vec::new();
+    for (tag, BaseInfo { base, created, .. }) in tagged(&caller.client, &name).await? {
+        if !is_build_id(&tag)
+            && let Some(template) = Template::find(&caller, &base.to_string()).await?
+        {
+            let id = template.extras.build.unwrap_or_else(|| build_id(base.to_string().as_bytes()));
+            views.push(
+                json!({ "tag": tag, "buildID": id, "createdAt": date(created as u64 * 1000) }),
+            );
+        }
+    }
+    if views.is_empty() { Err(Template::missing(&name)) } else { Ok(Json(views)) }
+}
+
+/// Deletes a snapshot, one tag of a template, or all its tags and builds. It stops at a base that a sandbox uses.
 async fn remove(Caller { client, .. }: Caller, Path(name): Path<String>) -> Result<StatusCode> {
-    let name = short_name(&name);
-    let snapshots = snapshots::named(&client, name).await?;
-    if snapshots.is_empty() {
-        show(&client, name).await?.ok_or_else(|| Template::missing(name))?;
-        client.call(&DeleteBase { base: name.into(), key: Some(fresh_key()) }).await?;
+    let snapshots = snapshots::named(&client, short_name(&name)).await?;
+    let bases = match (snapshots.is_empty(), name.contains(':')) {
+        (false, _) => Vec::new(),
+        (true, true) => Vec::from_iter(show(&client, short_name(&name)).await?),
+        (true, false) => tagged(&client, &name).await?.into_iter().map(|(_, base)| base).collect(),
+    };
+    if snapshots.is_empty() && bases.is_empty() {
+        return Err(Template::missing(&name));
     }
     for snapshot in snapshots {
         client.call(&Delete::by_id(snapshot.session, false)).await?;
+    }
+    for BaseInfo { base, .. } in bases {
+        client.call(&DeleteBase::of(base)).await?;
     }
     Ok(StatusCode::NO_CONTENT)
 }

@@ -279,8 +279,8 @@ pub struct ControlCommand {
 }
 call!(ControlCommand => Done, "exec/control", Json, Write, |c| [c.lease.session.family]);
 
-/// Lists the lease's `background` commands that are running, or have ended and have not yet given their
-/// outcome. The answer does not wait for the store, so it does not prove that the lease is live.
+/// Lists the lease's `background` commands that are running, and up to 64 that have ended and were asked
+/// about in the last 30 s. The answer does not wait for the store, so it does not prove that the lease is live.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ListBackground {
@@ -302,6 +302,8 @@ pub struct BackgroundCommand {
     pub exec: Exec,
     pub pid: u32,
     pub ended: bool,
+    /// Whether some caller has been sent its outcome.
+    pub answered: bool,
     /// Whether more input would be dropped.
     pub input_closed: bool,
     /// The offsets in `stdout` and `stderr` before which its output has been taken or dropped.

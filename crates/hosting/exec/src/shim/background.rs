@@ -1,6 +1,7 @@
 //! Commands that may outlive their callers, and that another caller can find by their process ids.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use forklog_protocol::api::{BackgroundCommand, BackgroundList, Exec};
@@ -15,24 +16,28 @@ const ATTENTION_SPAN: Duration = Duration::from_secs(30);
 /// Each keeps its request, so this bounds their memory. The limit on running commands bounds the rest.
 const ENDED_MAX: usize = 64;
 
-/// When somebody last asked about a command.
-pub struct Attention(Mutex<Instant>);
+/// What callers have made of a command.
+pub struct Attention {
+    asked: Mutex<Instant>,
+    /// Whether one has been sent its outcome.
+    pub is_answered: AtomicBool,
+}
 
 impl Attention {
     pub fn renew(&self) {
-        *self.0.lock() = Instant::now();
+        *self.asked.lock() = Instant::now();
     }
 
     /// Returns once nobody has asked for a while.
     pub async fn lapse(&self) {
         while !self.has_lapsed() {
-            let end = *self.0.lock() + ATTENTION_SPAN;
+            let end = *self.asked.lock() + ATTENTION_SPAN;
             sleep_until(end).await;
         }
     }
 
     fn has_lapsed(&self) -> bool {
-        self.0.lock().elapsed() >= ATTENTION_SPAN
+        self.asked.lock().elapsed() >= ATTENTION_SPAN
     }
 }
 
@@ -42,14 +47,11 @@ pub struct Background(Vec<(Exec, Arc<Command>)>);
 
 impl Background {
     pub fn add(&mut self, call: &Exec, command: Arc<Command>) {
-        let _ = command.attention.set(Attention(Mutex::new(Instant::now())));
+        let _ = command
+            .attention
+            .set(Attention { asked: Instant::now().into(), is_answered: false.into() });
         self.0.push((Exec { stdin_base64: None, ..call.clone() }, command));
         self.prune();
-    }
-
-    /// Call it once the command's outcome has been sent.
-    pub fn forget(&mut self, command: &Command) {
-        self.0.retain(|(_, it)| !std::ptr::eq(&**it, command));
     }
 
     pub fn list(&mut self, only: Option<u32>) -> BackgroundList {
@@ -64,6 +66,7 @@ impl Background {
                 exec: exec.clone(),
                 pid,
                 ended: outcome.is_some(),
+                answered: command.attention.get()?.is_answered.load(Ordering::Relaxed),
                 input_closed: command.input.borrow().is_closed,
                 taken: outputs.each_ref().map(Output::taken),
                 written: outputs.each_ref().map(Output::end),

@@ -7,6 +7,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use blake3::Hash;
@@ -209,9 +210,8 @@ impl Commands {
     ) -> Result<ExecProgress> {
         let progress = while_wanted(async { Ok(command.progress(from, patience).await) }).await?;
         if !progress.as_ref().is_ok_and(|it| it.outcome.is_none()) {
-            let table = &mut *self.table.lock();
-            table.note_sent(key);
-            table.background.forget(command);
+            self.table.lock().note_sent(key);
+            command.attention.get().inspect(|it| it.is_answered.store(true, Ordering::Relaxed));
         }
         if !peeks && progress.as_ref().is_err_and(|it| it.kind == ErrorKind::Interrupted) {
             command.loss.get().inspect(|loss| self.containers.losses.note_told(loss));
