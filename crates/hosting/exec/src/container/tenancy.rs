@@ -253,7 +253,7 @@ impl Container {
             .collect())
     }
 
-    /// The places in its memory, such as `/dev/shm`, whose names have changed since it started.
+    /// The places in its memory, such as `/dev/shm`, whose files have changed since it started.
     pub async fn changes_in_memory(&self) -> io::Result<Vec<String>> {
         let text = String::from_utf8_lossy(&self.ask_init("Survey").await?).into_owned();
         let list = text.strip_suffix('\0').ok_or(io::ErrorKind::UnexpectedEof)?;

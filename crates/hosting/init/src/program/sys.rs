@@ -43,6 +43,7 @@ pub const O_DIRECTORY: usize = if cfg!(target_arch = "x86_64") { 0o200000 } else
 pub const O_PATH: usize = 0o10000000;
 const O_CLOEXEC: usize = 0o2000000;
 pub const AT_FDCWD: Fd = -100;
+const AT_SYMLINK_NOFOLLOW: usize = 0x100;
 
 pub const PR_SET_PDEATHSIG: usize = 1;
 pub const PR_SET_DUMPABLE: usize = 4;
@@ -418,11 +419,15 @@ pub struct Status {
     pub uid: u32,
     pub gid: u32,
     pub mode: u16,
-    inode: u64,
+    pub inode: u64,
     pub size: u64,
-    blocks_and_other_times: [u64; 8],
+    blocks_and_other_times: [u64; 6],
+    pub changed: Time,
     pub modified: Time,
-    rest: [u64; 16],
+    special_device: [u32; 2],
+    /// That of its file system.
+    pub device: [u32; 2],
+    rest: [u64; 14],
 }
 const _: () = assert!(size_of::<Status>() == 256);
 
@@ -444,11 +449,19 @@ impl Status {
 }
 
 pub fn status(path: &CStr, follows_link: bool) -> Result<Status> {
-    const AT_SYMLINK_NOFOLLOW: usize = 0x100;
+    status_at(AT_FDCWD, path, if follows_link { 0 } else { AT_SYMLINK_NOFOLLOW })
+}
+
+/// It follows no link, and asks no FUSE server.
+pub fn cached_status(dir: Fd, name: &CStr) -> Result<Status> {
+    const AT_STATX_DONT_SYNC: usize = 0x4000;
+    status_at(dir, name, AT_SYMLINK_NOFOLLOW | AT_STATX_DONT_SYNC)
+}
+
+fn status_at(dir: Fd, path: &CStr, flags: usize) -> Result<Status> {
     const STATX_BASIC_STATS: usize = 0x7ff;
-    let (mut status, flags) =
-        (Status::default(), if follows_link { 0 } else { AT_SYMLINK_NOFOLLOW });
-    syscall!(SYS_statx, AT_FDCWD, path.as_ptr(), flags, STATX_BASIC_STATS, &raw mut status)?;
+    let mut status = Status::default();
+    syscall!(SYS_statx, dir, path.as_ptr(), flags, STATX_BASIC_STATS, &raw mut status)?;
     Ok(status)
 }
 
