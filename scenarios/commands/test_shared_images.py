@@ -14,6 +14,7 @@ from harness import (
     Cluster,
     Reply,
     Request,
+    Result,
     Scene,
     eventually,
     promise,
@@ -74,18 +75,22 @@ def test_an_image_is_kept_from_collection_until_its_users_are_deleted(scene: Sce
     eventually(lambda: cluster.call("gc") and mark not in fetches[0].forward().body)
 
 
-def test_a_stall_in_an_image_stops_the_clock_and_outlasts_an_upgrade(scene: Scene) -> None:
-    cluster, proxy = scene.up_behind_proxy("--runtime=runc")
-    image, mark, digest = image_with_data(scene, cluster)
+def refusing(scene: Scene, mark: bytes) -> tuple[Callable[[Request], Reply], Event, Event]:
+    """As `holding`, but from the first such read on it refuses all of the host's."""
     hold, is_held, may_go = holding(scene, mark, refuses=True)
 
     def refuse_the_host(request: Request) -> Reply:
-        # A store that still answered the host's small requests would be in no stall.
         is_hosts = "packs/" in request.path or request.headers.get("range") == "bytes=0-0"
         is_refused = request.method == "GET" and is_held.is_set() and not may_go.is_set()
         return Reply(503) if is_hosts and is_refused else hold(request)
 
-    proxy.rule = refuse_the_host
+    return refuse_the_host, is_held, may_go
+
+
+def test_a_stall_in_an_image_stops_the_clock_and_outlasts_an_upgrade(scene: Scene) -> None:
+    cluster, proxy = scene.up_behind_proxy("--runtime=runc")
+    image, mark, digest = image_with_data(scene, cluster)
+    proxy.rule, is_held, may_go = refusing(scene, mark)
     reader, sibling, flag = cluster.resume(), cluster.resume(), f"--image={image}"
     cluster.exec(sibling, "echo own > /etc/passwd; rm /data", flag).ok()
     words = ("--json", "--time-limit=15", "--", "sh", "-c", "cat /data > /copy")
@@ -108,12 +113,16 @@ def test_a_siblings_wait_in_an_image_extends_no_time_limit(scene: Scene) -> None
     image, mark, _ = image_with_data(scene, cluster)
     reader, sleeper, flag = cluster.resume(), cluster.resume(), f"--image={image}"
     cluster.exec(sleeper, "true", flag).ok()
-    proxy.rule, is_held, _ = holding(scene, mark, refuses=True)
-    if TRIGGER:
-        cluster.start("exec", reader.lease, flag, "--", "md5sum", "/data")
-        eventually(is_held.is_set)
-    done = cluster.exec(sleeper, "sleep 12", "--time-limit=8")
-    promise(done.code == 124, done)
+    proxy.rule, is_held, may_go = refusing(scene, mark)
+    reading = cluster.start(
+        "exec", reader.lease, flag, "--json", "--", "sh", "-c", "cat /data > /copy"
+    )
+    eventually(is_held.is_set)
+    done = cluster.exec(sleeper, "sleep 12", "--json", "--time-limit=8")
+    may_go.set()
+    # The reader was stalled for all of the sleeper's run.
+    assert (read := Result.of(reading)).json["waited_seconds"] >= 7, read
+    promise(done.code == 124 and "lease_outage_seconds" not in done.json, done)
 
 
 def test_a_siblings_lookup_in_an_image_keeps_no_process_alive(scene: Scene) -> None:

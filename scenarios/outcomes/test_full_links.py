@@ -2,13 +2,26 @@
 
 import json
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import BINARY, PATIENCE, TRIGGER, Cluster, Result, Scene, promise, within
+from harness import (
+    BINARY,
+    PATIENCE,
+    TRIGGER,
+    Cluster,
+    Mount,
+    Result,
+    Scene,
+    known_issue,
+    promise,
+    within,
+)
 from outcomes.test_command_clocks import is_only_timed_out
 
 pytestmark = pytest.mark.usefixtures("ahead_of_others")
+READS = "for it in /data/*; do dd if=$it of=/dev/null bs=128k & done; sleep 999"
 OTHER_GROUP = ["setpriv", "--regid=4242", "--keep-groups"]
 # Only the host is in root's group. Its packets get the class 1:1, and the answers to them 1:2.
 RULES = """table ip host {
@@ -36,10 +49,15 @@ def up_with_host_apart(scene: Scene) -> Cluster:
     return cluster
 
 
-def read_through(scene: Scene, kbits: int, queue_seconds: float) -> Result:
+def with_cold_files(scene: Scene) -> tuple[Cluster, Mount]:
     cluster = up_with_host_apart(scene)
     files = "mkdir data; for it in $(seq 16); do head -c 8M /dev/urandom > data/$it; done"
-    mount = cluster.container(files)
+    return cluster, cluster.container(files)
+
+
+def run_through(
+    cluster: Cluster, mount: Mount, kbits: int, queue_seconds: float, script: str, limit: int = 20
+) -> Result:
     orders = ["qdisc add dev lo root handle 1: htb"]
     for way in 1, 2:
         orders.append(f"class add dev lo classid 1:{way} htb rate {kbits}kbit quantum 1514")
@@ -48,18 +66,51 @@ def read_through(scene: Scene, kbits: int, queue_seconds: float) -> Result:
     tc = [*cluster.inside, "tc"]
     if TRIGGER:
         subprocess.run([*tc, "-batch", "-"], input="\n".join(orders), text=True, check=True)
-    script = "for it in /data/*; do dd if=$it of=/dev/null bs=128k & done; sleep 999"
-    flags = "--time-limit=20", "--timeout=120"
+    flags = f"--time-limit={limit}", "--timeout=120"
     caller = cluster.start("--json", "exec", mount.lease, *flags, "--", "sh", "-c", script)
-    within(40, lambda: caller.poll() is not None)
+    ending = ThreadPoolExecutor(1).submit(Result.of, caller)
+    within(40, ending.done)
     root = json.loads(subprocess.check_output([*tc, "-json", "-stats", "qdisc"]))[0]
     assert root["overlimits"] or not TRIGGER, "the link was never full"
     subprocess.run([*tc, "qdisc", "del", "dev", "lo", "root"], check=TRIGGER)
-    return Result.of(caller)
+    return ending.result()
 
 
-@pytest.mark.parametrize(("kbits", "queue"), [(1000, 2), (8000, 0.02)], ids=["delays", "drops"])
+@pytest.mark.parametrize(
+    ("kbits", "queue"),
+    [(1000, 2), (8000, 0.02), (1000, 0.05)],
+    ids=["delays", "drops", "four packets"],
+)
 def test_own_reads_on_a_hosts_narrow_link_are_no_outage(
     scene: Scene, kbits: int, queue: float
 ) -> None:
-    promise(is_only_timed_out(done := read_through(scene, kbits, queue)), done)
+    done = run_through(*with_cold_files(scene), kbits, queue, READS)
+    promise(is_only_timed_out(done), done)
+
+
+def test_a_host_that_knows_its_link_is_narrow_fills_no_queue_however_long(scene: Scene) -> None:
+    """Whole reads would hold every call up for half a minute, and the lease would lapse."""
+    cluster, mount = with_cold_files(scene)
+    cluster.exec(mount, "cat /bin/dd > /dev/null").ok()
+    run_through(cluster, mount, 500, 1, READS.replace("*", "1?"), limit=3)
+    done = run_through(cluster, mount, 64, 30, READS, limit=12)
+    promise(is_only_timed_out(done), done)
+
+
+def test_own_saves_on_a_hosts_narrow_link_are_no_outage(scene: Scene) -> None:
+    cluster = up_with_host_apart(scene)
+    script = "dd if=/dev/urandom of=data bs=1M count=60 conv=fsync; sleep 999"
+    done = run_through(cluster, cluster.container(), 1000, 0.05, script)
+    promise(is_only_timed_out(done), done)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="If a command's own output fills its host's link, the servers' other calls to that host"
+    " wait behind it. That passes for a stall, so the command has no score.",
+)
+def test_own_output_on_a_hosts_narrow_link_is_no_outage(scene: Scene) -> None:
+    cluster = up_with_host_apart(scene)
+    script = "head -c 1500000 /dev/zero >&2; sleep 999"
+    done = run_through(cluster, cluster.container(), 1000, 2, script, limit=10)
+    promise(is_only_timed_out(done), done)

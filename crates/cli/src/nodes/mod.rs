@@ -7,6 +7,7 @@ mod live_upgrade;
 mod metrics;
 mod monitor;
 mod power;
+mod send_pacing;
 mod server;
 mod silence_probes;
 mod store_watch;

@@ -12,12 +12,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use forklog_core::flow::NarrowLink;
 use forklog_core::retry::retry;
 use forklog_core::{Condition, Env, Outages, QUEUE_MIN, Service, Store};
 use futures::{StreamExt, stream};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
+
+use super::send_pacing::{pace_sending, tcp_info};
 
 /// More than a packet holds, since a path may lose only the large ones.
 const WRITTEN: &[u8] = &[0; 4 << 10];
@@ -30,6 +33,8 @@ const CONNECTIONS_MAX: usize = (ROUND_TRIP_MAX.as_millis() / PAUSE.as_millis()) 
 const LOSS_WINDOW: Duration = Duration::from_millis(200);
 /// A connection starves for a second only if it loses several packets in a row, so fewer explain nothing.
 const SEGMENTS_PER_LOSS_MAX: u64 = 100;
+/// A queue that a connection has outgrown drops this many, which no sound path does.
+const SEGMENTS_PER_LOSS_WHEN_FULL: u64 = 20;
 /// A full queue drops packets, and TCP then waits for several round trips before it sends them again.
 const SILENT_ROUND_TRIPS_MAX: u32 = 8;
 
@@ -38,7 +43,8 @@ pub async fn probe_silences(outages: Outages, store: Arc<dyn Store>, first_hop: 
         probe_reads(&outages, &*store),
         probe_writes(&outages, &store),
         probe_link(&outages, || round_trip(&first_hop, ROUND_TRIP_MAX)),
-        relieve_link(&outages, &first_hop)
+        relieve_link(&outages, &first_hop),
+        pace_sending(&outages)
     );
 }
 
@@ -106,14 +112,21 @@ async fn probe_link<F: Future<Output = Option<Duration>>>(
         .await;
 }
 
-/// Has the host's reads give way once they fill a long queue on its link. No judgement could help if they went
+/// Has the host's reads give way once they fill a queue on its link. No judgement could help if they went
 /// on to starve its other connections, since the calls on those would really fail.
 async fn relieve_link(outages: &Outages, first_hop: &str) {
     loop {
-        outages.crowded_reads().await;
-        let began = Instant::now();
-        let has_queue = timeout(QUEUE_MIN, TcpStream::connect(first_hop)).await.is_err();
-        match has_queue && outages.has_traffic_since(began) {
+        outages.slow_reads().await;
+        let (began, received, segments) = (Instant::now(), outages.received(), Segments::now());
+        let (connected, ()) =
+            tokio::join!(timeout(QUEUE_MIN, TcpStream::connect(first_hop)), sleep(QUEUE_MIN));
+        let has_queue = connected.is_err() && outages.has_traffic_since(began);
+        let overflows = Segments::lose_over(segments, SEGMENTS_PER_LOSS_WHEN_FULL) == Some(true);
+        let rate = (outages.received() - received) as f64 / began.elapsed().as_secs_f64();
+        if (has_queue || overflows) && rate > 0.0 && rate < NarrowLink::BYTES_PER_SECOND_MAX {
+            outages.narrow_link().note_found();
+        }
+        match has_queue {
             true => outages.full_link().send_replace(()),
             false => sleep(PAUSE).await,
         }
@@ -128,10 +141,7 @@ async fn may_starve_others(outages: &Outages, began: Instant) -> bool {
     }
     let before = Segments::now();
     sleep(LOSS_WINDOW).await;
-    before.zip(Segments::now()).is_none_or(|(before, now)| {
-        now.lost.saturating_sub(before.lost)
-            > now.all.saturating_sub(before.all) / SEGMENTS_PER_LOSS_MAX
-    })
+    Segments::lose_over(before, SEGMENTS_PER_LOSS_MAX).unwrap_or(true)
 }
 
 /// The kernel's counts for all of TCP.
@@ -145,6 +155,12 @@ impl Segments {
     fn now() -> Option<Self> {
         let read = |name| std::fs::read_to_string(format!("/proc/self/net/{name}")).ok();
         Self::parse(&(read("snmp")? + &read("netstat")?))
+    }
+
+    /// Whether more than one in `so_many` has been lost since `before`.
+    fn lose_over(before: Option<Self>, so_many: u64) -> Option<bool> {
+        let (before, now) = before.zip(Self::now())?;
+        Some(now.lost.saturating_sub(before.lost) > now.all.saturating_sub(before.all) / so_many)
     }
 
     /// Each line of names is followed by one of values.
@@ -163,13 +179,7 @@ impl Segments {
 /// busy machine does not swell.
 async fn round_trip(address: &str, patience: Duration) -> Option<Duration> {
     let socket = timeout(patience, TcpStream::connect(address)).await.ok()?.ok()?;
-    // SAFETY: zeroes are a valid record.
-    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
-    let mut len = size_of_val(&info) as libc::socklen_t;
-    let (fd, place) = (socket.as_raw_fd(), (&raw mut info).cast());
-    // SAFETY: the call writes at most `len` bytes.
-    unsafe { libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, place, &raw mut len) };
-    Some(Duration::from_micros(info.tcpi_rtt.into()))
+    Some(Duration::from_micros(tcp_info(socket.as_raw_fd())?.tcpi_rtt.into()))
 }
 
 #[cfg(test)]

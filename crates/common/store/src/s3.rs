@@ -148,8 +148,9 @@ impl S3Store {
         let (mut body, mut pieces) = (reply.into_stream(), Vec::new());
         Progress::report();
         while let Some(piece) = bounded(STALL_MAX, body.next()).await? {
-            pieces.push(piece.map_err(|error| self.explain("read", key, &error))?);
-            Progress::report();
+            let piece = piece.map_err(|error| self.explain("read", key, &error))?;
+            Progress::report_received(piece.len());
+            pieces.push(piece);
         }
         // A piece is a slice of the connection's buffer, which a copy lets go.
         let bytes = Bytes::from(pieces.concat());

@@ -33,12 +33,21 @@ struct Reports {
     first: Option<Instant>,
     last: Option<Instant>,
     is_throttled: bool,
+    received: usize,
 }
 
 impl Progress {
     /// Says that some bytes of the transfer that this task is running have got through.
     pub fn report() {
         let _ = WATCHER.try_with(Self::note);
+    }
+
+    /// As [`Self::report`], for so many `bytes` of a download.
+    pub fn report_received(bytes: usize) {
+        let _ = WATCHER.try_with(|watcher| {
+            watcher.note();
+            watcher.0.lock().received += bytes;
+        });
     }
 
     /// Says that the other side has refused this task's transfer for getting too many requests.
@@ -104,6 +113,11 @@ impl Progress {
 
     pub fn last(&self) -> Option<Instant> {
         self.0.lock().last
+    }
+
+    /// The bytes that have been received since the last call.
+    pub fn take_received(&self) -> usize {
+        std::mem::take(&mut self.0.lock().received)
     }
 
     pub fn is_throttled(&self) -> bool {

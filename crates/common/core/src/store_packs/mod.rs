@@ -19,6 +19,7 @@ use self::thin::ThinPack;
 pub use self::thin::thin_key;
 use crate::flow::{Interest, Limiter, Link, Priority, Progress, Transfer};
 use crate::limits::PACK_BYTES_MAX;
+use crate::outages::Refusals;
 use crate::{
     ChunkRef, Condition, Error, ErrorKind, Freshness, Object, Outages, PackId, Packs, PutOutcome,
     Rereads, Result, Service, Store, compute, read_back,
@@ -210,7 +211,8 @@ impl StorePacks {
         let mut rereads = Rereads::default();
         let thin = loop {
             let len = |got: &Option<Object>| got.as_ref().map_or(0, |it| it.bytes.len()) as u64;
-            let get = || self.ask_for(&key, absence, self.store.get(&key));
+            let refusals = Refusals::of(&self.outages, Service::StoreReads);
+            let get = || refusals.count(self.ask_for(&key, absence, self.store.get(&key)));
             let Some(object) = self.reads.run(transfer, len, get).await? else {
                 return Ok(None);
             };
@@ -236,7 +238,10 @@ impl StorePacks {
         absence: Absence,
         transfer: Transfer<'_>,
     ) -> Result<Option<Bytes>> {
-        let get = || self.ask_for(key, absence, self.store.get_range(key, range.clone()));
+        let (refusals, got) = (Refusals::of(&self.outages, Service::StoreReads), Mutex::default());
+        let part =
+            |part| refusals.count(self.ask_for(key, absence, self.store.get_range(key, part)));
+        let get = || self.outages.narrow_link().read(range.clone(), &got, part);
         let len = |got: &Option<Bytes>| got.as_ref().map_or(0, Bytes::len) as u64;
         self.reads.run(transfer, len, get).await
     }
@@ -253,6 +258,8 @@ impl StorePacks {
                 }
             }
         };
+        let refusals = Refusals::of(&self.outages, Service::StoreWrites);
+        let put = || refusals.count(put());
         let put = || put().inspect_err(|_| Progress::sent().has_failed.store(true, Relaxed));
         let interest = &Interest::new(Priority::Waited, pack.upload);
         self.writes.run(Transfer { bytes: len, interest }, |()| len, put).await

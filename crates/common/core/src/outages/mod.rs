@@ -11,6 +11,8 @@
 //! a failed request. But a full link also starves single connections until they are given up. So a
 //! request that fails late is only silent, if its service is answering others or a queue explains it.
 
+mod refusals;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
@@ -21,7 +23,9 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::flow::Progress;
+pub(crate) use self::refusals::Refusals;
+use self::refusals::Refused;
+use crate::flow::{NarrowLink, Progress};
 use crate::link_load::{LinkLoad, QUEUE_MIN};
 use crate::{ErrorKind, Result, ShardId};
 
@@ -59,6 +63,8 @@ pub struct Silence {
     /// Whether it has lasted for [`STALL_MIN`], and a full link cannot be its cause.
     pub is_stall: bool,
     pub age: Duration,
+    /// Which one it is, for the log.
+    pub service: Option<Service>,
 }
 
 #[derive(Clone)]
@@ -69,12 +75,17 @@ struct Inner {
     state: Mutex<State>,
     total: watch::Sender<Duration>,
     doubts: Notify,
-    crowded_reads: Notify,
+    slow_reads: Notify,
     full_link: watch::Sender<()>,
+    narrow_link: NarrowLink,
 }
 
 struct State {
     services: BTreeMap<Service, Health>,
+    /// The transfers that have been refused at every try so far, each under a number of its own.
+    refused: BTreeMap<u64, Refused>,
+    /// The bytes that the store has sent.
+    received: u64,
     /// Outages of several services at once count once.
     counted_until: Instant,
     lost_to_store_errors: Duration,
@@ -132,15 +143,23 @@ impl Outages {
     pub fn after_silence(silence_max: Duration) -> Self {
         let state = Mutex::new(State {
             services: BTreeMap::new(),
+            refused: BTreeMap::new(),
+            received: 0,
             counted_until: Instant::now(),
             lost_to_store_errors: Duration::ZERO,
             last_traffic: None,
             link_was_clear: None,
             load: LinkLoad::default(),
         });
-        let (total, doubts) = (watch::Sender::default(), Notify::new());
-        let (crowded_reads, full_link) = (Notify::new(), watch::Sender::default());
-        Self(Arc::new(Inner { silence_max, state, total, doubts, crowded_reads, full_link }))
+        Self(Arc::new(Inner {
+            silence_max,
+            state,
+            total: watch::Sender::default(),
+            doubts: Notify::new(),
+            slow_reads: Notify::new(),
+            full_link: watch::Sender::default(),
+            narrow_link: NarrowLink::default(),
+        }))
     }
 
     /// It only grows. An outage that has just begun may not show yet: see [`Self::settled`].
@@ -176,8 +195,8 @@ impl Outages {
     /// only if the link has been found clear meanwhile, or a request has been refused.
     pub fn silence(&self, is_chosen: impl Fn(Service) -> bool) -> Silence {
         let now = Instant::now();
-        let State { services, link_was_clear, .. } = &*self.0.state.lock();
-        let of = |it: &Health| {
+        let State { services, refused, link_was_clear, .. } = &*self.0.state.lock();
+        let of = |(service, it): (&Service, &Health)| {
             let awaits_retry = it.is_failing && it.is_between_attempts(now);
             let until = match it.requests {
                 0 => awaits_retry.then_some(it.last_ended)?,
@@ -186,10 +205,23 @@ impl Outages {
             let age = now - it.quiet_since;
             let is_link_clear = *link_was_clear > Some(it.quiet_since);
             let needed = if it.was_refused || is_link_clear { STALL_MIN } else { SILENCE_MAX };
-            Some(Silence { is_stall: until - it.quiet_since >= needed, age })
+            Some(Silence {
+                is_stall: until - it.quiet_since >= needed,
+                age,
+                service: Some(*service),
+            })
         };
-        let chosen = services.iter().filter(|(service, _)| is_chosen(**service));
-        chosen.filter_map(|(_, health)| of(health)).max().unwrap_or_default()
+        let all = services.iter().filter_map(of).chain(refused.values().map(Refused::silence));
+        all.filter(|it| it.service.is_some_and(&is_chosen)).max().unwrap_or_default()
+    }
+
+    /// Says that the node was too busy to hear any answer for so long, which is then no part of a
+    /// [`Silence`]. A program can keep it that busy.
+    pub fn excuse_own_delay(&self, delay: Duration) {
+        let now = Instant::now();
+        for health in self.0.state.lock().services.values_mut().filter(|it| !it.was_refused) {
+            health.quiet_since = now.min(health.quiet_since + delay);
+        }
     }
 
     /// Says that the node's link has had no queue and lost no packets, from `since` until now.
@@ -199,9 +231,18 @@ impl Outages {
         state.load.note_round_trip(Instant::now());
     }
 
-    /// Returns once a read of the store is advancing slowly beside others, as on a link that is full.
-    pub async fn crowded_reads(&self) {
-        self.0.crowded_reads.notified().await;
+    /// Returns once a read of the store is advancing slowly, as on a link that is full.
+    pub async fn slow_reads(&self) {
+        self.0.slow_reads.notified().await;
+    }
+
+    /// The bytes that the store has sent so far.
+    pub fn received(&self) -> u64 {
+        self.0.state.lock().received
+    }
+
+    pub fn narrow_link(&self) -> &NarrowLink {
+        &self.0.narrow_link
     }
 
     /// Whoever finds the node's link full sends on this, and the reads of the store then give way.
@@ -292,11 +333,13 @@ impl Outages {
         attempt: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let (request, mut attempt) = (Request::begin(&self.0, service), pin!(attempt));
-        let began = Instant::now();
+        let (began, progress) = (Instant::now(), Progress::current());
         let outcome = loop {
-            match timeout(TICK, &mut attempt).await {
+            let outcome = timeout(TICK, &mut attempt).await;
+            self.0.state.lock().received += progress.take_received() as u64;
+            match outcome {
                 Ok(outcome) => break outcome,
-                Err(_) if Progress::current().last().is_some_and(|it| it.elapsed() <= TICK) => {
+                Err(_) if progress.last().is_some_and(|it| it.elapsed() <= TICK) => {
                     self.0.note_traffic(service, began);
                     request.note(Event::Answered);
                 }
@@ -336,9 +379,8 @@ impl Inner {
         let state = &mut *self.state.lock();
         state.last_traffic = Some(Instant::now());
         state.load.note_busy();
-        let is_crowded = state.services.get(&service).is_some_and(|it| it.requests > 1);
-        if service == Service::StoreReads && is_crowded && began.elapsed() >= QUEUE_MIN {
-            self.crowded_reads.notify_waiters();
+        if service == Service::StoreReads && began.elapsed() >= QUEUE_MIN {
+            self.slow_reads.notify_waiters();
         }
     }
 
@@ -545,6 +587,19 @@ mod tests {
         sleep(60 * SECOND).await;
         request(&outages, Service::StoreReads, SECOND, Ok(())).await;
         assert_eq!(outages.total(), 21 * TICK);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_time_in_which_a_node_is_too_busy_to_listen_is_no_part_of_a_silence() {
+        let outages = Outages::default();
+        tokio::join!(request(&outages, Service::StoreReads, 9 * SECOND, Ok(())), async {
+            sleep(3 * SECOND).await;
+            outages.excuse_own_delay(2 * SECOND);
+            for is_stall in [false, true] {
+                assert_eq!(outages.silence(|_| true).is_stall, is_stall);
+                sleep(SECOND).await;
+            }
+        });
     }
 
     #[tokio::test(start_paused = true)]
