@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from harness import BINARY, TRIGGER, Scene, known_issue, promise
+from harness import BINARY, TRIGGER, Scene, promise
 from images import busybox_layer, write_image
 from mounts.test_old_kernels import CLONE, KERNEL
 
@@ -33,12 +33,14 @@ export FORKLOG_CLUSTER=/tmp/cluster
 cd /tmp
 forklog cluster up --servers=1 --hosts=2 --shards=1 --runtime=runc >/dev/null
 base=$(forklog import --oci "$3" | jq -r .base)
-own=$(lease_on host-1)
+own=$(lease_on host-1) other=$(lease_on host-1)
+forklog exec "$other" -- true
 forklog exec "$own" -- sync
 lease_on host-0
 [ "$1" = False ] || forklog cluster freeze host-0
-(echo "outcome $(forklog exec "$own" --time-limit="$2" -- sync | jq -c .)"; touch returned) &
-for _ in $(seq 90); do [ -e returned ] || sleep 1; done
+echo "outcome $(forklog exec "$own" --time-limit="$2" -- sync | jq -c .)" &
+# Another lease of that host calls no `sync`. It outlasts the first one's limit, and gains no time.
+forklog exec "$other" --time-limit=15 -- sleep 60 >/dev/null || echo "sleeper $?"
 forklog cluster thaw host-0
 wait
 """
@@ -63,15 +65,10 @@ def test_a_machine_wide_sync_waits_until_a_frozen_host_is_thawed(scene: Scene) -
 
 
 @pytest.mark.heavy
-@known_issue(
-    harm="wrong answer",
-    text="If a machine has two hosts and one is frozen, a `sync` in the other's containers waits"
-    " for it. That counts against the command's time limit, and is not reported.",
-)
 def test_a_sync_that_waits_for_another_host_is_not_timed_out(scene: Scene) -> None:
     layout = scene.directory / "layout"
     write_image(layout, [busybox_layer(scene.directory)], {"Env": ["PATH=/bin"]})
     said = in_guest(scene, TWO_HOSTS, TRIGGER, 10 if TRIGGER else 120, layout)
     (outcome,) = map(json.loads, re.findall(r"outcome (\{.*\})", said))
-    assert TRIGGER or outcome.get("exit") == 0, outcome
-    promise(not outcome.get("timed_out"), outcome)
+    promise(outcome.get("exit") == 0 and outcome["waited_seconds"] >= 10 * TRIGGER, outcome)
+    promise("sleeper 124" in said, said)

@@ -83,7 +83,10 @@ class Disturbance:
         if self.failure is not None and not isinstance(self.failure, EntrypointEnded):
             return
         if self.stalled >= STALLED_MAX:
-            self.record(Interrupted(f"outages kept it waiting for {self.stalled:.1f} s"))
+            calls = self._calls.seconds
+            where = f"{calls:.1f} s at its servers, and {self.stalled - calls:.1f} s on its hosts"
+            text = f"outages kept it waiting for {self.stalled:.1f} s: {where}"
+            self.record(Interrupted(f"{text}, whose logs give the cause of each stall"))
         elif self._has_run_out and self.stalled >= STALL_MIN:
             self.record(Interrupted(f"time ran out after outages of {self.stalled:.1f} s"))
 

@@ -2,16 +2,18 @@
 //!
 //! It counts for a whole lease, and between commands too, since a program's own timeouts run on through
 //! a stall. It looks from a thread of its own, so that a host that its leases keep busy does not pass for
-//! a frozen one. While every service answers, a look touches no lease.
+//! a frozen one, and it leaves out whatever [load](super::own_load) explains. While every service answers, a look touches no lease.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::io;
+use std::mem::replace;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::{LeaseId, Service, ShardId, Silence};
+use forklog_core::{LeaseId, STALL_MIN, Service, ShardId, Silence};
 use forklog_host::Host;
 use forklog_protocol::Router;
 use forklog_protocol::node::HeldCalls;
@@ -21,9 +23,10 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 use tokio::runtime::Handle;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::held_calls::Responsiveness;
+use super::neighbours::{Heartbeat, Neighbours};
+use super::own_load::{Responsiveness, RunQueue};
 use super::stalls::{Stalls, standstill};
 use super::{ANSWER_TIMEOUT, Question, READ_INTERVAL, Reading, SOCKET, receive, send};
 use crate::registry::{ACCEPT_PAUSE, bind_patiently, listen_async, registry_of};
@@ -31,6 +34,8 @@ use crate::registry::{ACCEPT_PAUSE, bind_patiently, listen_async, registry_of};
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// A leader that has been silent for this long is sent a small request, whose answer would end the silence.
 const PROBE_AFTER: Duration = Duration::from_millis(500);
+/// A neighbour that has missed this many looks has commands checked for a `sync`.
+const NEIGHBOUR_DOUBTED_AFTER: Duration = LOOK_INTERVAL.saturating_mul(3);
 /// It takes the counts through an upgrade.
 const HAND_OVER_FILE: &str = "stalls";
 
@@ -39,6 +44,17 @@ pub struct StallWatch {
     host: Host,
     counts: Arc<Mutex<Counts>>,
     file: PathBuf,
+    runtime: Responsiveness,
+    /// An ordinary user's host has none.
+    neighbours: Option<Arc<Neighbours>>,
+}
+
+/// What has stalled leases, for the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Cause {
+    Silent(Service),
+    HostStoodStill,
+    AnotherHostHeldSync,
 }
 
 /// Its times are those of the machine's monotonic clock, which a successor shares.
@@ -48,6 +64,23 @@ struct Counts {
     /// The host's total of standstills, when it was last found serving.
     #[serde(skip)]
     stood_before: Duration,
+    /// The runtime's total of lateness, at the last look.
+    #[serde(skip)]
+    late_before: Duration,
+    /// Until when a command is taken to be running, for whose sake the neighbours are looked at.
+    #[serde(skip)]
+    has_commands_until: Duration,
+    #[serde(skip)]
+    neighbours: Silence,
+    /// The leases whose commands are in `sync(2)`, and until when they are taken to be.
+    #[serde(skip)]
+    in_sync_until: HashMap<LeaseId, Duration>,
+    /// Whether the counts have been left for a successor, in the standstill that is going on.
+    #[serde(skip)]
+    is_handing_over: bool,
+    /// The stalls that are going on, with the length of each so far.
+    #[serde(skip)]
+    causes: BTreeMap<Cause, Duration>,
     leases: HashMap<LeaseId, LeaseCounts>,
 }
 
@@ -75,16 +108,18 @@ impl StallWatch {
         let inherited = std::fs::read(&file).ok().and_then(|it| postcard::from_bytes(&it).ok());
         let _ = std::fs::remove_file(&file);
         let counts = inherited.unwrap_or(Counts { looked_at: now(), ..Counts::default() });
-        let watch = Self { host, counts: Arc::new(counts.into()), file };
+        let neighbours = rustix::process::geteuid().is_root().then(|| {
+            let joined = Neighbours::join(mount_dir, now()).map(Arc::new);
+            joined.inspect_err(|cause| tracing::warn!(%cause, "cannot watch other hosts")).ok()
+        });
+        let (neighbours, runtime) = (neighbours.flatten(), Responsiveness::watch());
+        let watch = Self { host, counts: Arc::new(counts.into()), file, runtime, neighbours };
         // The time since the hand-over belongs only to the leases that were handed over.
-        watch.look(&mut watch.counts.lock());
+        watch.look(&mut watch.counts.lock(), Duration::ZERO);
         let (looker, runtime) = (watch.clone(), Handle::current());
         std::thread::Builder::new().name("stall-watch".into()).spawn(move || {
             let _runtime = runtime.enter();
-            loop {
-                std::thread::sleep(LOOK_INTERVAL);
-                looker.look(&mut looker.counts.lock());
-            }
+            looker.keep_looking();
         })?;
         let (listener, answerer) =
             (bind_patiently(mount_dir, SOCKET, listen_async)?, watch.clone());
@@ -100,17 +135,46 @@ impl StallWatch {
         Ok(watch)
     }
 
-    /// Has the host hear of the cuts that only a server can see.
-    pub fn register(&self, router: &mut Router) {
-        let (watch, runtime) = (self.clone(), Responsiveness::watch());
-        router.on(move |call| std::future::ready(Ok(watch.note_held(call, &runtime))));
+    fn keep_looking(&self) {
+        let run_queue = RunQueue::of_this_thread();
+        let mut waited = run_queue.waited();
+        loop {
+            std::thread::sleep(LOOK_INTERVAL);
+            let before = replace(&mut waited, run_queue.waited());
+            let starved = waited.saturating_sub(before);
+            let woke = now();
+            let counts = &mut *self.counts.lock();
+            // Whoever had the lock may have been starved too.
+            self.look(counts, starved + (now() - woke));
+        }
     }
 
-    fn note_held(&self, held: HeldCalls, runtime: &Responsiveness) -> BTreeMap<LeaseId, Duration> {
-        let (outages, mut calls, mut totals) = (self.host.outages(), held.calls, BTreeMap::new());
+    /// Has the host hear of the cuts that only a server can see.
+    pub fn register(&self, router: &mut Router) {
+        let watch = self.clone();
+        router.on(move |call| std::future::ready(Ok(watch.note_held(call))));
+    }
+
+    /// Judges a server's word that this host answered nothing, from `ago.end` ago until `ago.start` ago.
+    ///
+    /// That is a stall unless the host itself may have been the cause, which a program can bring about: its
+    /// link was full, or it was too busy to answer. If it stood still, that has been counted already.
+    fn was_cut_off(&self, ago: &Range<Duration>) -> bool {
+        let [start, end] = [ago.end, ago.start].map(|it| Instant::now().checked_sub(it));
+        start.zip(end).is_some_and(|(start, end)| {
+            self.runtime.is_prompt_since(start) && !self.host.outages().link_may_explain(start..end)
+        })
+    }
+
+    fn note_held(&self, held: HeldCalls) -> BTreeMap<LeaseId, Duration> {
+        let (mut calls, mut totals) = (held.calls, BTreeMap::new());
         calls.retain(|(lease, ago)| {
-            self.host.waits_of(*lease, false).is_ok() && runtime.was_cut_off(&outages, ago)
+            self.host.waits_of(*lease, false).is_ok() && self.was_cut_off(ago)
         });
+        if let Some(longest) = calls.iter().map(|(_, ago)| ago.end.saturating_sub(ago.start)).max()
+        {
+            tracing::warn!(cause = %"CutHeldCalls", lasted = ?longest, "a stall has ended");
+        }
         calls.sort_by_key(|(_, ago)| Reverse(ago.end));
         let (counts, at) = (&mut *self.counts.lock(), now());
         for (lease, ago) in calls {
@@ -126,9 +190,11 @@ impl StallWatch {
     /// Leaves the counts for a successor, which takes the time until it starts for a standstill.
     pub fn hand_over(&self) -> io::Result<()> {
         let counts = &mut *self.counts.lock();
-        self.look(counts);
+        self.look(counts, Duration::ZERO);
         let young = self.standstill(counts).filter(|it| !it.is_stall);
         let looked_at = counts.looked_at.saturating_sub(young.unwrap_or_default().age);
+        counts.is_handing_over = true;
+        self.tell_neighbours(counts, Silence::default());
         let left = Counts { looked_at, ..counts.clone() };
         std::fs::write(&self.file, postcard::to_stdvec(&left).map_err(io::Error::other)?)
     }
@@ -146,7 +212,7 @@ impl StallWatch {
     fn standstill(&self, counts: &mut Counts) -> Option<Silence> {
         let (stood, stands) = self.host.standstills();
         if !stands {
-            counts.stood_before = stood;
+            (counts.stood_before, counts.is_handing_over) = (stood, false);
         }
         stands.then(|| standstill(stood - counts.stood_before))
     }
@@ -156,16 +222,51 @@ impl StallWatch {
         let _ = self.host.waits_of(lease, true);
     }
 
-    fn look(&self, counts: &mut Counts) {
+    fn tell_neighbours(&self, counts: &Counts, sync_held: Silence) {
+        if let Some(neighbours) = &self.neighbours {
+            let Silence { age: sync_held, is_stall, .. } = sync_held;
+            let is_handing_over = counts.is_handing_over;
+            neighbours.say(&Heartbeat { at: now(), sync_held, is_stall, is_handing_over });
+        }
+    }
+
+    /// Load has kept the looker waiting for `starved` of the time since the last look.
+    fn look(&self, counts: &mut Counts, starved: Duration) {
         let at = now();
         let interval = at.saturating_sub(counts.looked_at);
-        let frozen = Some(standstill(interval)).filter(|it| it.is_stall);
+        let frozen = Some(standstill(interval.saturating_sub(starved))).filter(|it| it.is_stall);
         let own = frozen.or(self.standstill(counts));
-        let outages = self.host.outages();
-        if own.is_none() && outages.silence(|_| true).age < LOOK_INTERVAL {
-            counts.looked_at = at;
-            return;
+        let (outages, late) = (self.host.outages(), self.runtime.lateness());
+        outages.excuse_own_delay(late.saturating_sub(replace(&mut counts.late_before, late)));
+        let neighbours = self.neighbours.as_ref().filter(|_| at < counts.has_commands_until);
+        counts.neighbours = neighbours.map(|it| it.silence(at)).unwrap_or_default();
+        counts.in_sync_until.retain(|_, until| at < *until);
+        let is_calm = own.is_none() && outages.silence(|_| true).age < LOOK_INTERVAL;
+        counts.looked_at = at;
+        let (causes, sync_held) = match is_calm && counts.in_sync_until.is_empty() {
+            true => Default::default(),
+            false => self.count(counts, interval, own),
+        };
+        self.tell_neighbours(counts, own.unwrap_or_default().max(sync_held));
+        let before = replace(&mut counts.causes, causes);
+        for (cause, lasted) in before.iter().filter(|(it, _)| !counts.causes.contains_key(it)) {
+            tracing::warn!(?cause, ?lasted, "a stall has ended");
         }
+        for cause in counts.causes.keys().filter(|it| !before.contains_key(it)) {
+            tracing::warn!(?cause, "leases are stalled");
+        }
+    }
+
+    /// Adds the `interval` to each lease that has waited. Returns the stalls that it has counted, and the
+    /// gravest silence for which a `syncfs` is waiting.
+    fn count(
+        &self,
+        counts: &mut Counts,
+        interval: Duration,
+        own: Option<Silence>,
+    ) -> (BTreeMap<Cause, Duration>, Silence) {
+        let (at, outages) = (counts.looked_at, self.host.outages());
+        let (mut causes, mut sync_held) = (BTreeMap::new(), Silence::default());
         let with_waits = |lease| Some((lease, self.host.waits_of(lease, false).ok()?));
         let mounts = self.host.status().mounts;
         let leases = BTreeMap::from_iter(mounts.iter().filter_map(|it| with_waits(it.lease)));
@@ -174,6 +275,7 @@ impl StallWatch {
         let is_sync_waiting = leases.values().any(|it| it.has_syncfs);
         let (mut silences, mut probed) = (BTreeMap::new(), BTreeMap::new());
         for (&lease, waits) in &leases {
+            let held_sync = counts.in_sync_until.contains_key(&lease).then_some(counts.neighbours);
             let (shard, counts) = (lease.session.shard(), counts.leases.entry(lease).or_default());
             let silence = *silences.entry(shard).or_insert_with(|| self.silence_for(shard));
             let workspace = self.host.live_workspace(lease).now_or_never().and_then(Result::ok);
@@ -183,13 +285,23 @@ impl StallWatch {
                 || gate.traffic
                 || self.host.is_flushing(lease)
                 || at < counts.output_waits_until;
-            let (is_held, silence) = match own {
-                Some(own) if own.is_stall || !silence.is_stall => (true, own),
-                _ => (is_waiting || is_sync_waiting, silence),
+            if waits.has_syncfs {
+                sync_held = sync_held.max(silence);
+            }
+            let is_held = is_waiting || is_sync_waiting;
+            let (is_held, silence, cause) = match (own, held_sync) {
+                (Some(own), _) if own.is_stall || !silence.is_stall => {
+                    (true, own, Some(Cause::HostStoodStill))
+                }
+                (_, Some(theirs)) if theirs > silence || !is_held => {
+                    (true, theirs, Some(Cause::AnotherHostHeldSync))
+                }
+                _ => (is_held, silence, silence.service.map(Cause::Silent)),
             };
             counts.all.note(interval * u32::from(is_held), silence);
             if is_held && silence.is_stall {
                 counts.counted_until = at;
+                causes.extend(cause.map(|it| (it, silence.age)));
             }
             counts.traffic.note(interval * u32::from(gate.traffic), silence);
             if is_waiting {
@@ -203,14 +315,22 @@ impl StallWatch {
         }
         // A lease's locks may have held this look up, which must not pass for a frozen host.
         counts.looked_at = now();
+        (causes, sync_held)
     }
 
     async fn answer(self, mut caller: UnixStream) -> io::Result<()> {
         let question = timeout(ANSWER_TIMEOUT, receive(&mut caller)).await??;
+        // A host that has just been thawed may get here first, but only the looker knows why it is late.
+        let looked_at = self.counts.lock().looked_at;
+        while now().saturating_sub(looked_at) >= STALL_MIN
+            && self.counts.lock().looked_at == looked_at
+        {
+            sleep(LOOK_INTERVAL / 10).await;
+        }
         send(&mut caller, &self.read(&question)).await
     }
 
-    fn read(&self, &Question { lease, streams }: &Question) -> Reading {
+    fn read(&self, &Question { lease, streams, is_in_sync }: &Question) -> Reading {
         // A lease that saves nothing would never show that its servers are silent.
         if streams.is_output_full || streams.is_input_awaited {
             self.probe_leader(lease);
@@ -219,9 +339,9 @@ impl StallWatch {
         // The end of a lease kills its commands.
         let waits = self.host.waits_of(lease, false).unwrap_or_default();
         let counts = &mut *self.counts.lock();
-        // A host that has just been thawed may answer before its thread has woken.
-        if now().saturating_sub(counts.looked_at) > 2 * LOOK_INTERVAL {
-            self.look(counts);
+        counts.has_commands_until = now() + 2 * READ_INTERVAL;
+        if is_in_sync {
+            counts.in_sync_until.insert(lease, counts.has_commands_until);
         }
         if streams.is_output_full {
             counts.leases.entry(lease).or_default().output_waits_until = now() + 2 * READ_INTERVAL;
@@ -229,13 +349,15 @@ impl StallWatch {
         let LeaseCounts { all, traffic, calls_held, .. } =
             counts.leases.get(&lease).copied().unwrap_or_default();
         // Looks pass leases over once the silence has ended, so this is where the doubt ends.
-        let in_doubt =
-            all.in_doubt.min(silence.age.max(self.standstill(counts).unwrap_or_default().age));
+        let held_sync = counts.neighbours.age * u32::from(is_in_sync);
+        let stands = self.standstill(counts).unwrap_or_default().age;
+        let in_doubt = all.in_doubt.min(silence.age.max(stands).max(held_sync));
         Reading {
             stalls: Stalls { in_doubt, ..all },
             traffic_stalled: traffic.total,
             calls_held,
             is_in_stall: silence.is_stall,
+            is_neighbour_silent: counts.neighbours.age >= NEIGHBOUR_DOUBTED_AFTER,
             waits,
         }
     }

@@ -37,7 +37,7 @@ impl Stalls {
 
 /// A host's own standstill needs no proof but its length.
 pub fn standstill(age: Duration) -> Silence {
-    Silence { age, is_stall: age >= STALL_MIN }
+    Silence { age, is_stall: age >= STALL_MIN, service: None }
 }
 
 /// How much of a command's time counts, after so much by the `wall` clock.
