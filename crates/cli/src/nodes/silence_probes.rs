@@ -15,7 +15,8 @@ use bytes::Bytes;
 use forklog_core::flow::NarrowLink;
 use forklog_core::retry::retry;
 use forklog_core::{Condition, Env, Outages, QUEUE_MIN, Service, Store};
-use futures::{StreamExt, stream};
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt, stream};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -33,6 +34,8 @@ const CONNECTIONS_MAX: usize = (ROUND_TRIP_MAX.as_millis() / PAUSE.as_millis()) 
 const LOSS_WINDOW: Duration = Duration::from_millis(200);
 /// A connection starves for a second only if it loses several packets in a row, so fewer explain nothing.
 const SEGMENTS_PER_LOSS_MAX: u64 = 100;
+/// A queue that is full of large packets may still have room for one small one, but not for so many.
+const BURST: usize = 8;
 /// A queue that a connection has outgrown drops this many, which no sound path does.
 const SEGMENTS_PER_LOSS_WHEN_FULL: u64 = 20;
 /// A full queue drops packets, and TCP then waits for several round trips before it sends them again.
@@ -118,12 +121,15 @@ async fn relieve_link(outages: &Outages, first_hop: &str) {
     loop {
         outages.slow_reads().await;
         let (began, received, segments) = (Instant::now(), outages.received(), Segments::now());
-        let (connected, ()) =
-            tokio::join!(timeout(QUEUE_MIN, TcpStream::connect(first_hop)), sleep(QUEUE_MIN));
-        let has_queue = connected.is_err() && outages.has_traffic_since(began);
-        let overflows = Segments::lose_over(segments, SEGMENTS_PER_LOSS_WHEN_FULL) == Some(true);
-        let rate = (outages.received() - received) as f64 / began.elapsed().as_secs_f64();
-        if (has_queue || overflows) && rate > 0.0 && rate < NarrowLink::BYTES_PER_SECOND_MAX {
+        let is_slow = || {
+            let rate = (outages.received() - received) as f64 / began.elapsed().as_secs_f64();
+            rate < NarrowLink::BYTES_PER_SECOND_MAX
+        };
+        let has_queue = is_any_late(first_hop, 1).await && outages.has_traffic_since(began);
+        let is_full = has_queue
+            || is_slow() && is_any_late(first_hop, BURST).await
+            || Segments::lose_over(segments, SEGMENTS_PER_LOSS_WHEN_FULL) == Some(true);
+        if is_full && is_slow() && outages.received() > received {
             outages.narrow_link().note_found();
         }
         match has_queue {
@@ -131,6 +137,12 @@ async fn relieve_link(outages: &Outages, first_hop: &str) {
             false => sleep(PAUSE).await,
         }
     }
+}
+
+/// Makes so many connections at once, and returns after [`QUEUE_MIN`].
+async fn is_any_late(address: &str, connections: usize) -> bool {
+    let all = join_all((0..connections).map(|_| TcpStream::connect(address).map(drop)));
+    tokio::join!(timeout(QUEUE_MIN, all), sleep(QUEUE_MIN)).0.is_err()
 }
 
 /// A full link with a short queue delays nothing, but drops packets, and so can starve one connection
@@ -186,7 +198,6 @@ async fn round_trip(address: &str, patience: Duration) -> Option<Duration> {
 mod tests {
     use forklog_core::Error;
     use forklog_core::flow::Progress;
-    use futures::FutureExt;
 
     use super::*;
 
