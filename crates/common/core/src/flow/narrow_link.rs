@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use super::Progress;
@@ -31,7 +31,8 @@ const GROWTH_MAX: f64 = 1.25;
 #[derive(Default)]
 pub struct NarrowLink {
     /// It is `None` while the link is taken to be wide.
-    piece_bytes: watch::Sender<Option<f64>>,
+    piece_bytes: Mutex<Option<f64>>,
+    found: Notify,
     turn: tokio::sync::Mutex<()>,
 }
 
@@ -42,7 +43,8 @@ impl NarrowLink {
     /// Says that the link is full although it carries less than [`Self::BYTES_PER_SECOND_MAX`]. The whole
     /// reads that are under way are given up, and go on in pieces.
     pub fn note_found(&self) {
-        if self.piece_bytes.send_replace(Some(PIECE_BYTES_MIN)).is_none() {
+        if self.piece_bytes.lock().replace(PIECE_BYTES_MIN).is_none() {
+            self.found.notify_waiters();
             tracing::warn!("the link to the store is narrow, so reads take turns in small pieces");
         }
     }
@@ -55,11 +57,12 @@ impl NarrowLink {
         got: &Mutex<Vec<u8>>,
         get: impl Fn(Range<u64>) -> F,
     ) -> Result<Option<Bytes>> {
-        let mut piece_bytes = self.piece_bytes.subscribe();
         loop {
-            let is_narrow = piece_bytes.borrow().is_some();
+            let found = self.found.notified();
+            let is_narrow = self.piece_bytes.lock().is_some();
             let _turn = if is_narrow { Some(self.turn.lock().await) } else { None };
-            let (had, most) = (got.lock().len(), *piece_bytes.borrow());
+            let had = got.lock().len();
+            let most = *self.piece_bytes.lock();
             let start = range.start + had as u64;
             let (end, part) = match most {
                 None if is_narrow => continue,
@@ -67,7 +70,7 @@ impl NarrowLink {
                 None => tokio::select! {
                     biased;
                     rest = get(start..range.end) => (range.end, rest?),
-                    _ = piece_bytes.wait_for(Option::is_some) => continue,
+                    () = found => continue,
                 },
                 Some(most) => {
                     let end = range.end.min(start + most as u64);
@@ -100,15 +103,14 @@ impl NarrowLink {
         // The time to the first byte is the store's, and says nothing of the link.
         let sending = own.first().map_or(Duration::ZERO, |first| first.elapsed());
         let fits = bytes.len() as f64 * PIECE_TIME.div_duration_f64(sending);
-        self.piece_bytes.send_modify(|size| {
-            // A piece that was cut short shows too little to grow by, or to shrink by unless it was slow.
-            let Some(old) = size.filter(|old| bytes.len() >= *old as usize || sending > PIECE_TIME)
-            else {
-                return;
-            };
+        // A piece that was cut short shows too little to grow by, or to shrink by unless it was slow.
+        let is_telling = |old: &f64| bytes.len() >= *old as usize || sending > PIECE_TIME;
+        if let size = &mut *self.piece_bytes.lock()
+            && let Some(old) = size.filter(is_telling)
+        {
             let new = fits.min(old * GROWTH_MAX).max(PIECE_BYTES_MIN);
             *size = Some(new).filter(|it| *it < PIECE_BYTES_MAX);
-        });
+        }
         sleep(sending.min(2 * PIECE_TIME)).await;
         piece
     }
