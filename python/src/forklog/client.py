@@ -782,7 +782,9 @@ class AsyncClient:
             # Each has a file of its own, since a thread that writes can outlive its attempt.
             with contextlib.ExitStack() as on_failure:
                 archive = on_failure.enter_context(tempfile.TemporaryFile())
-                async with self._servers.post(f"{url}/v1/export", json=body) as response:
+                # Each part takes a trip to another thread, and by default they are small.
+                request = {"json": body, "read_bufsize": _archives.PART_BYTES}
+                async with self._servers.post(f"{url}/v1/export", **request) as response:
                     async for part in response.content.iter_chunked(_archives.PART_BYTES):
                         if on_size is not None:
                             on_size(archive.tell() + len(part))

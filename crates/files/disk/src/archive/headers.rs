@@ -13,6 +13,7 @@ use forklog_tree::{Acl, Kind};
 // The most that a ustar header can say.
 pub(super) const USTAR_NUMBER_MAX: u64 = (1 << 33) - 1;
 const USTAR_ID_MAX: u32 = (1 << 21) - 1;
+const USTAR_NAME_BYTES: usize = 100;
 
 /// What is stored of a member's contents.
 pub(super) struct Layout {
@@ -27,7 +28,7 @@ impl Layout {
     }
 }
 
-/// A pax header and the member's own. `owner` has the ids for the workspace's owner.
+/// The member's header, after a pax header if it needs one. `owner` has the ids for the workspace's owner.
 pub(super) fn encode(name: &Name, layout: &Layout, owner: (u32, u32)) -> Vec<u8> {
     let Attributes { inode, xattrs, target } = &name.attributes;
     let path = if name.location.depth() == 0 { b".".to_vec() } else { name.location.path() };
@@ -46,9 +47,15 @@ pub(super) fn encode(name: &Name, layout: &Layout, owner: (u32, u32)) -> Vec<u8>
 
     let mut records = Vec::new();
     let mut put = |key: &[u8], value: &[u8]| pax::add_record(&mut records, key, value);
-    put(b"path", &path);
-    put(b"mtime", pax::format_time(inode.mtime).as_bytes());
-    if !link.is_empty() {
+    // Python takes over twice as long for a member with a pax header, and most in an image need none.
+    let fits = |name: &[u8]| name.len() < USTAR_NAME_BYTES && name.is_ascii();
+    if layout.is_sparse || !fits(&path) {
+        put(b"path", &path);
+    }
+    if inode.mtime.nanos > 0 || !(0..=USTAR_NUMBER_MAX as i64).contains(&inode.mtime.seconds) {
+        put(b"mtime", pax::format_time(inode.mtime).as_bytes());
+    }
+    if !fits(&link) {
         put(b"linkpath", &link);
     }
     if size > USTAR_NUMBER_MAX && !layout.is_sparse {
@@ -87,7 +94,8 @@ pub(super) fn encode(name: &Name, layout: &Layout, owner: (u32, u32)) -> Vec<u8>
     }
     let map = add_sparse_map(&mut header, &layout.runs, inode.size);
     header.set_cksum();
-    [&extension.as_bytes()[..], &records, header.as_bytes(), &map].concat()
+    let extension = if records.is_empty() { &[][..] } else { extension.as_bytes() };
+    [extension, &records, header.as_bytes(), &map].concat()
 }
 
 /// The name is cut to fit. The pax header has it whole.
