@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import forklog
-from harness import PATIENCE, Cluster, Request, Scene, eventually, promise
+from harness import PATIENCE, Cluster, Reply, Request, Scene, eventually, promise
 
 # It writes half of its work, saves that, and waits for good unless it runs under a later lease.
 HALVES = """echo half >> log; sync log; echo begun
@@ -126,6 +126,39 @@ def test_a_workspace_with_nowhere_to_go_stays(cluster: Cluster) -> None:
         cluster.call("cluster", "drain", "host-0")
         promise([say(workspace, "cat log", sync=True) for _ in range(3)] == ["one"] * 3)
         promise(not workspace.moves and not client.overview().waiting.calls)
+
+
+def test_a_move_whose_new_host_goes_during_its_commit_waits_for_another(scene: Scene) -> None:
+    """The old lease has ended by then, so the workspace can no longer stay where it is."""
+    cluster, store = scene.up_behind_proxy("--runtime=runc", hosts=2)
+    balancer, commit, answers = scene.proxy(cluster.url), threading.Lock(), list[int]()
+    is_moving, has_gone = threading.Event(), threading.Event()
+
+    def note_move(request: Request) -> Reply | None:
+        if request.path != "/v1/roll-back":
+            return None
+        is_moving.set()
+        answers.append((reply := request.forward()).status)
+        return reply
+
+    def take_host_first(request: Request) -> None:
+        if "/slots/" in request.path and b"host-1" in request.body and is_moving.is_set():
+            with commit:
+                if not has_gone.is_set():
+                    cluster.call("cluster", "drain", "host-1")
+                    has_gone.set()
+
+    balancer.rule, store.rule = note_move, take_host_first
+    with cluster.client(balancer.url, token=cluster.admin_token) as client:
+        workspace = mount(cluster, client)
+        say(workspace, "echo one > log", sync=True)
+        old = workspace.lease
+        cluster.call("cluster", "drain", "host-0", "--deadline=1h")
+        eventually(lambda: answers)
+        assert answers[0] != 200
+        assert client.show_lease(old).ended.cause == "rolled_back"
+        cluster.call("cluster", "drain", "host-1", "--undo")
+        promise(say(workspace, "cat log") == "one" and workspace.host == "host-1")
 
 
 def test_a_workspace_whose_path_or_lease_is_in_use_stays(pair: Cluster) -> None:

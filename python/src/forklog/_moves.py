@@ -21,7 +21,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from . import _move_rule
 from ._move_rule import Known, Plan, Refusal
 from ._notices import Notice
-from ._queue import GIVEN_UP, Wait
+from ._queue import GIVEN_UP
 from ._servers import Silence
 from ._stalls import ON_DELAY, Delay, Stalls
 from .errors import Fenced, ForklogError, Interrupted, Invalid, TimedOut, Unavailable, Usage
@@ -419,10 +419,18 @@ class Mover:
         old, host = workspace.lease, workspace.host
         # A session that has nowhere to go is better off where it is.
         patience = workspace._client._servers.timeout if self._is_pausing else None
-        wait = Wait(timeout=patience if is_needed else 0, for_running_trial=True)
+        move_within = workspace._new_move(plan.checkpoint or old)
         GIVEN_UP.set(self._given_up)
         try:
-            await workspace._move(plan.checkpoint or old, wait)
+            try:
+                await move_within(patience if is_needed else 0)
+            except ForklogError:
+                # The new host may have gone only after the commit that ended the old lease.
+                ended = None if is_needed else (await workspace._client.show_lease(old)).ended
+                if ended is None or ended.cause != "rolled_back":
+                    raise
+                is_needed = True
+                await move_within(patience)
             self._known, self._notice, self._has_warned = self._at_mount(), None, False
             self._next_look, self._backoff, self._silence = 0.0, RETRY_FIRST, None
             move = Move(

@@ -8,7 +8,7 @@ import copy
 import dataclasses
 import os
 import shutil
-from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypedDict, Unpack
 
@@ -374,15 +374,23 @@ class AsyncWorkspace(Mount, _Pausing):
         """Saves, releases the lease and unmounts. Safe to repeat."""
         return await self._mover.pause(self._client._pause)
 
-    async def _move(self, to: Point | str, wait: Wait) -> None:
-        """Goes on under a new lease of the same session."""
+    def _new_move(self, to: Point | str) -> Callable[[float | None], Awaitable[None]]:
+        """The function goes on under a new lease of the same session, and queues for that long.
+
+        If it fails, calling it again takes the same move up where it was.
+        """
         client, old = self._client, self.lease
-        mount = await _RollBack(self, to, None, same_session=True).carry_out(wait)
-        client._renewals.stop(old)
-        self._resumed = mount
-        client._workspaces[mount.lease] = self
-        if self.ttl is not None:
-            client._renewals.start(mount.lease, self.ttl)
+        call = _RollBack(self, to, None, same_session=True)
+
+        async def move_within(seconds: float | None) -> None:
+            mount = await call.carry_out(Wait(timeout=seconds, for_running_trial=True))
+            client._renewals.stop(old)
+            self._resumed = mount
+            client._workspaces[mount.lease] = self
+            if self.ttl is not None:
+                client._renewals.start(mount.lease, self.ttl)
+
+        return move_within
 
     async def _give_service_changes(self) -> None:
         if self._service_changes:
