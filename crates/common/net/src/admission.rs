@@ -123,11 +123,11 @@ mod tests {
     use super::*;
 
     /// Lets a whole batch in. The next one waits until the result is awaited or dropped.
-    async fn fill(admission: &Admission, batch: usize) -> impl Future<Output = bool> {
+    async fn fill(admission: &Admission, batch: usize) -> impl Future<Output = ()> {
         for _ in 1..batch {
             assert!(admission.admit(0).await.is_ok());
         }
-        let mut last = Box::pin(async { admission.admit(0).await.is_ok() });
+        let mut last = Box::pin(admission.entering.enter());
         assert!(poll!(tokio::task::unconstrained(&mut last)).is_pending());
         last
     }
@@ -150,7 +150,7 @@ mod tests {
         let admission = Admission::new("fork", &lobby);
         let starved = fill(&admission, ENTERING_MAX).await;
         assert!(admission.admit(0).await.unwrap_err().is_retryable());
-        assert!(starved.await);
+        starved.await;
         assert!(admission.admit(0).await.is_ok());
         assert_eq!(Vec::from_iter(told.try_iter()), ["fork"; 10]);
     }
