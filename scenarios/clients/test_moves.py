@@ -50,6 +50,15 @@ def test_an_idle_workspace_leaves_a_draining_host_with_all_its_writes(pair: Clus
         promise((workspace.session, workspace.lease) == (session, move.lease))
 
 
+def test_a_teams_idle_workspace_hears_of_a_drain(pair: Cluster) -> None:
+    with pair.client(token=pair.token("--namespace=red")) as client:
+        workspace = client.resume(client.create(client.import_image(pair.layout())), host="host-0")
+        say(workspace, "echo one > log")
+        pair.call("cluster", "drain", "host-0", "--deadline=1h")
+        eventually(lambda: workspace.moves)
+        promise(say(workspace, "cat log") == "one")
+
+
 def test_a_command_may_finish_before_the_move(pair: Cluster) -> None:
     with pair.client() as client, mount(pair, client) as workspace, ThreadPoolExecutor() as pool:
         script = "echo ran >> log; until [ -e go ]; do sleep 0.1; done"

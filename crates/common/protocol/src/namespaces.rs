@@ -1,7 +1,8 @@
 //! Confines a call to its token's namespace.
 //!
 //! A call that names families is checked here, before its handler runs. One that names none is
-//! refused to a team unless it is listed here, as a call whose handler asks for [`namespace`].
+//! refused to a team unless it is listed here, as a call whose handler asks for [`namespace`], or
+//! tells only of hosts, which all teams see.
 
 use forklog_core::{Error, Namespace, Result};
 
@@ -31,6 +32,7 @@ const SELF_CONFINING: &[&str] = &[
     ReadFile::NAME,
     ReadPack::NAME,
     ShowBase::NAME,
+    ShowNotices::NAME,
     ShowOverview::NAME,
     ShowQuota::NAME,
     ShowTop::NAME,
