@@ -158,8 +158,8 @@ def test_a_write_that_the_hosts_disk_has_lost_ends_the_lease(scene: Scene) -> No
     out(cluster, mount, "echo saved > kept; head -c 4000000 /dev/zero > room", "--sync")
     # The command ignores its error, and the host has room again by the time that it is heard from.
     filler, upper = disks / "filler", Disk.of(mount).upper
-    sh(f"cat /dev/zero > {filler} || :", scene.directory)
     with cluster.frozen("host-0"):
+        sh(f"cat /dev/zero > {filler} || :", scene.directory)
         script = "head -c 2000000 /dev/urandom > lost; ! sync lost"
         sh(script, upper / "work")
         filler.unlink()
