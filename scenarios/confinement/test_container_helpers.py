@@ -107,3 +107,13 @@ def test_only_listed_addresses_reach_a_udp_socket(scene: Scene, apart: Cluster) 
     assert answerer.stdout and answerer.stdout.readline()
     heard = apart.exec(mount, "ask").ok().out
     promise(heard == "answer", heard)
+
+
+def test_a_sealed_containers_first_datagram_is_answered(scene: Scene, apart: Cluster) -> None:
+    """It knows its gateway's address already, so no ARP comes before."""
+    Path("ask.c").write_text(ASKER)
+    image = apart.image(f"gcc -static -o bin/ask {scene.directory}/ask.c")
+    answerer = scene.spawn(*apart.inside, sys.executable, "-c", ANSWERER, stdout=subprocess.PIPE)
+    assert answerer.stdout and answerer.stdout.readline()
+    mount = apart.resume(apart.create(image, "--sealed", f"--network={NEAR}/32"))
+    promise(apart.exec(mount, "timeout 60 ask").out == "answer")

@@ -92,6 +92,9 @@ impl FrameGate {
             // The usual size holds a frame too, and is only slower.
             let _ = set_socket_send_buffer_size_force(end, BATCH_BYTES);
         }
+        // The helper first reads its clock after its first frame. Were that a datagram, its flow would
+        // seem long expired, and the answer would be lost. So an Ethernet header of no protocol comes first.
+        send(&ours, &[0; 14], SendFlags::NOSIGNAL)?;
         ioctl_fionbio(&tap, true)?;
         let outward = Arc::new((tap, ours));
         let inward = outward.clone();
