@@ -15,6 +15,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/utsname.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -80,6 +81,12 @@ static void list(const char *path) {
     if (!note(dir ? 0 : -1)) closedir(dir);
 }
 
+// Overlayfs has had `O_TMPFILE` only since Linux 6.10, under Docker too.
+static int has_tmpfile(void) {
+    struct utsname system;
+    return !uname(&system) && strverscmp(system.release, "6.10") >= 0;
+}
+
 static void use_name(void) {
     static const int FLAGS[] = {O_RDONLY, O_RDWR, O_RDWR, O_RDWR | O_TRUNC, O_RDWR | O_DIRECT};
     char path[64], other[64];
@@ -102,7 +109,7 @@ static void use_name(void) {
         break;
     case 28: digest = mix(digest, buffer, note_xattr(lgetxattr(path, "user.a", buffer, PAGE))); break;
     case 29: list(type == S_IFDIR ? path : "."); break;
-    case 30: hold(it, ".", O_RDWR | O_TMPFILE); break;
+    case 30: if (has_tmpfile()) hold(it, ".", O_RDWR | O_TMPFILE); break;
     case 31:
         sprintf(other, "/proc/self/fd/%d", it->fd);
         if ((it->flags & O_TMPFILE) == O_TMPFILE)

@@ -15,6 +15,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/utsname.h>
 #include <sys/wait.h>
 #include <sys/xattr.h>
 #include <unistd.h>
@@ -86,6 +87,12 @@ static void change_data(int fd, int punches) {
     }
 }
 
+// Overlayfs has had `O_TMPFILE` only since Linux 6.10, under Docker too.
+static int has_tmpfile(void) {
+    struct utsname system;
+    return !uname(&system) && strverscmp(system.release, "6.10") >= 0;
+}
+
 static void change(int punches) {
     char name[128], any[128], other[128], file[128], dir[128];
     if (!find(name, S_IFDIR) || random() % 6 == 0) strcpy(name, ".");
@@ -146,6 +153,7 @@ static void change(int punches) {
         failed = has_any && lremovexattr(any, xattr);
         break;
     case 63:
+        if (!has_tmpfile()) break;
         write_some(fd = open(".", O_RDWR | O_TMPFILE, 0644), 0);
         sprintf(other, "/proc/self/fd/%d", fd);
         failed = linkat(AT_FDCWD, other, AT_FDCWD, name, AT_SYMLINK_FOLLOW);
