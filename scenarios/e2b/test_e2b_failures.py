@@ -1,11 +1,12 @@
 """What E2B's SDK sees when a host or a front is lost, and when a host is drained."""
 
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from e2b import SandboxException, SandboxNotRunningException
+from e2b import CommandExitException, SandboxException, SandboxNotRunningException
 from harness import PATIENCE, Mount, Scene, eventually
 from harness.fronts import Front, output, session_of
 from harness.processes import child_of, kill_and_await, listening_shim
@@ -36,6 +37,33 @@ def test_a_lost_host_passes_for_no_failure_and_no_timeout(front_of_two_hosts: Fr
     for call in [*later, lambda: box.files.read("note"), box.connect, box.fork, box.pause]:
         assert_unscored(call)
     assert [box.is_running(), box.kill()] == [False, True]
+
+
+@pytest.mark.usefixtures("ahead_of_others")
+def test_an_outage_passes_for_no_timeout_and_no_failure(front: Front) -> None:
+    box = front.create()
+    late = box.commands.run("sleep 1000", background=True, timeout=9)
+    impatient = box.commands.run("read line; exit 1", background=True, stdin=True, timeout=0)
+    with front.cluster.frozen("host-0"):
+        time.sleep(3)
+    impatient.send_stdin("\n")
+    assert_unscored(impatient.wait)
+    assert_unscored(late.wait)
+    with pytest.raises(CommandExitException):
+        output(box, "exit 1")
+
+
+def test_a_resume_that_no_host_could_mount_loses_no_sandbox(front: Front) -> None:
+    box = front.create()
+    box.files.write("note", "kept")
+    box.pause()
+    epoch = front.session(box)["epoch"]
+    front.cluster.call("cluster", "kill", "host-0")
+    assert front.cluster.run("resume", session_of(box), "--host=any", "--timeout=2").code != 0
+    front.cluster.call("cluster", "restart", "host-0")
+    eventually(lambda: front.host(box) is None)
+    assert front.session(box)["epoch"] > epoch
+    assert box.connect().files.read("note") == "kept"
 
 
 def test_a_killed_container_is_told_to_the_next_command_too(front: Front) -> None:

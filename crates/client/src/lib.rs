@@ -100,6 +100,12 @@ impl Client {
         Self { timeout, ..self }
     }
 
+    /// Shares this one's connections, but counts only its own calls' [silences](Self::silences) and failures.
+    #[must_use]
+    pub fn apart(&self) -> Self {
+        Self { delays: Default::default(), ..self.clone() }
+    }
+
     /// Calls only these servers.
     #[must_use]
     pub fn only(self, servers: Vec<Address>) -> Self {

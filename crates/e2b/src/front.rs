@@ -10,6 +10,7 @@ use forklog_core::{BaseId, SessionId};
 use quick_cache::sync::Cache;
 
 use crate::FrontArgs;
+use crate::envd::Standstills;
 use crate::http::header;
 use crate::refusal::{Refusal, Result};
 use crate::sandbox::{Live, Schedule};
@@ -29,6 +30,7 @@ pub struct Front {
     pub live: Cache<SessionId, Arc<Live>>,
     pub default_users: Cache<BaseId, &'static str>,
     pub schedule: Schedule,
+    pub standstills: Standstills,
     pub builds: Followers,
     endpoint: Endpoint,
     callers: Cache<String, Client>,
@@ -46,6 +48,7 @@ impl Front {
             live: Cache::new(CACHED_MAX),
             default_users: Cache::new(CACHED_MAX),
             schedule: Schedule::default(),
+            standstills: Standstills::default(),
             builds: Followers::default(),
             callers: Cache::new(CALLERS_MAX),
             args,

@@ -51,7 +51,7 @@ pub async fn carry(
         let message = format!("the sandbox's ports need its token in the header {TOKEN_HEADER}");
         return Err(Refusal::new(StatusCode::FORBIDDEN, message));
     }
-    let sandbox = front.enter(id).await?;
+    let sandbox = front.enter(id, &front.client).await?;
     let closed = |cause: &dyn std::fmt::Display| {
         Refusal::new(
             StatusCode::BAD_GATEWAY,

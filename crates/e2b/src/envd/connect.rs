@@ -4,7 +4,6 @@
 //! and a message. The last has a flag of its own, and holds the error if there is one.
 
 use std::convert::Infallible;
-use std::future::pending;
 use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream};
@@ -12,14 +11,14 @@ use axum::extract::Request;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use bytes::{Buf, Bytes, BytesMut};
-use forklog_protocol::api::ShowUnsaved;
 use futures::{FutureExt, StreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::timeout;
 
 use super::Visit;
+use super::outages::deadline;
 use crate::http::{Json, header, parse, read_whole};
 use crate::refusal::{Refusal, Result};
 
@@ -33,11 +32,6 @@ const MESSAGES_AHEAD: usize = 4;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// The protocol allows ten digits.
 const TIMEOUT_MS_MAX: u64 = 9_999_999_999;
-/// How long before a deadline the sandbox's host is asked for a sign of life, and by when that must come.
-const PROBE_LEAD: Duration = Duration::from_secs(2);
-const VERDICT_LEAD: Duration = Duration::from_millis(300);
-/// A shorter timeout leaves a sound host too little time to answer.
-const PROBED_TIMEOUT_MIN: Duration = Duration::from_secs(1);
 
 /// What a streaming call works with.
 pub struct Streams {
@@ -128,50 +122,18 @@ fn check(headers: &HeaderMap, kind: &str) -> Result<Option<Duration>> {
     }
 }
 
-pub fn timed_out() -> Refusal {
-    Refusal::new(StatusCode::GATEWAY_TIMEOUT, "context deadline exceeded")
-}
-
-/// Returns when a call's time is up.
-///
-/// The SDK keeps the same limit by its own clock, and a dead host can take longer than that to be found out.
-/// So the host is asked for a sign of life shortly before. If none comes, the call fails just ahead of the
-/// SDK's timer, and not as a timeout. The question is one that the sandbox's programs cannot hold up.
-async fn deadline(
-    Visit { front, id, .. }: Visit,
-    began: Instant,
-    limit: Option<Duration>,
-) -> Refusal {
-    let Some(limit) = limit else { return pending().await };
-    let end = began + limit;
-    if limit >= PROBED_TIMEOUT_MIN {
-        sleep_until(end - PROBE_LEAD.min(limit * 4 / 5)).await;
-        let probe = ShowUnsaved { session: id.session };
-        let answer = timeout_at(end - VERDICT_LEAD.min(limit / 5), front.client.call(&probe)).await;
-        if !matches!(answer, Ok(Ok(_)))
-            && !matches!(&answer, Ok(Err(it)) if it.kind == forklog_core::ErrorKind::NotFound)
-        {
-            return Refusal::internal(format!(
-                "forklog cannot reach the host of sandbox {id}, and the call's time is up. Do not score it"
-            ));
-        }
-    }
-    sleep_until(end).await;
-    timed_out()
-}
-
 pub async fn answer_unary<F: Future<Output = Result<Value>>>(
     visit: Result<Visit>,
     request: Request,
     work: impl FnOnce(Visit, Bytes) -> F,
 ) -> Response {
     let answer = async {
-        let (began, visit, limit) =
-            (Instant::now(), visit?, check(request.headers(), "application/json")?);
+        let (visit, limit) = (visit?, check(request.headers(), "application/json")?);
+        let deadline = deadline(visit.clone(), limit);
         let body = read_whole(request.into_body(), MESSAGE_BYTES_MAX).await?;
         tokio::select! {
-            answer = work(visit.clone(), body) => answer,
-            refusal = deadline(visit, began, limit) => Err(refusal),
+            answer = work(visit, body) => answer,
+            refusal = deadline => Err(refusal),
         }
     };
     match answer.await {
@@ -201,7 +163,7 @@ pub async fn answer_streamed<F: Future<Output = Result<()>> + Send + 'static>(
     let (sender, receiver) = mpsc::channel(MESSAGES_AHEAD);
     let requests =
         Requests { body: request.into_body().into_data_stream(), buffer: BytesMut::new() };
-    let deadline = deadline(visit.clone(), Instant::now(), limit).boxed();
+    let deadline = deadline(visit.clone(), limit).boxed();
     let work = work(visit, Streams { requests, replies: Replies(sender.clone()), limit });
     tokio::spawn(async move { sender.send(ending(work.await)).await });
 

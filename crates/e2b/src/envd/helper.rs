@@ -81,7 +81,7 @@ impl<'a> Helper<'a> {
         match outcome {
             _ if stdout.dropped > 0 => Err(Refusal::internal("some of the answer is gone")),
             Some(outcome) if outcome.timed_out && self.exec.background => {
-                Err(super::connect::timed_out())
+                Err(super::outages::timed_out())
             }
             Some(outcome) if outcome.exit != Some(0) => Err(self.failure()),
             _ => Ok(stdout.bytes),

@@ -5,6 +5,7 @@ mod entries;
 mod filesystem;
 mod forms;
 mod helper;
+mod outages;
 mod processes;
 mod transfers;
 mod watches;
@@ -16,9 +17,11 @@ use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use forklog_client::Client;
 
 use self::connect::{answer_streamed, answer_unary};
 pub use self::helper::HELPER_NAME;
+pub use self::outages::Standstills;
 use crate::front::Front;
 use crate::http::{Json, header};
 use crate::refusal::{Refusal, Result};
@@ -36,6 +39,8 @@ struct Visit {
     front: Arc<Front>,
     id: SandboxId,
     user: Option<String>,
+    /// It counts the failures of this request's calls, and of no other's.
+    client: Client,
 }
 
 impl Visit {
@@ -50,11 +55,15 @@ impl Visit {
         });
         let user =
             user.map(|it| it.ok_or_else(|| Refusal::unauthorized("cannot read the user's name")));
-        Ok(Self { front, id, user: user.transpose()?.filter(|it| !it.is_empty()) })
+        Ok(Self::new(front, id, user.transpose()?.filter(|it| !it.is_empty())))
+    }
+
+    fn new(front: Arc<Front>, id: SandboxId, user: Option<String>) -> Self {
+        Self { client: front.client.apart(), front, id, user }
     }
 
     async fn enter(&self) -> Result<Entered> {
-        self.front.enter(self.id).await
+        self.front.enter(self.id, &self.client).await
     }
 }
 

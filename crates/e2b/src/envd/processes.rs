@@ -16,7 +16,8 @@ use serde_json::{Value, json};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::connect::{Replies, Streams, timed_out};
+use super::connect::{Replies, Streams};
+use super::outages::{self, timed_out};
 use super::{Visit, unknown_call};
 use crate::http::parse;
 use crate::refusal::{Refusal, Result};
@@ -184,6 +185,7 @@ async fn relay(
                 }
             }
             if let Some(outcome) = outcome {
+                outages::check(sandbox, &outcome, command.was_held_up())?;
                 send(json!({ "end": end_of(&outcome)? })).await;
                 return Ok(());
             }

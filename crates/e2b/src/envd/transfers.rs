@@ -73,7 +73,7 @@ fn authorize(
     } else if signature_expiration.is_some_and(|it| it < (now_ms() / 1000) as i64) {
         return Err(Refusal::unauthorized("signature is already expired"));
     }
-    Ok((Visit { front, id, user }, path))
+    Ok((Visit::new(front, id, user), path))
 }
 
 pub async fn download(front: Arc<Front>, id: SandboxId, request: Request) -> Result<Response> {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use forklog_client::Client;
 use forklog_core::{EndCause, Error, ErrorKind, LeaseId};
 use forklog_protocol::api::{BackgroundCommand, Exec, ListBackground, Show};
+use parking_lot::Mutex;
 use tokio::sync::{OwnedRwLockReadGuard, RwLock, watch};
 
 use super::life::{LOOKS_MAX, State, obstacle};
@@ -31,6 +32,8 @@ pub struct Live {
     pub is_private: bool,
     /// How many callers have connected to each process through this front, after its start.
     pub connected: watch::Sender<HashMap<u32, usize>>,
+    /// For how many seconds the lease had been stalled at the last outcome that this front has seen.
+    pub stalled: Mutex<f64>,
     host: String,
     /// Each request shares it, and a move takes it alone.
     turn: Arc<RwLock<()>>,
@@ -52,14 +55,15 @@ impl Deref for Entered {
 }
 
 impl Front {
-    pub async fn enter(&self, id: SandboxId) -> Result<Entered> {
-        self.find_lease(id).await.map_err(Refusal::of_sandbox)
+    /// `client` makes the calls into the sandbox.
+    pub async fn enter(&self, id: SandboxId, client: &Client) -> Result<Entered> {
+        self.find_lease(id, client).await.map_err(Refusal::of_sandbox)
     }
 
-    async fn find_lease(&self, id: SandboxId) -> Result<Entered> {
+    async fn find_lease(&self, id: SandboxId, client: &Client) -> Result<Entered> {
         if let Some(live) = self.live.get(&id.session).filter(|it| it.id == id) {
             self.leave_draining_host(&live).await;
-            let entered = self.share(live).await;
+            let entered = share(live, client).await;
             match entered.background(Some(0)).await {
                 Ok(_) => return Ok(entered),
                 Err(error) if error.is_retryable() => return Err(error.into()),
@@ -69,7 +73,7 @@ impl Front {
         for _ in 0..LOOKS_MAX {
             let (record, state) = self.load(&self.client, id).await?;
             match self.settle(&record, state).await? {
-                Some(State::Running) => return Ok(self.share(self.remember(&record)?).await),
+                Some(State::Running) => return Ok(share(self.remember(&record)?, client).await),
                 Some(State::Paused { lost: None }) if record.info.wakes => {
                     Box::pin(self.wake(&self.client, &record, WOKEN_SECONDS)).await?;
                 }
@@ -115,13 +119,18 @@ impl Front {
     ) -> Arc<Live> {
         self.schedule.note_host(id.session, &host);
         let (connected, turn) = (watch::Sender::default(), Arc::default());
-        let live = Arc::new(Live { id, lease, settings, is_private, connected, host, turn });
+        let live = Arc::new(Live {
+            id,
+            lease,
+            settings,
+            is_private,
+            connected,
+            stalled: Mutex::default(),
+            host,
+            turn,
+        });
         self.live.insert(id.session, live.clone());
         live
-    }
-
-    async fn share(&self, live: Arc<Live>) -> Entered {
-        Entered { client: self.client.clone(), _turn: live.turn.clone().read_owned().await, live }
     }
 
     /// Pauses the sandbox if it should leave its host and could not tell, and returns whether it has.
@@ -134,8 +143,11 @@ impl Front {
         let Ok(_alone) = live.turn.try_write() else { return false };
         let lease = live.lease;
         let leave = async {
-            let commands =
-                self.client.call_long(&ListBackground { lease, pid: None }).await?.commands;
+            let commands = self
+                .client
+                .call_long(&ListBackground { lease, pid: None, outages: false })
+                .await?
+                .commands;
             let left = self.survey(lease).await?;
             // A drain that has been undone would leave the pause looking like the owner's.
             let is_draining = self.client.renew(lease).await?.draining;
@@ -155,7 +167,7 @@ impl Front {
     pub async fn await_ready(&self, id: SandboxId) -> Result<()> {
         let live = match self.live.get(&id.session) {
             Some(live) if live.settings.ready.is_none() => return Ok(()),
-            _ => Box::pin(self.enter(id)).await?,
+            _ => Box::pin(self.enter(id, &self.client)).await?,
         };
         let Some(script) = &live.settings.ready else { return Ok(()) };
         let poll = r#"until /bin/bash -l -c "$0" >/dev/null 2>&1; do sleep 0.1; done"#;
@@ -172,6 +184,10 @@ impl Front {
             }
         }
     }
+}
+
+async fn share(live: Arc<Live>, client: &Client) -> Entered {
+    Entered { client: client.clone(), _turn: live.turn.clone().read_owned().await, live }
 }
 
 impl Entered {
@@ -194,7 +210,11 @@ impl Entered {
         &self,
         pid: Option<u32>,
     ) -> forklog_core::Result<Vec<BackgroundCommand>> {
-        Ok(self.client.call_long(&ListBackground { lease: self.lease, pid }).await?.commands)
+        Ok(self
+            .client
+            .call_long(&ListBackground { lease: self.lease, pid, outages: false })
+            .await?
+            .commands)
     }
 
     /// Makes a refusal of the failure of a call on the lease. Only the owner's own doing is told as the

@@ -9,11 +9,12 @@ use axum::http::StatusCode;
 use forklog_client::{Client, fresh_key};
 use forklog_core::{EndCause, Error, ErrorCode, ErrorKind, LeaseId, SessionId};
 use forklog_protocol::api::{
-    Delete, Label, Labels, LeftBehind, ListProcesses, ProcessList, RollBack, Show, ShowLease,
+    Delete, Label, Labels, LeaseEnd, LeftBehind, ListProcesses, ProcessList, RollBack, Show,
+    ShowLease,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::record::{AutoPause, DROP_PROCESSES, End, PauseNote, Record, SandboxId};
+use super::record::{AutoPause, DROP_PROCESSES, End, PauseNote, Record, SandboxId, Settings};
 use crate::envd::HELPER_NAME;
 use crate::front::Front;
 use crate::http::now_ms;
@@ -25,11 +26,14 @@ const QUICK_START: Duration = Duration::from_millis(400);
 const QUEUED_GRACE: Duration = Duration::from_secs(60);
 /// Each look at a sandbox follows a change of its state, and few of those can come in a row.
 pub const LOOKS_MAX: usize = 16;
+/// For how long, and how often, a sandbox is looked at again while somebody else is mounting it.
+const MOUNT_TIME_MAX: Duration = Duration::from_secs(20);
+const MOUNT_POLL: Duration = Duration::from_millis(5);
 /// It bounds a label.
 const LOST_BYTES_MAX: usize = 80;
 
 pub enum State {
-    /// It is waiting for its first lease.
+    /// It is waiting for its first lease, or for a mount.
     Starting,
     Running,
     /// `lost` is what its owner expects to find again, and will not.
@@ -84,26 +88,28 @@ impl Front {
         client: &Client,
         session: SessionId,
     ) -> Result<Option<(Record, State)>> {
-        let (mut synced, mut suspected) = (None, None);
-        for _ in 0..LOOKS_MAX {
+        let (began, mut synced, mut looks) = (Instant::now(), None, 0);
+        while looks < LOOKS_MAX {
             let record = match client.call(&Show { session }).await {
                 Err(error) if error.kind == ErrorKind::NotFound => None,
                 shown => Record::of(shown?),
             };
             self.schedule.note(session, record.as_ref());
-            let Some(record) = record else { return Ok(None) };
+            let Some(mut record) = record else { return Ok(None) };
             let lease = record.lease();
             let state = match &record.session.holder {
                 // A lease that shows as lapsed may yet go on. A save either ends it or proves it live.
                 Some(holder) if !holder.live && synced.replace(lease) != Some(lease) => {
                     let _ = self.client.sync(lease).await;
+                    looks += 1;
                     continue;
                 }
                 Some(_) => State::Running,
-                None if lease.epoch.0 == 0 => State::Starting,
-                None => match self.state_after_lease(&record).await? {
-                    // How a lease ended is sure only while it is the last, which the next look shows.
-                    State::Lost(_) if suspected.replace(lease) != Some(lease) => continue,
+                None => match self.state_after_lease(&mut record).await? {
+                    State::Starting if lease.epoch.0 > 0 && began.elapsed() < MOUNT_TIME_MAX => {
+                        sleep(MOUNT_POLL.max(began.elapsed() / 4)).await;
+                        continue;
+                    }
                     state => state,
                 },
             };
@@ -111,14 +117,31 @@ impl Front {
                 return Ok(Some((record, state)));
             }
             self.expire(&record, state).await?;
+            looks += 1;
         }
         Err(Error::unavailable(format!("{session} keeps changing")).into())
     }
 
-    async fn state_after_lease(&self, record: &Record) -> Result<State> {
-        let lease = self.client.call(&ShowLease { lease: record.lease() }).await?;
-        let note = record.pause_note();
-        Ok(match (lease.ended.and_then(|it| it.cause), note) {
+    /// A lease that no host could mount has changed nothing, so the record goes back to the one before it.
+    async fn state_after_lease(&self, record: &mut Record) -> Result<State> {
+        let lease = loop {
+            if record.session.epoch.0 == 0 {
+                return Ok(State::Starting);
+            }
+            let shown = self.client.call(&ShowLease { lease: record.lease() }).await?;
+            if shown.ended.as_ref().is_none_or(|it| it.cause != Some(EndCause::Failed)) {
+                break shown;
+            }
+            // Only the refusal of a call on the lease tells that apart from other failures.
+            match self.client.sync(record.lease()).await {
+                Err(error) if error.is(ErrorCode::NeverMounted) => record.pass_over_lease(),
+                Err(error) if error.is_retryable() => return Err(error.into()),
+                _ => break shown,
+            }
+        };
+        // A session shows no holder while its lease is being mounted. Only a recorded end is one.
+        let Some(LeaseEnd { cause }) = lease.ended else { return Ok(State::Starting) };
+        Ok(match (cause, record.pause_note()) {
             (Some(EndCause::Paused | EndCause::Drained), Some(note)) => {
                 let expects_processes = note.full && !self.is_waived(record);
                 let found = lease.left_behind.as_ref().and_then(losses);
@@ -134,6 +157,8 @@ impl Front {
             (Some(EndCause::TakenOver | EndCause::RolledBack), _) => {
                 State::Lost("its lease was taken")
             }
+            (Some(EndCause::Failed), _) => State::Lost("its lease has failed on its host"),
+            (None, _) => State::Lost("its lease has ended for no known cause"),
             _ => State::Lost("its host has failed"),
         })
     }
@@ -188,6 +213,11 @@ impl Front {
     /// this front has never heard of, and so hide that lease's loss.
     pub async fn resume(&self, client: &Client, record: &Record) -> Result<()> {
         let lease = record.lease();
+        if record.has_unmounted_lease {
+            // A roll-back cannot follow one of those.
+            let call = Client::resume_call(lease.session, Some("any"));
+            return unless_held(client.resume_in_turn(&call, |_| true).await);
+        }
         let call = RollBack {
             lease,
             to: lease.into(),
@@ -200,10 +230,7 @@ impl Front {
             key: fresh_key(),
             wait: None,
         };
-        match client.roll_back_in_turn(&call, |_| true).await {
-            Err(error) if error.kind != ErrorKind::Held => Err(error.into()),
-            _ => Ok(()),
-        }
+        unless_held(client.roll_back_in_turn(&call, |_| true).await)
     }
 
     /// Resumes a paused sandbox for this many seconds.
@@ -212,7 +239,10 @@ impl Front {
         self.set_deadline(client, record.id.session, deadline).await?;
         let resume = async {
             self.resume(client, record).await?;
-            self.await_ready(record.id).await
+            match Settings::of(&record.session, &self.secret)?.ready {
+                Some(_) => self.await_ready(record.id).await,
+                None => Ok(()),
+            }
         };
         while_starting(self, client, record.id.session, deadline, resume).await
     }
@@ -271,6 +301,13 @@ pub async fn while_starting<T>(
         }
     };
     front.set_deadline(client, session, after(Duration::ZERO)).await.map(|()| started)
+}
+
+fn unless_held<T>(answer: forklog_core::Result<T>) -> Result<()> {
+    match answer {
+        Err(error) if error.kind != ErrorKind::Held => Err(error.into()),
+        _ => Ok(()),
+    }
 }
 
 async fn set_labels(client: &Client, session: SessionId, labels: Labels) -> Result<()> {

@@ -162,6 +162,8 @@ pub struct Record {
     pub info: Info,
     pub end: End,
     pub session: SessionInfo,
+    /// Whether the session has had later leases than its `epoch` says, which were never mounted.
+    pub has_unmounted_lease: bool,
     pause: Option<PauseNote>,
 }
 
@@ -178,7 +180,7 @@ impl Record {
             label(KIND)? == "sandbox" && info.parent == session.parent.map(|it| it.session);
         let id = SandboxId::new(session.session, label(SEED)?);
         let pause = serde_json::from_str(label(PAUSE)?).ok()?;
-        is_own.then_some(Self { id, info, end, session, pause })
+        is_own.then_some(Self { id, info, end, session, has_unmounted_lease: false, pause })
     }
 
     /// Those of a new sandbox, beside its metadata.
@@ -248,6 +250,11 @@ impl Record {
     /// Its current lease, or else its last.
     pub fn lease(&self) -> LeaseId {
         LeaseId { session: self.session.session, epoch: self.session.epoch }
+    }
+
+    pub fn pass_over_lease(&mut self) {
+        self.session.epoch.0 -= 1;
+        self.has_unmounted_lease = true;
     }
 
     /// The note of the pause that has ended, or was to end, its last lease.

@@ -80,6 +80,7 @@ pub async fn sweep(front: Arc<Front>) {
         repeat("hear of drains", NOTICE_INTERVAL, || hear_of_drains(&front)),
         repeat("move sandboxes", NOTICE_INTERVAL, || move_idle(&front)),
         expire(&front),
+        front.standstills.watch(),
     );
 }
 

@@ -287,6 +287,9 @@ pub struct ListBackground {
     pub lease: LeaseId,
     /// Lists only the command with this process id, and counts as asking about it. None has 0.
     pub pid: Option<u32>,
+    /// Asks for `lease_outage_seconds` too, which takes a little longer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub outages: bool,
 }
 call!(ListBackground => BackgroundList, "exec/list", Json, Write, |c| [c.lease.session.family]);
 
@@ -294,6 +297,9 @@ call!(ListBackground => BackgroundList, "exec/list", Json, Write, |c| [c.lease.s
 pub struct BackgroundList {
     /// Oldest first.
     pub commands: Vec<BackgroundCommand>,
+    /// For how long the lease has been stalled since it began.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lease_outage_seconds: Option<f64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

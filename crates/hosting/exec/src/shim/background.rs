@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use forklog_protocol::api::{BackgroundCommand, BackgroundList, Exec};
+use forklog_protocol::api::{BackgroundCommand, Exec};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -54,7 +54,7 @@ impl Background {
         self.prune();
     }
 
-    pub fn list(&mut self, only: Option<u32>) -> BackgroundList {
+    pub fn list(&mut self, only: Option<u32>) -> Vec<BackgroundCommand> {
         self.prune();
         let describe = |(exec, command): &(Exec, Arc<Command>)| {
             let pid = command.pid().filter(|pid| only.is_none_or(|it| it == *pid))?;
@@ -72,7 +72,7 @@ impl Background {
                 written: outputs.each_ref().map(Output::end),
             })
         };
-        BackgroundList { commands: self.0.iter().filter_map(describe).collect() }
+        self.0.iter().filter_map(describe).collect()
     }
 
     /// Forgets the ended commands that nobody is waiting for.

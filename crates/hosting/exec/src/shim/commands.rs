@@ -15,8 +15,9 @@ use forklog_core::retry::FOREVER;
 use forklog_core::{Error, ErrorCode, ErrorKind, Result};
 use forklog_init::Request;
 use forklog_protocol::api::{
-    ControlCommand, Done, EXEC_TIMEOUT, Exec, ExecOutcome, ExecProgress, InputSource, InputWritten,
-    KillCommand, ListBackground, PIECE_BYTES_MAX, ReadOutput, TerminalSize, WriteInput,
+    BackgroundList, ControlCommand, Done, EXEC_TIMEOUT, Exec, ExecOutcome, ExecProgress,
+    InputSource, InputWritten, KillCommand, ListBackground, PIECE_BYTES_MAX, ReadOutput,
+    TerminalSize, WriteInput,
 };
 use forklog_protocol::node::{ListCommands, Refusal, RefuseExec};
 use forklog_protocol::{Attempt, Attempted, Call, Router, while_wanted};
@@ -34,7 +35,7 @@ use super::running::{Checkpointer, Command, Launched};
 use super::services::Services;
 use super::streams::Input;
 use super::{WAIT_MAX, to_the_end};
-use crate::clock::{Limits, Streams};
+use crate::clock::{Limits, Streams, seconds};
 use crate::container::bundle::WORKSPACE;
 use crate::container::lifecycle::{Containers, DropImage, StartContainer, UseImage};
 use crate::container::tenancy::{Container, Remains};
@@ -104,9 +105,7 @@ impl Commands {
         let this = commands.clone();
         router.on(move |_: ListCommands| std::future::ready(Ok(this.table.lock().history.list())));
         let this = commands.clone();
-        router.on(move |ListBackground { pid, .. }| {
-            std::future::ready(Ok(this.table.lock().background.list(pid)))
-        });
+        router.on(move |call| this.clone().list_background(call));
         let this = commands.clone();
         router.on(move |ShowUsage {}| std::future::ready(Ok(this.usage())));
         let containers = commands.containers.clone();
@@ -231,6 +230,19 @@ impl Commands {
         let written = command.give_input(&InputSource { writer, exact }, offset, &data, close)?;
         let full = written.full || only_waits && command.input.borrow().is_full();
         Ok(InputWritten { full, ..written })
+    }
+
+    async fn list_background(self: Arc<Self>, call: ListBackground) -> Result<BackgroundList> {
+        let mut lease_outage_seconds = None;
+        if call.outages {
+            let mut clock = self.containers.clock(Limits::new(None, EXEC_TIMEOUT));
+            clock.stop().await?;
+            lease_outage_seconds = Some(seconds(clock.lease_stalled()));
+        }
+        Ok(BackgroundList {
+            commands: self.table.lock().background.list(call.pid),
+            lease_outage_seconds,
+        })
     }
 
     fn control(&self, call: &ControlCommand) -> Result<Done> {
