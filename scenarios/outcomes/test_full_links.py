@@ -14,7 +14,6 @@ from harness import (
     Mount,
     Result,
     Scene,
-    known_issue,
     promise,
     within,
 )
@@ -104,11 +103,6 @@ def test_own_saves_on_a_hosts_narrow_link_are_no_outage(scene: Scene) -> None:
     promise(is_only_timed_out(done), done)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If a command's own output fills its host's link, the servers' other calls to that host"
-    " wait behind it. That passes for a stall, so the command has no score.",
-)
 def test_own_output_on_a_hosts_narrow_link_is_no_outage(scene: Scene) -> None:
     cluster = up_with_host_apart(scene)
     script = "head -c 1500000 /dev/zero >&2; sleep 999"

@@ -20,10 +20,13 @@ use tokio::time::{Instant, timeout};
 /// The kernel takes no more unsent bytes than this, so their leaving shows, and a small call does
 /// not queue behind megabytes of them.
 const UNSENT_BYTES_MAX: u32 = 128 << 10;
+/// A full packet has more than this, and the answer to a ping far less.
+const BULK_BYTES_MIN: usize = 1 << 10;
 
 #[derive(Clone, Default)]
 pub struct Liveness {
     signs: Progress,
+    bulk: Progress,
     is_lost: Arc<SetOnce<()>>,
     silence: Arc<Mutex<Silence>>,
 }
@@ -49,7 +52,12 @@ impl Drop for Waiting<'_> {
 impl Liveness {
     pub fn watch(&self, stream: TcpStream) -> io::Result<Watched> {
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
-        Ok(Watched { stream, signs: self.signs.clone(), is_full: false })
+        Ok(Watched { stream, signs: self.signs.clone(), bulk: self.bulk.clone(), is_full: false })
+    }
+
+    /// When a full packet last arrived.
+    pub fn last_bulk(&self) -> Option<Instant> {
+        self.bulk.last()
     }
 
     pub fn is_lost(&self) -> bool {
@@ -85,6 +93,7 @@ impl Liveness {
 pub struct Watched {
     stream: TcpStream,
     signs: Progress,
+    bulk: Progress,
     /// A buffer that is not full takes bytes even if nobody is there.
     is_full: bool,
 }
@@ -95,9 +104,13 @@ impl AsyncRead for Watched {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
         let read = Pin::new(&mut self.stream).poll_read(cx, buffer);
         if read.is_ready() {
             self.signs.note();
+        }
+        if buffer.filled().len() - before >= BULK_BYTES_MIN {
+            self.bulk.note();
         }
         read
     }

@@ -124,6 +124,12 @@ impl Transport for Http {
         self.stalls.lock().iter().map(overlap).max().unwrap_or_default()
     }
 
+    fn last_bulk_from(&self, node: &Address) -> Option<Instant> {
+        let connections = self.connections.lock();
+        let (_, liveness, _) = connections.get(node)?.0.peek()?.as_ref().ok()?;
+        liveness.last_bulk()
+    }
+
     fn take_referral(&self, shard: ShardId) -> Option<Address> {
         self.referrals.lock().remove(&shard)
     }

@@ -175,6 +175,11 @@ pub trait Transport: Send + Sync + 'static {
         std::time::Duration::ZERO
     }
 
+    /// When part of a large answer last arrived from `node`. Its other answers wait behind that one.
+    fn last_bulk_from(&self, _node: &Address) -> Option<tokio::time::Instant> {
+        None
+    }
+
     /// The leader that an answer has named for `shard` since this was last asked.
     fn take_referral(&self, _shard: ShardId) -> Option<Address> {
         None

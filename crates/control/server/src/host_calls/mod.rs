@@ -124,7 +124,9 @@ impl Node {
             let patience = self.host_links.patience.get();
             let patience =
                 if self.mounts.is_heavy() { patience.max(PATIENCE_IN_STORM) } else { patience };
-            let quiet = link.last_news().map(|news| news + QUIET_BEFORE_CHECK.max(patience));
+            // A probe would wait behind a large answer, and a detour would fetch that one again.
+            let news = link.last_news().max(self.net.0.last_bulk_from(&link.host));
+            let quiet = news.map(|news| news + QUIET_BEFORE_CHECK.max(patience));
             match quiet.unwrap_or(began).max(began + patience) {
                 due if due > Instant::now() => sleep_until(due).await,
                 _ => drop(self.check(link, Duration::ZERO).await),

@@ -7,12 +7,14 @@ use std::time::Duration;
 use forklog_core::Result;
 use forklog_ledger::leases;
 use forklog_protocol::node::{CallBack, Mount};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Routes, ShardLeader};
 
 /// The host has counted an outage by then.
 const TIMEOUT: Duration = Duration::from_secs(3);
+/// An answer that takes this long may be waiting behind a large one.
+const BEHIND_BULK_AFTER: Duration = Duration::from_millis(250);
 
 pub fn register(routes: &mut Routes) {
     routes.on_leader(call_back);
@@ -26,6 +28,19 @@ async fn call_back(leader: Arc<ShardLeader>, CallBack { lease }: CallBack) -> Re
     };
     // With no grants it only asks whether the host is alive.
     let call = Mount { host: holder.host, grants: Vec::new() };
-    let answer = timeout(TIMEOUT, leader.node.call_host(&call.host.address, &call)).await;
-    Ok(answer.is_ok_and(|it| !it.is_err_and(|error| error.is_retryable())))
+    let (node, host, began) = (&leader.node, &call.host.address, Instant::now());
+    // A command's own output can hold the answer up for long, but shows as well that calls get through.
+    let bulk_arrives = async {
+        sleep(BEHIND_BULK_AFTER).await;
+        while node.net.0.last_bulk_from(host) < Some(began + BEHIND_BULK_AFTER / 2) {
+            sleep(BEHIND_BULK_AFTER).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        answer = timeout(TIMEOUT, node.call_host(host, &call)) => {
+            Ok(answer.is_ok_and(|it| !it.is_err_and(|error| error.is_retryable())))
+        }
+        () = bulk_arrives => Ok(true),
+    }
 }
