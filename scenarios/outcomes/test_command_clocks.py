@@ -18,6 +18,7 @@ from harness import (
     Result,
     Scene,
     eventually,
+    known_issue,
     promise,
     within,
 )
@@ -281,20 +282,17 @@ def test_a_commands_own_reads_do_not_pass_for_an_outage(
     promise(is_only_timed_out(done), done)
 
 
+@known_issue(
+    harm="wrong answer",
+    text="If a host's link narrows to about 1 Mbit/s behind a queue of several seconds, a command's"
+    " first reads can fill that before the host can know. Calls then really fail, and the command"
+    " has no score. Its host could prevent that only by reading slowly at all times.",
+)
 @pytest.mark.parametrize("queue", ["rate 1mbit latency 2s", "rate 64kbit latency 30s"])
-def test_a_link_that_narrows_into_a_queue_of_many_seconds_gives_no_score(
-    scene: Scene, queue: str
-) -> None:
-    """The servers, the store and the caller share the link, and both ways share its queue.
-
-    The first reads fill that before anything shows that it has narrowed, and calls then fail.
-    """
+def test_own_reads_into_a_queue_of_many_seconds_are_no_outage(scene: Scene, queue: str) -> None:
+    """The servers, the store and the caller share the link, and both ways share its queue."""
     settings = queue, "sleep 999", "--time-limit=20", "--timeout=120"
-    done = read_through_a_queue(scene, *settings, lasts=40)
-    is_refused = done.json.get("error", {}).get("kind") in ("fenced", "interrupted", "unavailable")
-    # The adapters give no score from 2 s on.
-    has_no_score = is_refused or done.json.get("outage_seconds", 0) >= 2
-    promise(has_no_score if TRIGGER else is_only_timed_out(done), done)
+    promise(is_only_timed_out(done := read_through_a_queue(scene, *settings, lasts=40)), done)
 
 
 def test_reads_that_advance_between_silences_are_timed_out(scene: Scene) -> None:
