@@ -118,15 +118,18 @@ def test_a_call_that_is_held_without_failing_hears_of_the_stall(scene: Scene, no
         promise(workspace.exec("true").outage_seconds >= 1)
 
 
+@pytest.mark.parametrize(
+    "first", [":", "head -c 300000 /dev/zero; sleep 0.5"], ids=["whole", "split"]
+)
 def test_a_brief_freeze_of_a_callers_server_times_out_no_command_that_it_holds_up(
-    scene: Scene,
+    scene: Scene, first: str
 ) -> None:
     cluster = scene.up("--runtime=runc", servers=2)
     leader = cluster.call("cluster", "status")["shards"][0]["leader"]
     [follower] = {"server-0", "server-1"} - {leader}
     url = cluster.address(follower)
     # Its output fills the host's buffer, and then it has no time to spare.
-    script = f"touch began-$$; {AWAITS_GO}; head -c 3000000 /dev/zero; sleep 999"
+    script = f"touch began-$$; {AWAITS_GO}; {first}; head -c 3000000 /dev/zero; sleep 999"
     with cluster.client(url, token=cluster.admin_token) as client, ThreadPoolExecutor() as pool:
         workspace = client.resume(client.create(cluster.image()))
         workspace.exec("true")

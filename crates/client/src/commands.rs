@@ -24,7 +24,8 @@ pub struct RemoteCommand<'a> {
     earlier_input: Option<EarlierInput>,
     /// The client's count of [`Client::silences`] before this command.
     silences: u64,
-    was_held_up: bool,
+    /// How much of each stream it had read before the first of its own silences.
+    read_before_silence: Option<[u64; 2]>,
     /// For how long the client's calls had been failing before this command.
     failing_before: Duration,
 }
@@ -67,7 +68,7 @@ impl Client {
             first: None,
             pid: None,
             silences: self.silences(),
-            was_held_up: false,
+            read_before_silence: None,
             failing_before: self.time_failing(),
         }
     }
@@ -91,9 +92,16 @@ impl RemoteCommand<'_> {
         self.earlier_input.as_ref()
     }
 
-    /// Whether failing servers may have kept a full piece of its output waiting.
+    /// Whether failing servers may have let its output fill up. What was waiting then need not come in one
+    /// piece: the answer that was held up may have left with part of it, and a stream may bring the rest.
     pub fn was_held_up(&self) -> bool {
-        self.was_held_up
+        let [stdout, stderr] = self.offsets();
+        let most_since = |before: [u64; 2]| (stdout - before[0]).max(stderr - before[1]);
+        self.read_before_silence.is_some_and(|it| most_since(it) >= PIECE_BYTES_MAX as u64)
+    }
+
+    fn offsets(&self) -> [u64; 2] {
+        [self.read.stdout_offset, self.read.stderr_offset]
     }
 
     /// Waits for more output or for the outcome, and lets the host free what was handed out before.
@@ -105,13 +113,13 @@ impl RemoteCommand<'_> {
             Some(first) => first,
             None => self.client.call_long(&self.read).await?,
         };
+        if self.client.silences() > self.silences {
+            self.read_before_silence = self.read_before_silence.or(Some(self.offsets()));
+        }
         let stdout = NewBytes::of(&progress.stdout, &mut self.read.stdout_offset)?;
         let stderr = NewBytes::of(&progress.stderr, &mut self.read.stderr_offset)?;
         self.is_flowing =
             progress.outcome.is_none() && stdout.bytes.len().max(stderr.bytes.len()) >= FLOW_BYTES;
-        // The answer that was held up may have left the host just before the output filled up.
-        self.was_held_up |= self.client.silences() > self.silences
-            && stdout.bytes.len().max(stderr.bytes.len()) >= PIECE_BYTES_MAX;
         let ExecProgress { mut outcome, earlier_input, .. } = progress;
         // The host cannot see that its caller's calls have failed.
         let failing = (self.client.time_failing() - self.failing_before).as_millis() as f64 / 1e3;

@@ -106,7 +106,8 @@ class AsyncProcess:
         self._peek: dict[str, bool] = {}
         # All the input of an `exec`, if another caller of its key may bring one too.
         self._whole_input: bytes | None = None
-        self._was_output_held_up = False
+        # How much of each stream it had read before its first silence.
+        self._read_before_silence: list[int] | None = None
         # How often a call has failed after a long wait. Past the next, that held up the input.
         self._silences = 0
         self._harmless_silences = math.inf
@@ -187,7 +188,7 @@ class AsyncProcess:
             killed = Interrupted("the command was killed by a caller")
             killed.code = "killed"
             raise killed
-        was_held_up = self._was_output_held_up or self._silences > self._harmless_silences
+        was_held_up = self._may_have_filled() or self._silences > self._harmless_silences
         # The host stops the clock only for as much of an outage as it sees itself.
         if was_held_up and self._outcome.get("timed_out"):
             why = "a failing server held the command up, and it reached its time limit"
@@ -351,11 +352,18 @@ class AsyncProcess:
             answer = await self._servers.call(name, body, long=True, series=series)
         finally:
             ON_DELAY.reset(token)
-        # The answer that was held up may have left the host just before the output filled up.
-        if self._silences and name in ("exec", "exec/read"):
-            sizes = [len(base64.b64decode(answer[it]["data_base64"])) for it in STREAMS]
-            self._was_output_held_up |= max(sizes) >= PIECE_BYTES_MAX
+        if self._silences and self._read_before_silence is None and name in ("exec", "exec/read"):
+            self._read_before_silence = [len(it) for it in self._outputs.values()]
         return answer
+
+    def _may_have_filled(self) -> bool:
+        """Whether a silence may have let its output fill up.
+
+        What was waiting then need not come in one piece: the answer that was held up may have left
+        with part of it, and a stream may bring the rest.
+        """
+        pairs = zip(self._outputs.values(), self._read_before_silence or [], strict=False)
+        return any(len(output) - before >= PIECE_BYTES_MAX for output, before in pairs)
 
 
 async def start(
