@@ -65,9 +65,14 @@ These lost by reasoning, and were not built.
 - Every command makes one more exchange with its host, on a Unix socket, for the lease's total. That was not measured.
 - A lost lease is noticed at the trial's next call, and no longer within half a second.
 
+## Cuts of one to two seconds
+
+By the rule, a second is a stall. But a cut that lets no packet through is counted only from 2 s on, and one between a server and a host from up to 1.8 s. We asked whether that is a bug.
+
+It is where the rule's two halves meet. A container with a network can send a burst of datagrams into a long queue. Nothing answers those, and until the queue has drained the host hears nothing at all, just as in a cut. The first sign of a queue is a probe that comes back late, and for a queue of under 2 s that is also when such a cut would have ended. To count from 1 s would let that program void its score, and the second half of the rule goes first. So it is a stated limit. It can change a score only if the command ends within 2 s of its limit.
+
 ## What is next
 
-1. Give a container's `sync` only its own mounts, which ends [the wait for another frozen host](bugs/sync-waits-for-other-host-and-times-out.md).
-2. Have a host remember the rate of a narrow link, and have uploads give way as reads do, for [the queues that still void a score](bugs/waits-that-the-rule-of-stalls-misjudges.md#own-reads-on-a-narrow-link).
+1. Count a cut from 1 s on a host that has no container with a network and no transfer under way, where the argument above does not hold. That needs a server to probe sooner than after 0.8 s.
+2. Pace reads from peers and containers' own traffic, as [the host's is](narrow-links.md).
 3. Let somebody who wrote none of it try to fake [a cut before a host](bugs/a-short-cut-before-a-host-is-scored.md), with bursts into a long queue.
-4. Judge a silence once its probe has returned, and not while it lasts. A cut of the store that answers no connection would then count from 1 s too.

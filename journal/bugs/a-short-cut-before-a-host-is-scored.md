@@ -6,7 +6,7 @@
 
 **Cause.** No call fails before about 4 s, the lease itself waits for nothing, and a server's list of stalls leaves out hosts.
 
-**Fix.** The server sees the silence, and the host knows whether it was its own doing. So each judges its half, in `host_calls/cuts.rs` and `clock/held_calls.rs`, and the host adds the time to the lease's total. The server already probes a quiet host while calls wait, so a healthy cluster sends nothing more.
+**Fix.** The server sees the silence, and the host knows whether it was its own doing. So each judges its half, in `host_calls/cuts.rs` and `clock/stall_watch.rs`, and the host adds the time to the lease's total. The server already probes a quiet host while calls wait, so a healthy cluster sends nothing more.
 
 | a silence of a second is no cut if | who knows |
 |---|---|

@@ -23,7 +23,7 @@ Each run read for 45 s through a queue of 2 s each way, on a busy machine.
 
 **What is left.** Nodes give a new connection 3 s, a silent one 4 s, and the store 5 s. Past such a round trip, requests really fail. At 1 Mbit/s nothing got through for minutes, and the caller, who shared the link, got `unavailable`. That is a true outage, and a host cannot know whose traffic caused it. Only keeping the queue short would help, which is the router's part, or needs a limit on each lease's traffic.
 
-**Tests.** `a_request_that_a_full_link_starves_is_only_silent` in `crates/common/core/src/outages.rs`, and `lost_probes_show_a_full_link_only_while_it_carries_data` in `crates/cli/src/nodes/silence_probes.rs`. `test_a_commands_own_reads_do_not_pass_for_an_outage` has its limit of 20 s and its three tries back, and a fourth at 1 Mbit/s. It stays an expected failure that may pass.
+**Tests.** `a_request_that_a_full_link_starves_is_only_silent` in `crates/common/core/src/outages/mod.rs`, and `lost_probes_show_a_full_link_only_while_it_carries_data` in `crates/cli/src/nodes/silence_probes.rs`. `test_a_commands_own_reads_do_not_pass_for_an_outage` has its limit of 20 s and its three tries back, and a fourth at 1 Mbit/s. It stays an expected failure that may pass.
 
 **Cost.** Two bare connections a second to the store, for as long as a link has traffic and a round trip of over 250 ms. If only new connections to the store hang, a dead server can pass for a queue for up to 42 s.
 

@@ -15,3 +15,9 @@
 **How it ended.** Threads are no longer sampled. Under [one rule](../one-rule-for-time-limits.md), a `sync` that waits in a stall of any lease of its own host stops the clock. The wait for another host on the same machine counts again. For a while its test asserted that, by the analogy of another container's stalled disk under Docker. But a frozen host is forklog's own outage, so the test has its first promise back, as an expected failure.
 
 **What could end it.** Remove the wait: the init could hold each `sync` with a seccomp listener, as it [holds an attach](../whose-doing-an-end-was.md), and call `syncfs` on the container's own mounts. That would also keep one lease's `sync` from saving all the others. It was not tried. With one host on a machine the case does not arise.
+
+**The second fix.** We did not build that. A signal with a handler withdraws a held call until the listener has taken it, and `sync` returns no error, so it would then return having saved nothing. That trades a wrong score for a loss.
+
+Instead each of root's hosts rewrites a small locked file in `/run/forklog-hosts` ten times a second, which says whether a stall is holding a `syncfs` of its own. A file that is stale but locked is a frozen host's. Only while a neighbour is silent in either way does a command's clock look for a descendant in `sync`, and the host then counts that lease as stalled. No program can silence a neighbour, so this buys no time, which the sampling of threads did. The test now also demands that the command exits 0, and that a sleeper beside it gains nothing.
+
+About the first second of the wait still counts, as any does. So does a `sync` while no command is running, or by a daemon that an earlier `enter` left. Hosts in containers see each other only if they share that directory.
