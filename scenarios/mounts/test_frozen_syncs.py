@@ -38,7 +38,8 @@ forklog exec "$other" -- true
 forklog exec "$own" -- sync
 lease_on host-0
 [ "$1" = False ] || forklog cluster freeze host-0
-echo "outcome $(forklog exec "$own" --time-limit="$2" -- sh -c 'echo >&2; sync' 2>began | jq -c .)" &
+syncs() { forklog exec "$own" --time-limit="$1" -- sh -c 'echo >&2; sync' 2>began; }
+echo "outcome $(syncs "$2" | jq -c .)" &
 until [ -s began ]; do sleep 0.1; done
 # Another lease of that host calls no `sync`. It outlasts the first one's limit, and gains no time.
 forklog exec "$other" --time-limit=15 -- sleep 60 >/dev/null || echo "sleeper $?"
