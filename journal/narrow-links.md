@@ -22,16 +22,16 @@ These are runs with no outage, of a command with a limit of 10 or 20 s, on a mac
 
 | traffic | link | queue | before | after |
 |---|---|---|---|---|
-| 16 reads | 1 Mbit/s | four packets | 2 of 10, and 0 of 1 again | FOUR |
+| 16 reads | 1 Mbit/s | four packets | 2 of 10, and 0 of 1 again | 34 of 34 |
 | | 256 kbit/s | 3 s | 0 of 1 | 2 of 2 |
 | | 1 Mbit/s | 10 s | not run | 1 of 2 |
-| | 64 kbit/s, after 3 s at 500 | 30 s | 0 of 1, with the lease lost | KNOWN |
+| | 64 kbit/s, after 3 s at 500 | 30 s | 0 of 1, with the lease lost | 7 of 7 |
 | | 64 kbit/s, without notice | 30 s | 0 of 1 | 0 of 2, with the lease lost |
 | | 1 Mbit/s, shared by all, without notice | 3 s | 0 of 5 | 0 of 3 |
-| a save of 60 MB | 1 Mbit/s | four packets | 0 of 2, with the lease lost | SAVES |
+| a save of 60 MB | 1 Mbit/s | four packets | 0 of 2, with the lease lost | 10 of 10 |
 | | 1 Mbit/s | 2 s | 1 of 2 | 2 of 2 |
 | | 8 Mbit/s | 20 ms, or 2 s | 4 of 4 | not run |
-| output | 1 Mbit/s | 2 s, or four packets | 0 of 6, with saves' pacing already there | OUTPUT |
+| output | 1 Mbit/s | 2 s, or four packets | 0 of 6, with saves' pacing already there | 10 of 10 with 2 s |
 
 ## What failed
 
