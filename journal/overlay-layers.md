@@ -76,6 +76,8 @@ The first round ran out of time before its last two sides. In the third, the mac
 
 ## What stands in the way
 
+[A later entry](overlay-speed.md) explains the wait before *ready* and the slow search, and cures the first.
+
 **Both goals are missed.** A first storm takes 1.3 to 1.6 times overlayfs's time, against a goal of 1.2. Warm, the slowest child is ready in 0.65 to 0.8 of overlayfs's time, against a half, and later than on FUSE.
 
 - The cores are the limit. Overlayfs's own CPU time, spread over 8 cores, is 3.8 to 4.9 s, and each episode's time follows its CPU time. A first storm costs 3 to 11 CPU-s more than a warm one. With the bytes on the host's disk it is hardly faster, so the store is not the cause.

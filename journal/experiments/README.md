@@ -13,6 +13,7 @@ named, or else the one that last changed it. [The journal](../README.md) has the
 | `io-uring.patch` | FUSE over io_uring, with a thread for each core, and with [its results and the promise that it breaks](../idle-hosts.md). It applies to `285e686`, and needs Linux 6.18 with `fuse.enable_uring` on. Give hosts `--no-io-uring` for `/dev/fuse`, and set `NO_FOLLOW=1` to keep either at the usual priority. |
 | `limit-rules.patch` | Other rules for [how much a node has in flight](../overload.md). Set `LIMIT_RULE` to `none`, `fixed`, `aimd`, `gradient` or `rate`, and run the example `limits` of `forklog-core`. |
 | `list-ahead.patch` | Listing each directory that a program reaches while it looks up every file, with [its results](../one-thread-for-each-mount.md#what-a-walker-loses). |
+| `spare-disks.patch` | A ready disk for each overlay lease that has ended, which [gained nothing](../overlay-speed.md#spare-disks-gained-nothing). It applies to `d9c70bb5`. `ready-switches.patch` goes on top, and has the switches for `first_storm.py`. |
 | `shared-pages.patch` | Each lease as an overlay over one mount that the host's leases share, with [its results and what it breaks](../shared-pages.md). It applies to `b457b6c`. Set `SHARED_PAGES=1` for the hosts, and run `scripts/overlay-trials`. |
 | `write-back-cache.patch` | The kernel's write-back cache. It is for timing only: a crash can lose more than a suffix. |
 | `paced-resumes.patch` | Resumes that start only as fast as a server's timers show it to have CPU to spare. It applies to `de5e972c`, and [starves a mass takeover](../busy-servers.md#pacing-resumes-which-failed). |
