@@ -2,7 +2,7 @@
 
 ## Problem
 
-A child on [an overlay](overlay-cuts.md) was ready later than one on FUSE, though p99 fork-to-ready matters most. At 1,080 containers to a machine its `spawn` took [12.4 s against 4.5](full-size-step.md). Four cases of `bench rollout` had never run, so nobody knew whether the overlay could be the default.
+A child on [an overlay](overlay-cuts.md) was ready later than one on FUSE, though p99 fork-to-ready matters most. At 1,080 containers to a machine its `spawn` took [12.4 s against 4.5](full-size-step.md). Four cases of `bench rollout` had never finished, so nobody knew whether the overlay could be the default.
 
 ## Ready
 
@@ -113,9 +113,12 @@ taskset -c 0-7 forklog bench rollout --scale full --hosts 2 --tasks DIR --python
 | `database`, with a file of 100 MB | 16 | overlay | 0.48 (1.53) | **4.82** (2.27) | **2.12** | |
 | | | FUSE | 0.40 (1.31) | 2.36 (2.27) | 1.04 | |
 | `install`, with all disks in memory | 16 | overlay | 0.41 (2.26) | 30.2 (30.4) | 0.99 | |
-@@ROWS@@
+| … its cold rollout | 16 | overlay | 0.69 (1.81) | 35.6 (31.0) | 1.15 | |
+| | | FUSE | 0.29 (5.24) | 45.8 (37.2) | 1.23 | |
 
 Four clusters side by side on one machine, for `install`, `dense` and `database` at its full size, starved it and gave no figure.
+
+**`dense` still has no figure.** In a second attempt, at a load of up to 450, 208 children on overlays played their episodes. The checks then forked them all at once, each to walk a whole image, and a command ended as `interrupted` since its container "did not start in time". A warm `install` on FUSE that ran beside it ended in the same way. We suspect the kernel's locks, and have not shown that. The checks now run 27 at a time on each machine, and `dense` has not been run since.
 
 - **`database` is slower on the overlay than on FUSE.** Its test makes about a thousand sync calls, and took 2.3 s against 0.45. On FUSE each is a round trip. On the overlay each waits for direct writes to the host's disk, and the first write copies the whole file. The rival is mounted `volatile`, and skips the calls. So could we, if the gate had another way to hear of them, such as a seccomp notice for the first call after each cut. That would also make copy-ups free of writes. It has not been built.
 - **`install` flatters the overlay,** since its disks were in memory. Unpacking 10,000 files and saving them took 4.0 s against the rival's 0.7, and the installers hide that. Nothing measures yet how long a writer stands still.

@@ -92,7 +92,7 @@ waited 119 s for its cores, and a time limit ended the runs after one or two rol
 That the warm rollout was slower than the cold one is unexplained. Run `warm` alone on a quiet machine before trusting either.
 No run has given a child's memory, which is counted for the whole machine.
 
-[A later entry](overlay-speed.md#the-cases) mends and runs the first four cases of this table.
+[A later entry](overlay-speed.md#the-cases) mends `install` and `database`, and has their figures and those of `searched`.
 
 | not working, or not run | what is known |
 |---|---|

@@ -22,6 +22,7 @@ use forklog_cluster::Options;
 use forklog_core::{Error, Result, Store};
 use forklog_protocol::api::{Resumed, Saved};
 use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -277,7 +278,9 @@ impl Stage<'_> {
                 self.trainer.check_saves(child, sessions, (&model.parent, edited))
             })
         });
-        try_join_all(saves).await?;
+        // Each check walks a whole image. Hundreds at once would keep further containers from starting.
+        let at_once = self.crew.machines * CHILDREN_PER_HOST;
+        stream::iter(saves).buffer_unordered(at_once).try_collect::<()>().await?;
 
         self.trainer.clear().await?;
         let keep = self.tasks.iter().map(|task| task.archive.name.clone()).collect();
