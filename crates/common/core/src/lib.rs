@@ -3,6 +3,7 @@
 
 pub mod commit_threads;
 mod duration;
+mod encoding;
 mod env;
 mod error;
 pub mod flow;
@@ -25,6 +26,7 @@ pub mod text;
 mod work;
 
 pub use duration::parse_duration;
+pub use encoding::encode_exactly;
 pub use env::{Clock, Env, Timestamp, compute};
 pub use error::{EndCause, Error, ErrorCode, ErrorKind, Queued, Result};
 pub use ids::{BaseId, Epoch, FamilyId, LeaseId, PackId, Position, SessionId, ShardId, UploadId};

@@ -32,9 +32,7 @@ pub(crate) fn encode(row: &impl Serialize) -> Bytes {
 }
 
 pub(crate) fn encode_as(version: u8, row: &impl Serialize) -> Bytes {
-    let mut bytes = Vec::with_capacity(128);
-    bytes.push(version);
-    postcard::to_extend(row, bytes).expect("rows have known lengths").into()
+    forklog_core::encode_exactly(&[version], row, 0).into()
 }
 
 pub(crate) fn decode<R: DeserializeOwned>(bytes: &[u8]) -> Result<R> {

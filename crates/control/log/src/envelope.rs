@@ -1,7 +1,7 @@
 //! The wrapping of every small stored object: `magic, version, postcard body, checksum`.
 
 use bytes::Bytes;
-use forklog_core::{Error, Result};
+use forklog_core::{Error, Result, encode_exactly};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -19,12 +19,8 @@ pub struct Envelope {
 
 impl Envelope {
     pub fn seal(&self, body: &impl Serialize) -> Bytes {
-        // A slot has hundreds of kilobytes, which a growing vector would copy again and again.
-        let len = postcard::serialize_with_flavor(body, postcard::ser_flavors::Size::default());
-        let mut start =
-            Vec::with_capacity(OVERHEAD_BYTES + len.expect("bodies have known lengths"));
-        start.extend(self.magic.into_iter().chain([self.version]));
-        let mut bytes = postcard::to_extend(body, start).expect("bodies have known lengths");
+        let head = [&self.magic[..], &[self.version]].concat();
+        let mut bytes = encode_exactly(&head, body, CHECKSUM_BYTES);
         bytes.extend(checksum(&bytes));
         bytes.into()
     }
