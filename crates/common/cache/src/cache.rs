@@ -324,6 +324,12 @@ impl Packs for HostCache {
         Ok(bytes)
     }
 
+    async fn read_apart(&self, chunk: &ChunkRef) -> Result<Bytes> {
+        let bytes = self.0.store.read_apart(chunk).await?;
+        count(&self.0.counters.bytes_from_store, bytes.len());
+        Ok(bytes)
+    }
+
     fn join_read(&self, tenant: UploadId, chunk: &ChunkRef) {
         for (block, _) in BlockId::covering(chunk) {
             self.0.add_demand(block, Demand { priority: Priority::Waited, tenant });

@@ -55,6 +55,12 @@ pub trait Packs: Send + Sync + 'static {
         self.read(chunk, Freshness::FromStore).await
     }
 
+    /// As [`Self::read_back`], for one of the many records that a storm of takeovers needs. Such reads
+    /// queue apart from the other reads of their packs, so that those do not wait for the storm.
+    async fn read_apart(&self, chunk: &ChunkRef) -> Result<Bytes> {
+        self.read_back(chunk).await
+    }
+
     /// Says that `tenant` waits for a read of `chunk` that somebody else may have begun.
     fn join_read(&self, _tenant: UploadId, _chunk: &ChunkRef) {}
 

@@ -97,7 +97,7 @@ impl Chunks {
         if let Some(plain) = self.0.data.get(&key) {
             return Ok(self.counted(plain));
         }
-        let load = self.load_from(chunk, self.0.packs.read_back(chunk));
+        let load = self.load_from(chunk, self.0.packs.read_apart(chunk));
         Ok(self.counted(Box::pin(self.0.data.get_or_insert_async(&key, load)).await?))
     }
 

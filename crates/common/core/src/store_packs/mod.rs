@@ -22,7 +22,7 @@ use crate::limits::PACK_BYTES_MAX;
 use crate::outages::Refusals;
 use crate::{
     ChunkRef, Condition, Error, ErrorKind, Freshness, Object, Outages, PackId, Packs, PutOutcome,
-    Rereads, Result, Service, Store, compute, read_back,
+    Rereads, Result, Service, Store, UploadId, compute, read_back,
 };
 
 /// What may be in flight before anything is known of the store. Every host of a storm starts with
@@ -108,6 +108,16 @@ impl StorePacks {
                 thin.read(range.start as usize..range.end as usize)
             }
         }))
+    }
+
+    async fn read_chunk(&self, tenant: UploadId, chunk: &ChunkRef) -> Result<Bytes> {
+        let (start, len) = (u64::from(chunk.offset), u64::from(chunk.stored_len));
+        let interest = Interest::new(Priority::Waited, tenant);
+        match self.read_range_for(&interest, chunk.pack, start..start + len).await? {
+            Some(bytes) if bytes.len() as u64 == len => Ok(bytes),
+            Some(_) => Err(Error::corrupt(format!("pack {} is cut short", chunk.pack))),
+            None => Err(missing(chunk.pack)),
+        }
     }
 
     /// Stores the `live` bytes of a pack at [`thin_key`], reads them back, and returns that object's
@@ -316,12 +326,13 @@ impl Packs for StorePacks {
         if freshness == Freshness::FromStore {
             self.forget(chunk.pack);
         }
-        let (start, len) = (u64::from(chunk.offset), u64::from(chunk.stored_len));
-        match self.read_range(chunk.pack, start..start + len).await? {
-            Some(bytes) if bytes.len() as u64 == len => Ok(bytes),
-            Some(_) => Err(Error::corrupt(format!("pack {} is cut short", chunk.pack))),
-            None => Err(missing(chunk.pack)),
-        }
+        self.read_chunk(chunk.pack.upload, chunk).await
+    }
+
+    async fn read_apart(&self, chunk: &ChunkRef) -> Result<Bytes> {
+        self.forget(chunk.pack);
+        // Uploads count from 1, so this tenant is none of them.
+        self.read_chunk(UploadId { number: 0, ..chunk.pack.upload }, chunk).await
     }
 
     /// Create-only, so that a second writer of an upload cannot destroy what the first has saved.

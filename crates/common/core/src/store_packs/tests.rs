@@ -73,3 +73,44 @@ async fn hedging_follows_the_stores_pace() {
     }
     assert!((190..=205).contains(&pace.overdue_after(0).as_millis()));
 }
+
+/// Every pack is all zeroes, and each read takes [`LATENCY`].
+struct Distant;
+
+const LATENCY: Duration = Duration::from_millis(30);
+
+#[async_trait]
+impl Store for Distant {
+    async fn get_range(&self, _: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+        tokio::time::sleep(LATENCY).await;
+        Ok(Some(vec![0; (range.end - range.start) as usize].into()))
+    }
+
+    async fn get(&self, _: &str) -> Result<Option<Object>> {
+        unreachable!()
+    }
+
+    async fn put(&self, _: &str, _: Bytes, _: Condition) -> Result<PutOutcome> {
+        unreachable!()
+    }
+
+    async fn list(&self, _: &str) -> Result<Vec<crate::Listed>> {
+        unreachable!()
+    }
+
+    async fn delete(&self, _: &[String]) -> Result<()> {
+        unreachable!()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_block_of_nodes_does_not_wait_for_a_storm_of_records_from_the_same_upload() {
+    let packs = Arc::new(StorePacks::new(Arc::new(Distant)));
+    for packs in std::iter::repeat_n(packs.clone(), 10_000) {
+        tokio::spawn(async move { packs.read_apart(&chunk(0, 1000)).await });
+    }
+    tokio::time::sleep(LATENCY / 2).await;
+    let asked = tokio::time::Instant::now();
+    packs.read(&chunk(0, 1 << 20), Freshness::Cached).await.unwrap();
+    assert!(asked.elapsed() < 3 * LATENCY, "{:?}", asked.elapsed());
+}
