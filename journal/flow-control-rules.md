@@ -77,7 +77,7 @@ from adding to the load.
 
 | rule | how |
 |---|---|
-| A busy server keeps its shards | Its pings have [their own thread and connections](../docs/architecture.md#servers). |
+| A busy server is not taken for dead | Its pings have [their own thread and connections](../docs/architecture.md#servers). |
 | A host [proves its store](../docs/architecture.md#one-store) once | A server checks 64 hosts' proofs at a time. A host shows the same object again to a server that was busy. |
 | A store that queues cannot keep a fleet from starting | A host never hedges the write of a proof or a trial. If one gets no answer, the host pauses for a random part of 4 s, doubling to 32 s, and then reads the object. A write that came late counts. |
 | Work in progress goes before new calls | A node lets in 256 saves, and 64 calls of each other kind, for each turn of its ready tasks. The others wait unread and at no cost, and are `unavailable` after 5 s. At most 20,000 of one kind wait or run. |
