@@ -58,14 +58,14 @@ impl Shared {
     pub async fn ask_anyone(self: &Arc<Self>, block: BlockId, interest: &Interest) -> Fetched {
         let request = || Request { block, interest, awaited: Mutex::default() };
         // All who give up on an owner turn to the same deputy, so the store hears from only one.
-        let from_owners = async {
+        let from_owners = || async {
             let [owner, deputy] = self.owners(block);
-            let from_store = Box::pin(self.ask_store_sparingly(block, interest));
-            let from_deputy = Box::pin(self.ask_or(deputy, Role::Owner, request(), from_store));
+            let from_store = || self.ask_store_sparingly(block, interest);
+            let from_deputy = || self.ask_or(deputy.clone(), Role::Owner, request(), from_store);
             self.ask_or(owner, Role::Owner, request(), from_deputy).await
         };
         let writer = self.peers.lock().writer(block);
-        let asking = self.ask_or(writer, Role::Writer, request(), Box::pin(from_owners));
+        let asking = self.ask_or(writer, Role::Writer, request(), from_owners);
         let trials = async {
             loop {
                 sleep(TRIAL_INTERVAL).await;
@@ -122,36 +122,67 @@ impl Shared {
     }
 
     /// Asks `peer`, and starts `fallback` if it has no block or is passed over. The first block wins.
-    async fn ask_or(
+    async fn ask_or<F: Future<Output = Fetched>>(
         &self,
         peer: Option<Address>,
         role: Role,
         request: Request<'_>,
-        fallback: impl Future<Output = Fetched> + Unpin,
+        fallback: impl Fn() -> F,
     ) -> Fetched {
-        let Some(peer) = peer else { return fallback.await };
+        let fallback = || Box::pin(fallback());
+        let Some(peer) = peer else { return fallback().await };
         let mut asking = pin!(self.ask(&peer, role, &request));
-        let (late, usual) = tokio::select! {
-            biased;
-            answer = &mut asking => return match answer {
-                Ok(None) => fallback.await,
-                answer => answer,
-            },
-            passed_over = self.pass_over(role, &request) => passed_over,
-        };
-        count(&self.counters.peers_passed_over, 1);
-        let started = Instant::now();
-        match select(asking, fallback).await {
-            Either::Left((Ok(Some(block)), _)) => Ok(Some(block)),
-            Either::Left((_, fallback)) => fallback.await,
-            Either::Right((Ok(fetched), _)) => {
-                // If the other source was slow too, the peer is not to blame.
-                if started.elapsed() < 2 * usual {
-                    self.peers.lock().note(&late, PeerOutcome::Late);
+        loop {
+            let (late, usual) = tokio::select! {
+                biased;
+                answer = &mut asking => return match answer {
+                    Ok(None) => fallback().await,
+                    answer => answer,
+                },
+                passed_over = self.pass_over(role, &request) => passed_over,
+            };
+            count(&self.counters.peers_passed_over, 1);
+            let started = Instant::now();
+            let race = tokio::select! {
+                biased;
+                race = select(&mut asking, fallback()) => race,
+                () = self.peer_catches_up(&request, usual) => continue,
+            };
+            return match race {
+                Either::Left((Ok(Some(block)), _)) => Ok(Some(block)),
+                Either::Left((_, fallback)) => fallback.await,
+                Either::Right((Ok(fetched), _)) => {
+                    // If the other source was slow too, the peer is not to blame.
+                    if started.elapsed() < 2 * usual {
+                        self.peers.lock().note(&late, PeerOutcome::Late);
+                    }
+                    Ok(fetched)
                 }
-                Ok(fetched)
+                Either::Right((Err(error), asking)) => asking.await?.map(Some).ok_or(error),
+            };
+        }
+    }
+
+    /// Ends if a peer that was just passed over answers after all, while the other source still waits in this
+    /// host's queue. On a full link that would otherwise start much later, and send the block a second time.
+    async fn peer_catches_up(&self, request: &Request<'_>, usual: Duration) {
+        let stage = || {
+            let has_begun = |it: &Progress| it.first().is_some();
+            request
+                .awaited
+                .lock()
+                .as_ref()
+                .map(|it| (it.since, it.progress.as_ref().map(has_begun)))
+        };
+        let late_stage = stage();
+        loop {
+            sleep(HOLD.min(usual / 2)).await;
+            let now = stage();
+            let from_the_peer = usize::from(matches!(now, Some((_, Some(_)))));
+            let is_other_queued = request.interest.transfers_in_flight() <= from_the_peer;
+            if now != late_stage && is_other_queued && !self.is_owed(request.block) {
+                return;
             }
-            Either::Right((Err(error), asking)) => asking.await?.map(Some).ok_or(error),
         }
     }
 

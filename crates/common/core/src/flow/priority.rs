@@ -82,6 +82,11 @@ impl Interest {
         !self.permits.is_closed()
     }
 
+    /// There are several while one source has a rival.
+    pub fn transfers_in_flight(&self) -> usize {
+        self.permits.receiver_count()
+    }
+
     pub(super) fn mark_in_flight(&self) -> watch::Receiver<()> {
         self.permits.subscribe()
     }
