@@ -54,7 +54,7 @@ pub fn next(host: &Shared) -> Heartbeat {
         machine: host.config.machine.clone(),
         zone: host.config.zone.clone(),
         draining: *host.draining.borrow(),
-        has_lost_store: host.has_lost_store.load(Relaxed),
+        has_lost_store: *host.has_lost_store.borrow(),
         capacity: host.config.capacity,
         leases: host.table.ids(),
         bases: host.hints.bases(),
@@ -133,9 +133,11 @@ enum Outcome {
 impl Sender<'_> {
     async fn run(mut self) {
         let mut draining = self.host.draining.subscribe();
+        let mut has_lost_store = self.host.has_lost_store.subscribe();
         let (mut retry_after, mut is_taken) = (RETRY_FIRST, true);
         loop {
             draining.mark_unchanged();
+            has_lost_store.mark_unchanged();
             let (sent, load) = (Instant::now(), self.host.table.count());
             let is_first = !self.host.known.is_cancelled();
             let outcome = self.beat(!is_taken).await;
@@ -152,6 +154,7 @@ impl Sender<'_> {
             tokio::select! {
                 biased;
                 _ = draining.changed() => {}
+                _ = has_lost_store.changed() => {}
                 () = sleep_until(sent + pause) => {}
                 () = load_falls_from(self.host, load) => {}
             }
@@ -294,6 +297,7 @@ impl Sender<'_> {
             tokio::spawn(timeout(HEARTBEAT_INTERVAL, pause(self.host.clone(), lease)));
         }
         self.host.resources.learn_time(reply.now);
+        self.host.hosts_in_cluster.store(reply.hosts, Relaxed);
         self.peers_version = reply.peers_version;
         if let Some(hosts) = reply.peers {
             self.host.hints.set_hosts(hosts);

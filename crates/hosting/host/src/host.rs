@@ -1,7 +1,7 @@
 //! Starting a host, answering its calls and stopping it.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -84,7 +84,9 @@ pub(crate) struct Shared {
     pub drains: Mutex<Drains>,
     pub power: Mutex<Option<Power>>,
     pub memory: Mutex<Option<HostMemory>>,
-    pub has_lost_store: AtomicBool,
+    pub has_lost_store: watch::Sender<bool>,
+    /// As the last answer to a heartbeat said.
+    pub hosts_in_cluster: AtomicU32,
     pub signs: Signs,
     /// Cancelled once a server has answered a heartbeat.
     pub known: CancellationToken,
@@ -135,7 +137,8 @@ impl Host {
             resources: Resources::new(env, chunks, servers, config.limits),
             power: Mutex::new(config.power),
             memory: Mutex::default(),
-            has_lost_store: AtomicBool::new(false),
+            has_lost_store: watch::Sender::new(false),
+            hosts_in_cluster: AtomicU32::new(0),
             config,
             mounter,
             sandboxes,
@@ -287,11 +290,19 @@ impl Host {
 
     /// Servers hear of it with the next heartbeat, and then prefer every other host.
     pub fn set_has_lost_store(&self, is_so: bool) {
-        self.0.has_lost_store.store(is_so, Relaxed);
+        self.0.has_lost_store.send_replace(is_so);
     }
 
     pub fn has_lost_store(&self) -> bool {
-        self.0.has_lost_store.load(Relaxed)
+        *self.0.has_lost_store.borrow()
+    }
+
+    pub(crate) fn has_leases(&self) -> bool {
+        self.0.table.count() > 0
+    }
+
+    pub(crate) fn hosts_in_cluster(&self) -> u32 {
+        self.0.hosts_in_cluster.load(Relaxed)
     }
 
     /// Saves and freezes every mount, for a successor in this process to [`inherit`](Self::inherit).

@@ -124,6 +124,8 @@ pub struct HeartbeatReply {
     pub expired: Vec<LeaseId>,
     /// The server's time of day, which limits how far ahead the host dates files.
     pub now: Timestamp,
+    /// How many hosts the server knows of, by which each paces its trials of the store.
+    pub hosts: u32,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 mod endings;
 mod hand_over;
 mod leases;
+mod store_watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -39,6 +40,7 @@ struct Cluster {
     cut_off: Mutex<Option<String>>,
     /// How long the others take over a heartbeat.
     delay: Mutex<Option<Duration>>,
+    hosts: Mutex<u32>,
 }
 
 #[async_trait]
@@ -59,6 +61,7 @@ impl Transport for Cluster {
         Ok(Heartbeat::WIRE.encode(&HeartbeatReply {
             servers: Some(ServerList { revision: 1, members: members.into() }),
             is_cut_off: self.cut_off.lock().as_deref() == Some(&*to.0),
+            hosts: *self.hosts.lock(),
             ..Default::default()
         }))
     }
@@ -178,8 +181,8 @@ impl Rig {
         host_state: Option<HostState>,
     ) -> Self {
         let mut router = Router::default();
-        let (beats, cut_off, delay) = Default::default();
-        let cluster = Arc::new(Cluster { session: session.clone(), beats, cut_off, delay });
+        let (beats, cut_off, delay, hosts) = Default::default();
+        let cluster = Arc::new(Cluster { session: session.clone(), beats, cut_off, delay, hosts });
         let config = Config {
             offer: None,
             power: None,

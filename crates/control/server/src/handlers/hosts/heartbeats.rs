@@ -80,6 +80,7 @@ async fn heartbeat(node: Arc<Node>, beat: Heartbeat) -> Result<HeartbeatReply> {
         is_heard_by_all,
         relay_took: arrived.elapsed(),
         now: node.env.now(),
+        hosts: node.hosts.count() as u32,
     })
 }
 

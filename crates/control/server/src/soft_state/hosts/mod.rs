@@ -135,6 +135,10 @@ impl Hosts {
         }
     }
 
+    pub fn count(&self) -> usize {
+        self.state.lock().by_name.len()
+    }
+
     pub fn cell_of(&self, name: &str) -> Option<Arc<Cell>> {
         self.state.lock().by_name.get(name)?.cell.clone()
     }
