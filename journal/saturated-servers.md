@@ -53,16 +53,16 @@ switch for each change. **Each row is one run,** with the same seed. *Stolen* is
 | switched on | stolen, CPU-s | calm, cores | 40,000 takeovers, s | the others' p99 over calm | `zone` |
 |---|---|---|---|---|---|
 | nothing | 51 | 6.5 | 22.4 | 26 | not done after about 55 s |
-| the new admission | 5 | 5.2 | 16.8 | 12.6 | done in under 60 s |
+| the new admission | 5 | 5.2 | 16.8 | 12.6 | done in under 60 s, by the servers' logs |
 | that, the commit threads and giving shards | 70 | 5.7 | 18.6 | 13.7 | not done after about 55 s |
-| admission and commit threads, with resumes 16 at a time, and again after the bound on mounts | 3 | 5.1 | 17.2 | 10.4 | done in under 60 s |
+| admission and commit threads, with resumes 16 at a time, and again after the bound on mounts | 3 | 5.1 | 17.2 | 10.4 | done in under 60 s, by the servers' logs |
 
 Admission halves the others' p99. The first and third runs were on a slower machine, so the times of the takeovers say less. **The commit threads gained nothing that this shows.** They stay for the case that they were made for, a
 server that gets a fraction of its cores, and since admission needs a second runtime anyway. Smaller batches of resumes were within the noise, and were not kept.
 
 Three such runs at a quarter of the size, side by side on a machine at a load of 200, told nothing: a save took a second in calm.
 
-The other faults, with all three changes, each in one run that did not read its saves back:
+The other faults, with all three changes and the one for sick hosts, each in one run that did not read its saves back:
 
 | fault | result | goal |
 |---|---|---|
@@ -70,18 +70,53 @@ The other faults, with all three changes, each in one run that did not read its 
 | `restart` | normal after 6 s | 10 |
 | `flood` | **53%** of the best rate; the saves' p99 stayed at or under 0.4 s, and was normal at once | 80%; 5 s |
 | `outage` | normal after **14 s**; 3,327 MiB | 10 s; 3,584 |
-| `sick-hosts`, with [a patch that is not kept](#sick-hosts) | no new session after 5 s | none |
+| [`sick-hosts`](#sick-hosts) | no new session after 5 s | none |
 
 **The flood's 90% had been the saves' cores.** In that earlier run the saves waited for up to 9 s. The benchmark also measures the best rate with clients that follow referrals, and floods with plain calls, about
 half of which a server must pass on. A small run counted 26,000 forwarded calls beside 47,000 direct ones, and 16,000 refusals. The benchmark was left as it is.
 
 ## Sick hosts
 
-[quick-store-watch.patch](experiments/quick-store-watch.patch) meets that goal. A host with a lease reads the store every 2.5 s in place of 10, and sends a heartbeat as soon as it has lost the store. Servers
-tell hosts their number, so that all together make at most 1,200 reads a second, which is $41 a day.
+A host with a lease now reads the store every 2.5 s in place of 10, and sends a heartbeat as soon as it has lost the store. Servers tell hosts their number, so that all
+together make at most 1,200 reads a second, which is $41 a day. A key for each host would need no such bound, but a key that is missing is a refusal under some policies.
 
-It is not kept, because it moves the simulation's random draws, and seed 270 then fails the bound on the bytes that the store sends in an overload. The patch has no part in that overload. It is the case
-that [has no margin](overload.md#what-still-falls-short): of two hosts one has a narrow link, the other avoids it and fetches every block itself, and the narrow one owns over half. Two cures were looked at:
+The change moved the simulation's random draws, and so found [a hedge that outlived its reason](bugs/queued-rival-outlives-its-reason.md).
 
-- Sparing the narrow host its trials of the store took away nine reads, but those are cut short anyway, and the seed still failed.
-- Making no guess for the blocks of an avoided owner should give a margin of about 0.1, by arithmetic. But it slows cold reads whenever a peer is frozen, and was not built.
+## Two changes that are not measured
+
+- **Rows are encoded at their size.** One byte after a record's data doubled its buffer, and tails and caches count only the length. A server's memory peaked at 5.0 to 5.7 GiB in the runs of `hosts,zone` above, before this.
+- **Records that takeovers read queue apart** from the blocks of nodes that a save may need. The others' p99 stayed at a level of about 1.7 s whatever the batch of resumes, which is near the time that 3,072 resumes spend in
+  the server, and a small run had 200 to 450 reads in that queue. It is a guess that this is the cause. The benchmark's own process, which plays every host and client, may be late too.
+
+## What bounds the misses
+
+The servers had 11 of their 12 cores busy in `hosts`, `zone`, `flood` and the return from `outage`, so CPU bounds all four. The load is 12,000 saves a second, counting those of the steady writers, and takes 5 cores. The
+goal of 40,000 takeovers in 5 s, each with its first save, is 8,000 a second at 1.1 ms, or 9 more cores. So twelve cores cannot meet it at today's costs, and could at best reach 6 s. That they took 17 s is partly the reads of records, which
+`bench cpu` finds in memory, and probably partly that busy hyperthreads slow each other.
+
+`bench cpu --scale full --server-cores 4 --seconds 10` gave 439 µs for a save, 836 for a turn and 656 for a takeover. That is one run, on a Xeon of a later generation at a load of 80, so it cannot be set beside
+[the earlier figures](servers-cpu.md), and **the goal of a quarter is still missed**. Its profile is as flat as the last:
+
+| stage, % | save | turn | takeover |
+|---|---|---|---|
+| HTTP/2 and TLS, but for the ciphers, with axum and our middleware | 22 | 32 | 31 |
+| handlers and the ledger | 9 | 13 | 25 |
+| system calls and interrupts | 14 | 13 | 12 |
+| page faults, giving pages back, and the allocator | 12 | 10 | 8 |
+| copying | 7 | 7 | 8 |
+| checkpoints, with zstd | 12 | 8 | 0 |
+| the S3 client | 9 | 5 | 3 |
+| ciphers and hashes | 6 | 4 | 2 |
+| heartbeats | 2 | 2 | 4 |
+| tokio and the rest | 7 | 6 | 7 |
+
+**Frames were not built.** The first row bounds their gain at 1.45 times, and about a third of a turn's calls are the public API's. They would need a second copy of the bounds on buffers, the watchdog, the metrics and the
+refusals between versions, all of which now live in HTTP's layers. The five layers of middleware take 8% of a turn, which is the cheapest part of that row to win back.
+
+**The allocator's purging was left.** Giving pages back and faulting them in again is 5 to 7%, but keeping them longer costs memory, and a server is already past its budget in a mass takeover.
+
+## Next
+
+1. Let hosts read a session's records from the store themselves. That takes the reads, three copies and most of a takeover's bytes off the servers.
+2. Make the five layers of middleware one.
+3. Time a slow server that gives shards away, and `zone` to its end.

@@ -17,7 +17,6 @@ named, or else the one that last changed it. [The journal](../README.md) has the
 | `shared-pages.patch` | Each lease as an overlay over one mount that the host's leases share, with [its results and what it breaks](../shared-pages.md). It applies to `b457b6c`. Set `SHARED_PAGES=1` for the hosts, and run `scripts/overlay-trials`. |
 | `write-back-cache.patch` | The kernel's write-back cache. It is for timing only: a crash can lose more than a suffix. |
 | `paced-resumes.patch` | Resumes that start only as fast as a server's timers show it to have CPU to spare. It applies to `de5e972c`, and [starves a mass takeover](../busy-servers.md#pacing-resumes-which-failed). |
-| `quick-store-watch.patch` | A host in use notices within 5 s that it has lost the store. It applies to `85fe6dec`, and [waits for a fix elsewhere](../saturated-servers.md#sick-hosts). |
 | `pipelined-slots.patch` | Several slot PUTs in flight, with [its results](../pipelined-slots.md). Set `WINDOW` and `GAP_MS`. |
 
 These try [other ways to a file's pages](../other-data-paths.md). They are throwaway code, and need root.
