@@ -84,7 +84,7 @@ The change moved the simulation's random draws, and so found [a hedge that outli
 
 ## Two changes that are not measured
 
-- **Rows are encoded at their size.** One byte after a record's data doubled its buffer, and tails and caches count only the length. A server's memory peaked at 5.0 to 5.7 GiB in the runs of `hosts,zone` above, before this.
+- **Rows are encoded at their size.** One byte after a record's data doubled its buffer, and tails and caches count only the length. A server's memory peaked at 4.8 to 5.6 GiB in the runs of `hosts,zone` above, before this.
 - **Records that takeovers read queue apart** from the blocks of nodes that a save may need. The others' p99 stayed at a level of about 1.7 s whatever the batch of resumes, which is near the time that 3,072 resumes spend in
   the server, and a small run had 200 to 450 reads in that queue. It is a guess that this is the cause. The benchmark's own process, which plays every host and client, may be late too.
 
