@@ -115,6 +115,13 @@ refusals between versions, all of which now live in HTTP's layers. The five laye
 
 **The allocator's purging was left.** Giving pages back and faulting them in again is 5 to 7%, but keeping them longer costs memory, and a server is already past its budget in a mass takeover.
 
+**Fat LTO is still unmeasured.** Its one build had not ended after 27 minutes on a busy machine.
+
+## Whether a storm grows with the servers
+
+That needs separate machines, and is not answered yet. `scripts/fleet/machine` has the verbs `new-cluster` and `simulate` for it, and `scaling.py` prints the table. They were tried on six network namespaces of one
+busy machine, with a fiftieth of the load, on one server and on two. Of four storms, three ended well. In the other a machine's benchmark failed, and its log was lost. Its start may have overrun the storm's time.
+
 ## Next
 
 1. Let hosts read a session's records from the store themselves. That takes the reads, three copies and most of a takeover's bytes off the servers.
