@@ -15,6 +15,6 @@ A program can cause the second by keeping its mount busy, and so could void its 
 
 The host now logs `leases are stalled` and `a stall has ended`, with the cause: `Silent(StoreReads)` or another service, `HostStoodStill`, `AnotherHostHeldSync` or `CutHeldCalls`. The adapters' error says how much was at the servers and how much on the hosts.
 
-**Test.** `test_a_starved_host_counts_no_stall`.
+**Test.** `test_a_starved_host_counts_no_stall`. The Harbor test also passed in one run on two cores beside twelve spinners. The old code was not run so.
 
 **Still so.** A machine that is out of memory stops the thread in page faults, for up to 3.4 s in one accident, and that is a stall. So is a server or a store that is starved. A container has limits on both memory and cores, so one program can bring about neither, unless they share its machine and that is already overloaded.
