@@ -174,8 +174,8 @@ pub enum FileSystem {
     /// The kernel's overlayfs, in whose upper layer each save finds the changes.
     ///
     /// Programs run on it about as fast as under Docker, and siblings share their cached pages. It is no
-    /// default until it has passed the history checker on older kernels, and is nowhere slower than
-    /// `fuse`. Choose it for rollouts of short commands. See `journal/overlay-data-path.md`.
+    /// default, since a database is slower on it than on `fuse`, and nothing tells ahead whether a session
+    /// will use one. Choose it for rollouts that build and test. See `journal/overlay-conditions.md`.
     Overlay,
 }
 
