@@ -59,7 +59,7 @@ The floor is FUSE's time, which is one commit. The first three rows are now with
 
 A background save waits for a moment at which no thread is running, and for about 10 s at most, so a command that writes for 5 s is never frozen unasked. After a freeze, writers run for as long as it stopped them before the next can begin.
 
-**Nothing waits for the store in a freeze,** since reading the upper and applying it are two steps. One case is left: `FIFREEZE` itself waits for a copy-up in flight, which may wait for the store.
+**Nothing waits for the store in a freeze,** since reading the upper and applying it are two steps. One case is left: `FIFREEZE` itself [waits for a call in flight](bugs/overlay-freeze-waits-for-the-store.md), which may wait for the store.
 
 ## The gate
 
@@ -80,7 +80,7 @@ If the host's disk is full, ext4's write-back fails. The page is then clean, and
 | `data_err=abort` | needs a journal |
 | **`fsync` of a second, empty overlay on the same disk, mounted as `volatile`** | chosen. By overlayfs's documentation it writes nothing, and fails for good once any write-back of its upper file system has |
 
-`sync_file_range` past the device's end does the same for ext4's own records. Both run after each cut's reading and before each output, and a failure ends the lease. A failed direct write is told only to its writer, so the lease also ends if its disk was written while the host had under 1 MiB free. If that space is freed again before the next output, the program's error passes for its own.
+`sync_file_range` past the device's end does the same for ext4's own records. Both run after each cut's reading and before each output, and a failure ends the lease. A failed direct write is told only to its writer, so the lease also ends if its disk was written [while the host was short of room](bugs/overlay-blames-a-direct-write-for-a-full-host.md).
 
 ## Deaths
 
@@ -109,7 +109,6 @@ Two more steps were not built. A shim could be started, and enter its view, befo
 ## What is next
 
 1. An upgrade in place is refused while a host has such a lease. `Upper` can hand its state over already, and the shared lower cannot.
-2. The suite has not run on Linux 6.1 or 6.12, or with cgroups of version 2. The gate rests on how ext4 with no journal syncs, so run `test_sync_calls.py` there first.
+2. [The conditions for making it the default](overlay-conditions.md) are not all met.
 3. The packaged unit's `CPUWeight` helps only where containers lie beside the host. In the prototype it cut the p90 stall among 27 pips from 3 s to 0.3 s. It has not been measured again, and crun puts its cgroups at the top, where the weight does not reach.
 4. A busy writer still pays a whole freeze for each save that it causes, and each copy-up causes one. Telling copy-ups from sync calls would remove most of those.
-5. `get` of a growing file relies on two equal readings, where FUSE has an exact record of rewrites.
