@@ -2,7 +2,7 @@
 
 **The problem.** On a full host a forked episode takes 1.65 to 1.8 times as long as on overlayfs, and a child holds 138 MB against 18. Each lease has a FUSE mount of its own, so siblings share no cached page or name. By [the roofline](figures-on-separate-machines.md) that design cannot get below about 1.4.
 
-**Where it stands.** A sealed session can have an overlay with an ext4 upper of its own, behind `--file-system overlay`. Three entries have that design: [its cuts, gate and disk](overlay-cuts.md), [its layers](overlay-layers.md), and [how its upper is read](reading-an-upper.md). [Another](overlay-speed.md) has its speed. It is [off by default](overlay-conditions.md), since it is slower than FUSE for databases, costs a busy writer a freeze for each save, and has not run on older kernels. This entry has the attempts that came before. One is kept as a patch. It is right after kills, but breaks hard links.
+**Where it stands.** A sealed session can have an overlay with an ext4 upper of its own, behind `--file-system overlay`. Three entries have that design: [its cuts, gate and disk](overlay-cuts.md), [its layers](overlay-layers.md), and [how its upper is read](reading-an-upper.md). [Another](overlay-speed.md) has its speed. It is [off by default](overlay-conditions.md), since it is slower than FUSE for databases, and costs a busy writer a freeze for each save. This entry has the attempts that came before. One is kept as a patch. It is right after kills, but breaks hard links.
 
 ## The prototypes
 
