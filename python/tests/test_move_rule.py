@@ -40,6 +40,11 @@ def test_a_refused_command_is_sent_again_only_if_it_never_began(
     assert isinstance(found, outcome)
 
 
+def test_a_command_that_the_deadline_cuts_short_names_what_held_its_session() -> None:
+    at_pause = LeftBehind(processes=["tmux"], commands=3)
+    assert "'tmux'" in str(judge(Known(), "drained", at_pause=at_pause, has_commands=True))
+
+
 def test_a_move_hides_no_failure_of_the_machine() -> None:
     found = judge(CLEAN, "drained", at_pause=LeftBehind(interrupted="its container was killed"))
     assert found == Refusal("its container was killed")

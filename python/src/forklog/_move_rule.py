@@ -70,6 +70,9 @@ def after_loss(
         reason = obstacle(at_pause, carry_on=carry_on)
         return Refusal(reason) if reason else Plan(cause, at_pause)
     plan = from_checkpoint(known, cause, carry_on=carry_on, has_commands=has_commands)
+    if isinstance(plan, Refusal) and at_pause and before is None:
+        # The client knows nothing, and the host can name what was running.
+        return Refusal(obstacle(at_pause, carry_on=carry_on) or plan.reason)
     if isinstance(plan, Refusal) or has_commands or has_puts or plan.left_behind.services:
         return plan
     if plan.checkpoint and lease.position != plan.checkpoint.position:
