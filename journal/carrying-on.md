@@ -75,9 +75,41 @@ At first every trial saved after each command, so that a death between turns cos
 
 In a third job each trial kept a process. None was moved, and those on the drained hosts had errors that named it.
 
+## Checked again, independently
+
+Other jobs ran on a release build and the `s3` profile, with two servers, six hosts and a Debian image, on a machine with a load of 70 to 120. Each turn ran `git status`, wrote a file and checked the sums of all earlier ones. A drained host was killed once it was empty, or after 20 s. Each row is one run.
+
+| 64 trials, of which a third are struck | | scored | moves | repeats | a turn's median before, s | the longest in the 3 s before; the 5 s after |
+|---|---|---|---|---|---|---|
+| drained | Harbor | 64 | 24 | 0 | 0.05 | 0.09; 0.50 |
+| | Inspect | 64 | 23 | 0 | 0.12 | 0.66; 0.85 |
+| | mini-swe-agent | 64 | 24 | 0 | 0.07 | 0.11; 0.35 |
+| killed, with `carry_on` | Harbor | 64 | 24 | 24 | 0.10 | 0.18; 12.3 |
+| | Inspect | 64 | 23 | 23 | 0.14 | 0.52; 12.4 |
+| | mini-swe-agent | 64 | 25 | 25 | 0.11 | 0.24; 12.0 |
+
+So the longest turn at a drain grew by 0.19 to 0.42 s, within the goal of 0.5, with no change to moves. The earlier 0.8 s was of an unoptimised build. With a real tmux, no trial was moved, and 72 of the 73 that were lost had an error that named it. The last said only that its client knew nothing, probably because the deadline had cut its command short. Such an error now gives what the host found at the pause.
+
+A fault in mid-job never meets a trial's start, its verifier or its end. So twelve more jobs, of 1,776 trials in all and 24 or 32 at a time, had two hosts after another two taken away from start to finish: drained, killed, frozen, drained with 1 s of notice, and drained in a full cluster.
+
+- The last lost [one trial to a bug](bugs/move-loses-both-hosts.md).
+- One job of killed hosts gave 15 of 160 trials no score, for stalls, while the machine's load was near 300 and its memory short. The cause was not established. Two more runs of it, of 512 trials, lost none.
+- All used the admin's token, and so missed that [teams heard no notices](bugs/teams-hear-no-notices.md).
+
+## Waiting a minute
+
+Calls gave up after 30 s, so with a longer host timeout a dead host showed as `unavailable`, and trials could ask for only 13 s.
+
+| option | verdict |
+|---|---|
+| Give the adapters' client a timeout of 80 s. | Every outage would take that long to be reported, and hosts use that number too. |
+| The server tells every caller to go on waiting. | `--timeout` would no longer bound a call. |
+| **A workspace that was given a host timeout lets its calls go on while `notices` calls its host unheard.** | Kept. It is bounded by that timeout and the 16 s that a lapse can add. |
+
+It has a price. A preempted host never returns, so a trial that cannot move now fails after about 64 s and not 17. It helps only a trial whose calls do not fail meanwhile, since 2 s of that void its score.
+
 ## What is next
 
-- A trial that cannot move waits 13 s for a silent host, and a minute would save more of them. But calls give up after 30 s, and a lapse can take 16 s more than its timeout. At a minute a dead host showed as `unavailable` and not as `fenced`. Calls must first learn to wait for a silent lease's verdict.
 - A trial without `carry_on` is lost with its host, even between turns. Saving while the model thinks would cost its limits nothing.
 - A shell cannot move, so Terminus-2, SWE-ReX and Inspect's `bash_session` still lose their trials. That needs processes to be saved.
 - The next host fetches ahead only from its mount on, by the same hints as any resume. It could fetch the old lease's working set during the notice.

@@ -46,9 +46,28 @@ It spends 0.95 to 1.3 ms of CPU on a turn, against a goal of 0.3. A turn makes 7
 
 Python now sends a lease's calls to the leader that an earlier answer has named. In a run on a cluster, seven in eight of its commands had been passed on. The gain is not measured here.
 
+### Trimming it
+
+[`trainer_cpu.py`](experiments/trainer_cpu.py) runs 256 turns at once against a server that only answers. The machine had a load of 60 to 100 on 32 cores, so only neighbouring runs can be compared.
+
+| µs of CPU, on Python 3.11 | |
+|---|---|
+| a turn as it was, with 877 Python calls | 642–787 |
+| with one aiohttp session for all calls, and not one for each | 574–665 |
+| also with the first answer taken at once, and no generator for limits and clean-up: 697 calls | 388–514 |
+| both ends again, later and alternately, nine laps each | 641–800; 481–654 |
+| aiohttp's own floor | 139–180 |
+| the floor of `httptools` on a bare connection | 29 |
+
+So the gain is a fifth to a third. On a real cluster at that load, one process drove 1,016 turns a second at 0.67 ms each, and was not the limit. **The goal of 3,000 was not reached, and was not tried on a quiet machine.** `httptools` would save 150 µs more, but it is only a parser: the pool, its expiry and replies with no length would be ours, beside aiohttp's. The other 300 µs are spread over some 60 functions, none above 15 µs.
+
+The shared session first broke the adapters' clean-up at exit. A finalizer detaches it, so that aiohttp does not log a client that was never closed, and that ran before their handler. A detached session is now replaced.
+
 ## Not done
 
-- Only open sessions on the FUSE mount were timed. A sealed turn, one on an overlay, and one with TLS were not.
+- A turn on an overlay, and one with TLS, were not timed. A sealed one on FUSE takes what an open one does: 61.5 ms against 60.5, on a busy machine.
+- The command line added 12 to 14 ms there, and 6 with no store, against a goal of 10. Nothing more was tried.
 - The 6 ms between the command's end and its PUT are not split further.
-- The other calls have not been timed again. Their known gaps are `pause` with unsaved writes (two commits), the import of an image with its git index (a GET for each tracked file), and Python's `export` (the client's CPU).
 - Python does not act on the header `forklog-busy`, and learns no leader from calls that share an HTTP/2 connection.
+
+The other calls are in [the next entry](pauses-imports-and-exports.md).

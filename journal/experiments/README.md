@@ -8,6 +8,7 @@ named, or else the one that last changed it. [The journal](../README.md) has the
 | `drop-behind.patch` | Giving pages back behind a scan when memory is short, with [its results](../dropping-behind-scans.md). It applies to `b2afbdc`. |
 | `first-storm-switches.patch` | Switches for each cure of an overlay's [first storm](../overlay-layers.md), which `first_storm.py` times. It applies to `8ace7945`. |
 | `flowing-pipes.patch` | Several reads of a command's pipe on one trip to a thread, for [its output's speed](../streams.md#what-stands-in-the-way). It applies to `cb53030e`, and has been neither compiled nor measured. |
+| `trainer_cpu.py` | What [a turn costs a Python trainer](../cost-of-a-turn.md#trimming-it), beside the floors of two HTTP libraries. It needs `httptools`. |
 | `follower-waits.patch` | Other ways for a worker to wait on its caller's core. Set `FOLLOWER_WAITS` to `poll`, `sleep` or `yield`. |
 | `hybrid-overlay.patch` | A lease's mount as the computed upper layer of an overlay on its shared base, with [its results and the kernel's fault that stops it](../overlay-data-path.md#the-hybrid-with-a-computed-upper-layer). It applies to `d48f8a2f`. Give hosts `--overlay-images`, and run `scenarios/mounts/test_overlay.py`. |
 | `io-uring.patch` | FUSE over io_uring, with a thread for each core, and with [its results and the promise that it breaks](../idle-hosts.md). It applies to `285e686`, and needs Linux 6.18 with `fuse.enable_uring` on. Give hosts `--no-io-uring` for `/dev/fuse`, and set `NO_FOLLOW=1` to keep either at the usual priority. |
