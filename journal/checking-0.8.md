@@ -133,3 +133,75 @@ These were judged by reading.
 ### More seeds of the queue
 
 On de5e972c, `trials_that_need_one_host_end_through_every_fault` of `sim/sharing` was run with the seeds 2 to 45, by `QUEUE_SEEDS`. Seed 2 passed a team's limit. Seeds 16 and 19 hung, in [a deadlock that spans a limit and a host](bugs/a-deadlock-across-a-limit-and-a-host.md).
+
+## The third record: the E2B front, spare containers and the pause in one commit
+
+Once more the checking was done by somebody who had written none of the code, with seeds from 7701 to 7753 that no earlier run had used. The machine's load was 20 to 440 on 32 cores.
+
+The promises that were checked are those of the brief and of [promises.md](../docs/promises.md), with these from other pages:
+
+| page | promise |
+|---|---|
+| [sealed.md](../docs/sealed.md) | Nobody outside a container hears of a sync that a crash can undo |
+| [file-systems.md](../docs/file-systems.md) | Every save of an overlay is one instant, and its calls answer as a plain disk's do |
+| [spot-machines.md](../docs/spot-machines.md) | A move loses and repeats no turn, and drops nothing in silence. A roll-back gives its checkpoint, once |
+| [outcomes.md](../docs/outcomes.md) | A stall stops a command's clock, and no program can cause one |
+| [e2b.md](../docs/e2b.md) | A command has its own outcome, or an error that nobody would score. A paused sandbox is kept, a fork equals its parent, and a process or a file in memory is never lost in silence |
+
+### What was recorded
+
+These runs used a debug build with all of this release's mechanisms. Its source differs from that of 69970f89 only in help texts, a benchmark, the wording of one refusal to move, and in having the pause that ends a shim whose container is still starting.
+
+| run | runs | calls | faults that struck | what was checked |
+|---|---|---|---|---|
+| `--sealed`, on FUSE | 1 | 519 | 77 | 114 leases left a prefix of their work, with all that they had told of |
+| `--sealed`, on the overlay | 1 | 506 | 77 | 110 leases |
+| `--overlay` | 1 | 223 | 37 | 120 saves were instants of 60,462 random steps |
+| `--moves`, on FUSE | 2 | 794 | 59 | 3,808 turns and 185 roll-backs. One run stopped early, as told below |
+| `--moves`, on the overlay | 1 | 320 | 23 | 1,616 turns and 76 roll-backs |
+| the usual run | 1 | 6,635 | 70 | every line of its summary, with 12,359 file operations and 72,005 in races |
+| `--outages` | 1 | 2,581 | 20 | every line of its summary, with 6,819 file operations |
+| the recorder of the first record | 1 | 11,382 | 28 | its list of promises, with 3,202 file operations |
+| [E2B's own SDK](experiments/e2b_record.py) through two fronts, once on each path | 2 | 3,836 | 45 | 1,042 outcomes, 1,349 lists of turns, 440 files, 87 forks and snapshots, and 81 calls that failed |
+| in all | 11 | 26,796 | 436 | |
+
+Ten more runs of the same kinds, on release builds from before the last changes, made 29,449 calls under 366 faults. The faults were those of the second record, and kills and freezes of a front.
+
+**None of the 21 runs lost a write or gave a wrong answer.** Two of them failed, since a check asked for more than is promised. Neither seed was played again.
+
+- `--moves` with the seed 7744. A host was wiped just as a roll-back was mounting there, and both servers then restarted. The call was `unavailable` for 25 s, until that host was back, and then `fenced`. A repeated resume may be that, and the Python client goes on from it. The checker's trainer calls the command line and takes any refusal for a breach. **It still does,** so a run of `--moves` can fail in this way.
+- E2B's SDK, with the seed 7702. A front was killed during a command, whose outcome its host then kept for 30 s. The sandbox would not leave that outcome behind, so a drain with 12 s of notice ended it, with "Do not score it". The recorder now allows that for any sandbox that has had a command fail.
+
+### Found
+
+All three were in the E2B front. The first two were found by reading it, and the third by a race that was aimed at the first. The random runs on the same build met none.
+
+| fault | harm | state |
+|---|---|---|
+| A `set_timeout` that raced with `pause` wrote back a stale label. The pause succeeded, and the sandbox was deleted at its deadline, in four tries of eight | a loss | fixed in bd7b6a93. Then 16 of 16 were kept |
+| An outage of 6 s that ended over 2 s before a command's `timeout` gave a plain timeout. One that made `timeout 3 cat` fail gave that exit code | an outage was scored | fixed in 039ddfa4. An outage of the store and a frozen host, server or front now each give "Do not score it" |
+| Callers that raced to connect and pause were told that the sandbox's host had failed, four times in 20 s with no fault | a score was voided | fixed in bd7b6a93 and 039ddfa4. Then it was not seen in 40 s |
+
+A command with a `timeout` of 0.9 s on a dead host still gets a timeout, as [the manual](../docs/e2b.md#failures) says.
+
+### Beside the record
+
+| tried | result |
+|---|---|
+| What a container sees of its mounts, capabilities, limits, cgroups, devices and network, against 0a05fc37. That was under runc and crun, in four kinds of session, in a first storm and in a second | The same, but that `/proc/1/fd` is now a read-only bind. No two of nine siblings shared a namespace or a file |
+| Nine sealed spare containers on each path, which synced and then connected out during an outage | No connection came before the store was back, and all came after |
+| A storm after an upgrade in place, and after a kill of the zygote, the spares or the host | Every command ran, and no process was left in the end |
+| Six programs that try to turn their time-out into a stall, through `exec` and through the front, on each path | All 24 timed out, with no outage |
+| 4 s of an outage, or of a frozen store, host or server, under a limit of 3.5 s, on each path | All eight commands succeeded, and reported 3.5 to 4.2 s |
+| Paused E2B sandboxes that were woken just after a host was killed or frozen | All had their files |
+| About 50 odd uses of E2B's SDK: names, signals, two readers, 100 commands at once, snapshots of snapshots, another team's key, and an upgrade | No wrong answer. Process ids start again in each lease, which the manual now says |
+
+Once, two of these scripts waited for two minutes for their first containers. A benchmark was running about 400 containers on the machine, and runtimes were queueing for the kernel's locks. That is the likely cause, and it was not proved.
+
+### Not checked
+
+- Of the front: the SDK for JavaScript, TLS and wildcard names, ports, terminals, watches and builds, and a full cluster. No fault was planted to prove that its recorder's checks can fail.
+- A server that gives a shard away under load, the pacing on a narrow link, a store that refuses one object, and a `sync` that waits for another host. Only their authors' tests aim at these.
+- The bounds in seconds on a dead host or server, the queue's order, and a host that is frozen for 90 s.
+- The adapters, `--drain-on-sigterm` and `--host-timeout`, builds, and the zones and presets of merges.
+- crun under faults, gVisor, any other kernel or kind of cgroups, more than one machine, and any real object store.
