@@ -43,7 +43,16 @@ the further shard. Every change of the roster starts the 8 s again, so moves are
 - **It keeps its last shard.** One that is too much for any server would otherwise go round them all. It does not know which of its shards is the busiest, and gives the highest.
 - **Peers never take a shard for slowness.** That would bring back the deposing of busy servers.
 
-The simulation tests the moves, with the delays reported by hand. **No run has yet shown a real slow server giving a shard away,** and the run on separate machines should look for the line `gives a shard away`.
+The simulation tests the moves, with the delays reported by hand. Two small real runs were less kind. Each was `--share 20 --shards 8 --faults restart` with a development build, where a server
+needs 0.7 cores, and one of the two came back on a core that it shared with three busy loops.
+
+| the loops | shards given | normal after |
+|---|---|---|
+| in one scheduling group, which should leave the server half of the core | none | 19 s |
+| each in its own, which should leave it a quarter | one of four, after 28 s | **not within 75 s** |
+
+So it works, but **the signal is too weak.** Probably such a server's calls are slow without waiting half a second at the door for 8 s on end. The share of the time for which its threads are busy is already
+measured, and would be the next signal to try.
 
 ## Each change by itself
 
@@ -126,4 +135,5 @@ busy machine, with a fiftieth of the load, on one server and on two. Of four sto
 
 1. Let hosts read a session's records from the store themselves. That takes the reads, three copies and most of a takeover's bytes off the servers.
 2. Make the five layers of middleware one.
-3. Time a slow server that gives shards away, and `zone` to its end.
+3. Give shards away by the threads' busy share too.
+4. Run all seven faults on the final code, three times and to their ends.
