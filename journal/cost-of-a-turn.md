@@ -56,10 +56,11 @@ Python now sends a lease's calls to the leader that an earlier answer has named.
 | with one aiohttp session for all calls, and not one for each | 574–665 |
 | also with the first answer taken at once, and no generator for limits and clean-up: 697 calls | 388–514 |
 | both ends again, later and alternately, nine laps each | 641–800; 481–654 |
+| both ends at a load of 15, three runs each | 595–714; 431–468 |
 | aiohttp's own floor | 139–180 |
-| the floor of `httptools` on a bare connection | 29 |
+| the floor of `httptools` on a bare connection | 21–29 |
 
-So the gain is a fifth to a third. On a real cluster at that load, one process drove 1,016 turns a second at 0.67 ms each, and was not the limit. **The goal of 3,000 was not reached, and was not tried on a quiet machine.** `httptools` would save 150 µs more, but it is only a parser: the pool, its expiry and replies with no length would be ours, beside aiohttp's. The other 300 µs are spread over some 60 functions, none above 15 µs.
+So the gain is a fifth to a third. On a real cluster at that load, one process drove 1,016 turns a second at 0.67 ms each, and was not the limit. **The goal of 3,000 is missed:** 450 µs allow about 2,200. `httptools` would save 130 µs more, which about meets it, but it is only a parser: the pool, its expiry and replies with no length would be ours, beside aiohttp's. The other 300 µs are spread over some 60 functions, none above 15 µs.
 
 The shared session first broke the adapters' clean-up at exit. A finalizer detaches it, so that aiohttp does not log a client that was never closed, and that ran before their handler. A detached session is now replaced.
 

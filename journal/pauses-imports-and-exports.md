@@ -1,6 +1,6 @@
 # Pauses, imports, exports and idle trials
 
-These were the largest gaps after [turns](cost-of-a-turn.md) and [streams](streams.md). `scripts/time-turns.py` times them all. The figures are from release builds on the `s3` profile and on tmpfs, with the old and the new one after the other. The machine had a load of 80 to 120 on 32 cores, so counts of requests and CPU say more than the times do. None was measured on a quiet machine.
+These were the largest gaps after [turns](cost-of-a-turn.md) and [streams](streams.md). `scripts/time-turns.py` times them all. The figures are from release builds on the `s3` profile and on tmpfs, with the old and the new one after the other. The machine had a load of 80 to 120 on 32 cores, so counts of requests and CPU say more than the times do. The new server and host were not measured on a quiet machine. At a load of 15 the old ones took 90 ms for a pause, and 4.7 s for the import or 11 with its index. The export took 18.4 s there, and 8.4 with only the client changed.
 
 ## A pause in one commit
 
