@@ -10,6 +10,8 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## The log and its servers
 
+- [saturated-servers](saturated-servers.md): keeping commits ahead of requests, and giving a shard away
+- [flow-control-rules](flow-control-rules.md): every bound and queue, as of release 0.8
 - [coming-back-under-load](coming-back-under-load.md): why 3,000 hosts kept their servers down, and what each cure gained
 - [bad-day](bad-day.md): seven faults under 120,000 simulated sessions, and the goals that they miss
 - [servers-cpu](servers-cpu.md): what a call costs a server, and what each change saves
@@ -59,6 +61,7 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Fork storms
 
+- [container-starts](container-starts.md): what a container's start costs, and each change's gain
 - [storm](storm.md): the storm from fork to ready, and what made it faster
 - [full-size-step](full-size-step.md): where the time goes with 3,000 real hosts and 120,000 containers
 - [storm-admission](storm-admission.md): why a storm queues in the server and not in the network
@@ -93,6 +96,8 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Mounts and saving
 
+- [overlay-conditions](overlay-conditions.md): why the overlay is not the default
+- [overlay-speed](overlay-speed.md): an overlay's time to ready, and the rollout's cases on both file systems
 - [shared-lower](shared-lower.md): one lazy mount of an image for all of a host's leases
 - [overlay-data-path](overlay-data-path.md): two prototypes that match overlayfs, and what a kill does to one
 - [overlay-layers](overlay-layers.md): an overlay's shared lower, pins, xattrs, git's hook and the first storm
@@ -130,6 +135,7 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Commands
 
+- [narrow-links](narrow-links.md): keeping a host from filling its own link, and the case that no rule can tell apart
 - [output-gates](output-gates.md): why a sealed `fsync` returns at once, what holds outputs back, and `exec --sync`
 - [one-rule-for-time-limits](one-rule-for-time-limits.md): the wall clock less stalls, and why no exact rule exists
 - [whose-doing-an-end-was](whose-doing-an-end-was.md): the host records who ended a service, and a session its process 1
@@ -164,6 +170,9 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Interfaces
 
+- [e2b-front](e2b-front.md): serving E2B's API with no state, and what its SDK's timers cost
+- [pauses-imports-and-exports](pauses-imports-and-exports.md): the calls that were furthest from their rooflines
+- [shortening-the-manual](shortening-the-manual.md): what was cut, and where it went; [corner-cases/](corner-cases) has the details
 - [error-codes](error-codes.md): no branching on an error's text, and why messages have no named fields
 - [search-in-trials](search-in-trials.md): checkpoints and forks inside Harbor and Inspect
 - [calls-and-tokens](calls-and-tokens.md): one type for each call; tokens and TLS
@@ -176,6 +185,8 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Testing
 
+- [checker-scenes](checker-scenes.md): what the checkers play
+- [figures-until-0.7](figures-until-0.7.md): the earlier releases' figures, with their methods
 - [parallel-tests](parallel-tests.md): one build, and steps side by side
 - [sharing-cores-among-tests](sharing-cores-among-tests.md): a shorter CI, and the expected failures that passed either way
 - [unmerged-work](unmerged-work.md): a larger 0.6 that never passed CI, and what it had learnt

@@ -6,8 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from e2b import CommandExitException, SandboxException, SandboxNotRunningException
-from harness import PATIENCE, Mount, Scene, eventually
+from e2b import CommandExitException, SandboxException, SandboxNotRunningException, TimeoutException
+from harness import PATIENCE, TRIGGER, Mount, Scene, eventually, known_issue, promise
 from harness.fronts import Front, output, session_of
 from harness.processes import child_of, kill_and_await, listening_shim
 
@@ -51,6 +51,21 @@ def test_an_outage_passes_for_no_timeout_and_no_failure(front: Front) -> None:
     assert_unscored(late.wait)
     with pytest.raises(CommandExitException):
         output(box, "exit 1")
+
+
+@known_issue(
+    harm="wrong answer",
+    text="Through E2B's SDK, a failure can pass for a timeout, since the SDK has its own timer:"
+    " under a timeout of less than 1 s, in a timeout's last 2 s, in a file's read or write, or when"
+    " no front answers.",
+)
+@pytest.mark.usefixtures("ahead_of_others")
+def test_a_frozen_host_passes_for_no_short_timeout(front: Front) -> None:
+    box = front.create()
+    output(box, "true")
+    with front.cluster.frozen("host-0"), pytest.raises(SandboxException) as raised:
+        box.commands.run("true", timeout=0.5 if TRIGGER else 7)
+    promise(not isinstance(raised.value, TimeoutException), raised.value)
 
 
 def test_a_resume_that_no_host_could_mount_loses_no_sandbox(front: Front) -> None:
