@@ -104,6 +104,8 @@ pub struct Containers {
     /// The latest names that were found to stand for it.
     image_names: parking_lot::Mutex<VecDeque<String>>,
     current: Mutex<Option<Arc<Container>>>,
+    /// Whether `current` is locked for a container that has not started yet.
+    is_starting: AtomicBool,
     /// The workspace's count of errors for damage when a command was last told of them.
     told_damage: Arc<AtomicU64>,
     /// Whether the session's working directory has been made.
@@ -131,6 +133,7 @@ impl Containers {
             mounting_image,
             image_names,
             current,
+            is_starting: AtomicBool::new(false),
             told_damage: Arc::default(),
             losses: Losses::default(),
             outer_files: OuterFiles::default(),
@@ -293,6 +296,8 @@ impl Containers {
             launcher.discard(&dead).await;
         }
         let began = Instant::now();
+        self.is_starting.store(true, Relaxed);
+        scopeguard::defer!(self.is_starting.store(false, Relaxed));
         match self.create().await {
             Ok(container) => {
                 self.report(&Event::ContainerStarted(began.elapsed()));
@@ -426,6 +431,11 @@ impl Containers {
 
     pub async fn stop(&self, sweeper: Sweeper) {
         let Some(launcher) = &self.launcher else { return };
+        // Nothing has run in it. The runtime dies with this process, and the host removes what it has made.
+        let is_plain = self.runtime().is_ok_and(Runtime::is_plain);
+        if self.is_starting.load(Relaxed) && sweeper == Sweeper::Host && is_plain {
+            return;
+        }
         let stop = async {
             let mut current = self.current.lock().await;
             launcher.stop(current.take(), sweeper).await;

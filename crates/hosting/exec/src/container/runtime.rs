@@ -41,7 +41,7 @@ pub struct RuntimeArgs {
     #[arg(long, value_name = "N", default_value_t = 4096, value_parser = clap::value_parser!(u32).range(16..))]
     container_processes: u32,
     /// The most empty containers to start after a storm, so that the next one need not wait for runc or
-    /// crun. Each takes about 3 MiB
+    /// crun
     #[arg(long, value_name = "N", default_value_t = 32, value_parser = clap::value_parser!(u16).range(..=1024))]
     spare_containers: u16,
 }
