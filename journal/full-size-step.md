@@ -1,5 +1,7 @@
 # Where the time goes in a step of full size
 
+It has run twice. [The later run](#the-same-step-with-cheaper-starts) has today's figures, and the first has the layout and the load.
+
 ## The questions, before any machine was borrowed
 
 1. How long does one rollout step take with 3,000 real host processes and 120,000 real containers, and where does the time go?
@@ -129,3 +131,134 @@ Then the server was restarted, and a third of the hosts were killed. All 2,160 s
 
 A child may cost 50 ms, and costs over 400. A container's start alone is 50 to 100 ms of CPU [on an idle machine](figures-on-separate-machines.md#release-04-beside-03), so no tuning of today's steps gets there.
 It takes containers, or at least their namespaces, cgroups and filters, that are made before the fork, and a shim that is not a process of its own with a new root.
+
+# The same step, with cheaper starts
+
+## The questions, before any machine was borrowed
+
+Since then [a container's start](container-starts.md), [the servers](saturated-servers.md) and Python's client have changed.
+
+1. How long does the step take now, where does its time go, and what do spare containers give the next storm?
+2. Does the fleet still get through the bad day with every answer right, this time in all 120,000 sessions? Does a slow server give a shard away?
+3. Does a storm's throughput grow with 1, 2, 4 and 8 servers?
+
+The first two need the same 128 machines, for the same reasons. The third needs servers that share no cores with each other or with their load, which is 18 machines.
+
+## What ran
+
+The layout and the load are the first run's, on other machines of the same kind, with cgroup v1. The code is `1ceafbd1`, so a pause still waited for a container that was starting.
+The fleet played a step, a second step, a storm with no later phases, and the bad day. **Each figure is from one run.**
+
+**The hypervisor took 10% of the hosts' time, where it had taken 2%,** and over half of some machines'. So the medians can be set beside the first run's, and the tails cannot.
+
+The first step found 22,000 spare containers, left by the start of the 40,000 sessions. The second found 76,000.
+
+## The table
+
+**The step took 98 s and the second 77 s, where it had taken 83. The limit is 2.1 s,** counted as before: the commands took 20 ms of CPU at the median machine (12 to 41).
+Half of the hosts were done after 37 and 31 s, where it had been 47.
+
+Each cell has the first run, then **this run's step**, then its second step, which had spares. All are seconds.
+
+| phase | half of the hosts done | 90% | the last | the tail | one call: p50 | p99 |
+|---|---|---|---|---|---|---|
+| the parent's edit | 1.2, **0.9**, 0.9 | 1.6, **1.1**, 1.3 | 3.7, **6.5**, 3.2 | 2.2, **5.3**, 1.9 | 0.9, **0.7**, 0.7 | 1.7, **1.3**, 1.4 |
+| `spawn` of 16 | 8.3, **9.2**, 6.4 | 11, **18**, 15 | 15, **39**, 31 | 4, **21**, 16 | 4.5, **4.5**, 2.7 | 11, **23**, 20 |
+| ready | 34, **26**, 19 | 44, **45**, 29 | 62, **86**, 72 | 18, **41**, 42 | 21, **13**, 8.6 | 43, **44**, 34 |
+| search | 42, **34**, 28 | 55, **56**, 40 | 75, **97**, 76 | 19, **40**, 36 | 8.3, **9.1**, 8.9 | 22, **27**, 25 |
+| edit | 43, **35**, 29 | 56, **57**, 40 | 75, **97**, 76 | 19, **40**, 36 | 0.9, **0.5**, 0.5 | 3.8, **2.7**, 4.9 |
+| checksum | 43, **36**, 30 | 56, **58**, 40 | 75, **97**, 76 | 19, **40**, 36 | 0.6, **0.3**, 0.4 | 3.5, **2.7**, 4.3 |
+| pause | 47, **37**, 31 | 60, **58**, 41 | 78, **97**, 76 | 18, **39**, 36 | 3.4, **0.7**, 0.7 | 5.8, **3.3**, 3.5 |
+| merge, with the parent's pause | 60, **57**, 41 | 75, **76**, 71 | 83, **98**, 77 | 8, **21**, 6 | 1.4, **0.3**, 0.3 | 5.6, **3.6**, 3.6 |
+| the other sessions' turns meanwhile | | | | | 0.43, **0.17**, 0.17 | 4.5, **3.7**, 4.5 |
+
+| | the first run | the step | the second step | the storm |
+|---|---|---|---|---|
+| fork-to-ready, p50 and p99, s | 28, 51 | 19, 54 | 12, 40 | 9.5, 41 |
+| hosts' CPU for each child until 90% were done, with the others' turns, ms | 500 | 400 | 320 | 140 |
+| the same until the last was done, by when most hosts had made new spares | | 470 | 390 | 250 |
+
+In the storm, half of the hosts were ready after 12 s, 90% after 18 and the last after 63. The first run's storm had taken 20, 28 and 40.
+
+Until 90% of the hosts were done, at 58 s in the step and at 41 s in the second:
+
+| share of the cores, % | computing: programs | in the kernel | of those, sending (tunnels) | on disk | taken by the hypervisor | waiting | sent, MB/s each | waiting for |
+|---|---|---|---|---|---|---|---|---|
+| hosts | 13, 16 | 50, 54 | 1, 1 | 0, 1 | 10, 9 | 27, 20 | 0.9, 1.4 | 9% and 12% of the time in which a machine still had children, probably for the kernel's locks. The rest is machines that had finished |
+| servers | 20, 24 | 20, 22 | 6, 7 | 0, 0 | 16, 17 | 43, 38 | 15, 20 | hosts: an `exec` took 3.8 and 3.5 s on average, and a save's commit 0.09 and 0.10 |
+| trainers | 28, 35 | 10, 11 | 3, 3 | 0, 0 | 8, 7 | 54, 47 | 2.4, 3.3 | the same calls |
+| stores | 6, 6 | 14, 14 | 3, 3 | 0, 0 | 6, 2 | 75, 77 | 3.9, 2.7 | requests: a PUT took 42 and 44 ms |
+
+**The hosts are still what is busy, and four fifths of that is the kernel.** A profile of one machine, from about 5 s to 20 s, by threads' names:
+
+| share, % | the first run | the step | the second step |
+|---|---|---|---|
+| crun | 28 | 14 | 8 |
+| the shim | 18 | 32 | 21 |
+| the host, with FUSE | 25 | 20 | 27 |
+| git and the shell | 15 | 11 | 14 |
+| across all: page faults | | 18 | 8 |
+| starting and ending threads and processes | | 19 | 10 |
+| flushing other cores' TLBs | | 8 | 4 |
+
+The shim is now the largest, and its largest symbol is the release of a write lock with interrupts off. We take that for the kernel's list of tasks, which each `clone` and `exit` writes and `pivot_root` walks.
+With spares, the search through FUSE takes as long as the start.
+
+**Why the last were last: the hypervisor took their cores, and nothing moves work off them.** A machine's end follows the share that it lost, with a correlation of 0.84 in both steps, and not its number of children (-0.2).
+The last lost 58% and 55%, and had 2% idle time. A different machine was last each time. The 62 and 65 machines that lost under 8% had all ended by 44 and 40 s. With work spread perfectly, all would have ended at about the mean, 42 and 35 s.
+
+## The bad day
+
+Every server was killed at 25 s and started again, and 1,000 hosts were killed at 69 s.
+
+| turns begun at, s | p50, s | p99 | the worst | the first run's p50 and p99 |
+|---|---|---|---|---|
+| 0 to 20, in calm | 0.11 | 0.3 to 0.4 | 0.9 | 0.12; 0.3 to 2.5 |
+| 25 to 30 | 7.0 | 26 | 28 | 3.5; 72 |
+| 35 to 45 | 0.2 to 0.3 | 4 to 7 | 9.3 | 0.13; 35 to 66 |
+| 45 to 65 | 0.15 | 0.3 to 0.6 | 1.4 | the same |
+| 70 to 95 | 3 to 13 | 54 to 67 | 88 | 2.8 to 7.5; 23 to 37 |
+| 95 to 125 | **7 to 16** | 28 to 48 | 60 | |
+| 125 to 130 | **7.4** | 26 | 35 | 0.13; 3.6 |
+
+**Nothing was lost, and no answer was wrong, in all 120,000 sessions.** The driver now keeps a parent's count. 39,919 sessions heard `fenced`, all on killed hosts. Each was taken over (p50 2.9 s, p99 72 s) and had its last confirmed turn.
+No other call failed, of 2.2 million in the steps, the storm and this day.
+
+**The restart went better, and a slow server gave a shard away.** The one that lost 40% to the hypervisor did so 16 s after the restart, and turns were normal 4 s later. It had done the same in the first step. There were five such moves in all.
+
+**The loss of hosts went worse: the servers ran out of descriptors.** Their limit was 20,000. From 22 s after the kill, `accept` failed with `EMFILE`, sooner or later on every server, and so did the reading of keys and tokens.
+Servers were then dropped from the cluster twelve times, each within seconds of such failures or amid them. Shards piled up on the others: one led eight, with 14,000 reads queued, while four peers were two thirds idle or more.
+The cluster had not recovered when the turns stopped, a minute after the kill. Servers peaked at 3.0 to 5.2 GiB.
+
+What held the descriptors was not recorded. By reading, a listener takes up to three quarters of them and nothing bounds the rest, which must cover a connection to each of 3,000 hosts and up to 1,300 reads of the store at once.
+A server that cannot accept also cannot hear a peer's new connection for pings. `forklog doctor` is content with a limit of 4,096. **This is open.**
+
+**After a restart of all servers, Python's client stops going to the leaders.** It passes over for 300 s any server that failed to answer, and all had. Servers passed on 1 call in 70 before the restart, and about 9 in 10 after it, which was during the loss of hosts too. **This is open.**
+
+## Whether a storm grows with the servers
+
+**It does up to four servers, which serve 80,000 resumes in under a second.** Eight machines shared `bench scale --scale full`, whose hosts are simulated and mount nothing. It has 40,000 live sessions and 6,000 commands a second beside the storm.
+Each row is one run on a new cluster of 16 shards, with TLS and a machine of 8 cores for each server.
+
+| servers | resumes | served after, s | resumes a second | saves' p99 over calm, at the worst machine | the busiest server, % |
+|---|---|---|---|---|---|
+| 1 | 80,000 | 4.46 | 18,000 | 2.7 | 87 |
+| 2 | 70,000 | 2.44 | 29,000 | 1.1 | |
+| 4 | 80,000 | 0.91 | 88,000 | 1.3 | 66 |
+| 8, five of them dropped | 80,000 | 8.36 | 9,600 | 2.0 | 90 |
+| 8, again | 80,000 | 0.92 | 87,000 | 2.5 | 53 |
+
+The last column counts the hypervisor's share, and its samples are half a second apart, so it understates a short storm. The one server lost 13% in that way. In the run with two, one machine's sessions
+started too late for the storm's time, so its eighth of the storm is missing. Eight servers were no faster than four, and were mostly idle. We did not find what bounds them, and suspect the machines that play the load.
+
+**The first run with eight had lost five servers 10 s before the storm, with no fault injected.** Their requests to the store were timing out after 5 s, as did a few of the other three servers'. The stores were mostly idle, and no machine
+had stalled, so we suspect the tunnels. The cause is not known. The dropped servers stayed out for about 30 s or more, and one of the three that were left lost half of its time to the hypervisor. The storm's checks passed.
+
+## What to do next, in order
+
+1. Keep descriptors for a server's pings and its store, whatever else is open, and repeat the loss of hosts.
+2. Let the client use a server again as soon as it answers.
+3. Place the last children as the first become ready. The tail is now 40% to 50% of the step.
+4. Start fewer threads in a shim, and time the overlay with spares, since it makes the search nearly free.
+
+Twice the limit is as far off as it was: a child may cost 50 ms, and costs over 300.

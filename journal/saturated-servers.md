@@ -128,7 +128,7 @@ refusals between versions, all of which now live in HTTP's layers. The five laye
 
 ## Whether a storm grows with the servers
 
-That needs separate machines, and is not answered yet. `scripts/fleet/machine` has the verbs `new-cluster` and `simulate` for it, and `scaling.py` prints the table. They were tried on six network namespaces of one
+That needs separate machines, and [it does, up to four](full-size-step.md#whether-a-storm-grows-with-the-servers). `scripts/fleet/machine` has the verbs `new-cluster` and `simulate` for it, and `scaling.py` prints the table. They were tried on six network namespaces of one
 busy machine, with a fiftieth of the load, on one server and on two. Of four storms, three ended well. In the other a machine's benchmark failed, and its log was lost. Its start may have overrun the storm's time.
 
 ## Next
