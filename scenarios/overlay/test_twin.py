@@ -18,6 +18,8 @@ from .leases import out, root_type
 
 SEEDS = range(int(os.environ.get("TWIN_SEEDS", "1")))
 GENERATIONS = ["overlay", "overlay", "commit", "overlay", "fuse", "overlay"]
+# A storm is not repeatable, and may leave too few names to compare. More overlays then follow.
+SPARE_GENERATIONS = 6
 
 
 @dataclass(frozen=True)
@@ -53,6 +55,11 @@ def agree(what: str, one: Listing, other: Listing, *ignored: str) -> None:
     )
     wrong = [(it, one.get(it), other.get(it)) for it in one | other if one.get(it) != other.get(it)]
     assert not wrong, f"{what}: {len(wrong)} of {len(one)} differ, such as {wrong[:3]}"
+
+
+def kept(listing: Listing) -> Listing:
+    """The part that `twin` has no name for, and so never changes."""
+    return {path: it for path, it in listing.items() if path.startswith("./kept")}
 
 
 def start(cluster: Cluster, session: str, file_system: str) -> Mount:
@@ -102,22 +109,28 @@ def test_generations_agree_through_kills_and_evictions(
     def create(base: str) -> Mount:
         return start(cluster, cluster.create(base, "--sealed", "--file-system=overlay"), "overlay")
 
-    mount, kind, shown = create(image), "overlay", Listing()
+    mount, kind = create(image), "overlay"
     Path("plain").mkdir()
-    for generation, following in enumerate([*GENERATIONS[1:], "fuse"]):
+    for generation, following in enumerate([*GENERATIONS[1:], *["overlay"] * SPARE_GENERATIONS]):
         for step, count in enumerate([600, 40]):
             words = ["change", seed * 100 + generation * 10 + step, count]
             words += ["punch"] * (kind != "fuse")
             out(cluster, mount, f"twin {' '.join(map(str, words))}", "--sync")
             on_machine(*words)
             evict(cluster, mount)
-        agree("a plain directory", listing(), parse(on_machine("list")), "mtime", "ctime", "number")
+        keep = f"umask 022; mkdir -p kept/{generation}; seq 30000 >kept/{generation}/file"
+        out(cluster, mount, keep)
+        sh(keep, Path("plain"))
+        before = listing()
+        agree("a plain directory", before, parse(on_machine("list")), "mtime", "ctime", "number")
 
         storm = cluster.start("exec", mount.lease, "--", "twin", "storm", seed + generation, 40)
         while storm.poll() is None:
             cluster.call("sync", mount.lease)
         assert storm.returncode == 0
         shown = listing()
+        assert len(kept(shown)) == 3 + 2 * generation
+        agree("what the storm left alone", kept(before), kept(shown))
         evict(cluster, mount)
         agree("after an eviction", shown, listing())
 
@@ -126,12 +139,15 @@ def test_generations_agree_through_kills_and_evictions(
         cluster.call("export", mount.session, "plain", "--path=work", "--privileged")
         agree("the export", shown, parse(on_machine("list")), "ctime", "number")
 
-        if (kind := following) == "commit":
+        is_last = generation >= len(GENERATIONS) - 1 and len(shown) - len(kept(shown)) > 50
+        if (kind := "fuse" if is_last else following) == "commit":
             mount = create(cluster.call("commit", mount.session, f"--name=twin-{seed}")["base"])
         else:
             mount = fork(cluster, mount.session, kind)
         agree(f"generation {generation + 1}", shown, listing())
-    promise(len(shown) > 50, len(shown))
+        if is_last:
+            break
+    promise(is_last, len(shown))
 
 
 @pytest.mark.parametrize(
