@@ -13,7 +13,7 @@ from typing import Literal
 import forklog
 
 from . import counter
-from .client import PATIENCE_SECONDS, Refused, fresh_key
+from .client import PATIENCE_SECONDS, answer_of, fresh_key
 from .containers import SHELL
 from .record import Compared
 from .sessions import Sessions
@@ -138,9 +138,13 @@ class Trainer:
         if first.error == "held" and is_own:
             self._roll_back()
             return
-        mount, again = first.answer, self._client.ok(*args, key=key)
-        if first.exit:
-            raise Refused(f"{args}: {mount}")
+        repeat = self._client.insist(*args, key=key)
+        # The new lease's host may be lost before it answers. `fenced` is then final for that key.
+        if self.weather == "anything" and first.error == "fenced":
+            self._compare(ROLLED_BACK_ONCE, ["fenced"], [repeat.error])
+            self._roll_back()
+            return
+        mount, again = answer_of(first), answer_of(repeat)
         ended = self._client.insist("sync", lease).error
         self._compare(ROLLED_BACK_ONCE, [mount["session"], "fenced"], [again["session"], ended])
         with self._sessions.exported(f"{mount['session']}@{mount['position']}") as (path, _):

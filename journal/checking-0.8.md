@@ -169,7 +169,7 @@ Ten more runs of the same kinds, on release builds from before the last changes,
 
 **None of the 21 runs lost a write or gave a wrong answer.** Two of them failed, since a check asked for more than is promised. Neither seed was played again.
 
-- `--moves` with the seed 7744. A host was wiped just as a roll-back was mounting there, and both servers then restarted. The call was `unavailable` for 25 s, until that host was back, and then `fenced`. A repeated resume may be that, and the Python client goes on from it. The checker's trainer calls the command line and takes any refusal for a breach. **It still does,** so a run of `--moves` can fail in this way.
+- `--moves` with the seed 7744. A host was wiped just as a roll-back was mounting there, and both servers then restarted. The call was `unavailable` for 25 s, until that host was back, and then `fenced`. A repeated resume may be that, and the Python client goes on from it. The checker's trainer calls the command line and takes any refusal for a breach. It now allows `fenced` once any fault may strike, if a repeat with that key is `fenced` too.
 - E2B's SDK, with the seed 7702. A front was killed during a command, whose outcome its host then kept for 30 s. The sandbox would not leave that outcome behind, so a drain with 12 s of notice ended it, with "Do not score it". The recorder now allows that for any sandbox that has had a command fail.
 
 ### Found
