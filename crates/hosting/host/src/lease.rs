@@ -331,8 +331,15 @@ impl Lease {
         let left_behind = self.survey_if_drained(&host).await;
         self.stop_commands(&host).await;
         let ending = self.save_and_release(&host, &open.workspace, left_behind).await;
-        if let Err(cause) = &ending {
-            tracing::warn!(lease = %self.id, %cause, "ended with its last writes unsaved");
+        match &ending {
+            // Every trial ends so when its session is deleted, and only a server knows the cause.
+            Err(cause) if cause.kind == ErrorKind::Fenced => {
+                tracing::info!(lease = %self.id, %cause, "ended without a last save");
+            }
+            Err(cause) => {
+                tracing::warn!(lease = %self.id, %cause, "ended with its last writes unsaved");
+            }
+            Ok(_) => {}
         }
         open.workspace.fail(ending.clone().err().unwrap_or_else(|| paused(self.id)));
         self.end(&host, ending, true);
