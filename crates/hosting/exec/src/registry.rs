@@ -31,6 +31,7 @@ use forklog_disk::remove_tree;
 use forklog_protocol::api::{LeftBehind, Limits};
 use futures::future::join_all;
 use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize};
 use tokio::io::Interest;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::time::timeout;
@@ -116,20 +117,38 @@ pub struct HostGreeting {
 /// Blocks.
 pub fn ask_host(registry: &File) -> io::Result<HostGreeting> {
     let socket = std::os::unix::net::UnixStream::connect(address(registry, HOST_SOCKET))?;
-    let (own, [process, bare]) = greeting::receive::<Paths, 2>(&socket)?;
-    let named = serde_json::from_str(&io::read_to_string(socket)?)?;
-    let decode = |paths: Paths| paths.into_iter().map(|it| PathBuf::from(OsString::from_vec(it)));
-    Ok(HostGreeting { secrets: Secrets::new(decode(named), decode(own)), process, bare })
+    let (paths, [process, bare]) = greeting::receive::<SecretPaths, 2>(&socket)?;
+    Ok(HostGreeting { secrets: paths.decode(), process, bare })
 }
 
-type Paths = Vec<Vec<u8>>;
+/// A host's [`Secrets`] in its greeting. Each path is bytes, since JSON's strings must be UTF-8.
+#[derive(Serialize, Deserialize)]
+struct SecretPaths {
+    named: Vec<Vec<u8>>,
+    own: Vec<Vec<u8>>,
+}
 
-/// The two messages of a greeting. A caller of an earlier release reads only the first, so that has the
-/// real names of all secrets.
-fn messages_about(secrets: &Secrets) -> [Paths; 2] {
-    let encode = |path: PathBuf| path.into_os_string().into_encoded_bytes();
-    let real = secrets.own.iter().chain(&secrets.named).filter_map(|it| it.canonicalize().ok());
-    [real.map(encode).collect(), secrets.named.iter().cloned().map(encode).collect()]
+impl SecretPaths {
+    /// A name may lead through the host's descriptors, where no caller can follow it. So the real
+    /// name of each secret is sent too.
+    fn encode(secrets: &Secrets) -> Result<Self> {
+        let encode = |path: PathBuf| path.into_os_string().into_encoded_bytes();
+        let real = secrets.own.iter().chain(&secrets.named).filter_map(|it| it.canonicalize().ok());
+        let paths = Self {
+            named: secrets.named.iter().cloned().map(encode).collect(),
+            own: real.filter(|it| !secrets.named.contains(it)).map(encode).collect(),
+        };
+        let message = serde_json::to_vec(&paths).expect("paths are plain data");
+        match message.len() <= forklog_init::GREETING_BYTES_MAX {
+            true => Ok(paths),
+            false => Err(Error::invalid("there are too many paths to hide")),
+        }
+    }
+
+    fn decode(self) -> Secrets {
+        let decode = |bytes| PathBuf::from(OsString::from_vec(bytes));
+        Secrets::new(self.named.into_iter().map(decode), self.own.into_iter().map(decode))
+    }
 }
 
 /// A host's side of its leases' sandboxes.
@@ -141,21 +160,15 @@ pub struct Registry {
 impl Registry {
     /// Refuses the secrets that [`Self::open`] would.
     pub fn check(secrets: &Secrets) -> Result<()> {
-        // No sandbox could start if only the first could be sent.
-        let second = serde_json::to_vec(&messages_about(secrets)[1]).expect("paths are plain data");
-        match second.len() <= forklog_init::GREETING_BYTES_MAX {
-            true => Ok(()),
-            false => Err(Error::invalid("there are too many paths to hide")),
-        }
+        SecretPaths::encode(secrets).map(drop)
     }
 
     /// Ends the sandboxes of every lease but the `inherited`, since an upgrade may have come just as
     /// the last program was ending them. No sandbox will show the `secrets`.
     pub fn open(mount_dir: &Path, inherited: &[LeaseId], secrets: &Secrets) -> Result<Self> {
-        Self::check(secrets)?;
+        let paths = SecretPaths::encode(secrets)?;
         let dir = registry_of(mount_dir);
         let start = || {
-            let messages = messages_about(secrets);
             make_dir(&dir, 0o755)?;
             for entry in fs::read_dir(&dir)?.flatten() {
                 let name = entry.file_name().to_string_lossy().into_owned();
@@ -169,7 +182,7 @@ impl Registry {
             }
             let listener = bind_patiently(mount_dir, HOST_SOCKET, listen_async)?;
             let fds = [greeting::own_pidfd()?, bare_namespace()?];
-            let greeter = async move { greet(listener.await, fds, messages).await };
+            let greeter = async move { greet(listener.await, fds, paths).await };
             Ok(AbortOnDropHandle::new(tokio::spawn(greeter)))
         };
         Ok(Self { _greeter: start().map_err(|cause| unusable(&dir, &cause))?, dir })
@@ -250,12 +263,11 @@ pub async fn greeted<T: DeserializeOwned>(socket: &UnixStream) -> io::Result<(T,
     socket.async_io(Interest::READABLE, receive).await.map(|(said, [process])| (said, process))
 }
 
-async fn greet(listener: UnixListener, fds: [OwnedFd; 2], [real, named]: [Paths; 2]) {
+async fn greet(listener: UnixListener, fds: [OwnedFd; 2], paths: SecretPaths) {
     loop {
         match listener.accept().await {
             Ok((socket, _)) => {
-                let _ = greeting::send(&socket, &real, &fds.each_ref().map(AsFd::as_fd))
-                    .and_then(|()| greeting::send(&socket, &named, &[]));
+                let _ = greeting::send(&socket, &paths, &fds.each_ref().map(AsFd::as_fd));
             }
             Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
         }
@@ -269,4 +281,29 @@ fn make_dir(path: &Path, mode: u32) -> io::Result<()> {
 
 fn unusable(dir: &Path, cause: &io::Error) -> Error {
     Error::unavailable(format!("cannot list sandboxes in {}: {cause}", dir.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_secret_behind_a_descriptor_is_sent_with_its_real_name() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let name = PathBuf::from(format!("/proc/self/fd/{}", file.as_raw_fd()));
+        let sent = SecretPaths::encode(&Secrets::new([name.clone()], [])).unwrap().decode();
+        assert_eq!(sent.named, [name]);
+        assert_eq!(sent.own, [file.path().canonicalize().unwrap()]);
+    }
+
+    #[test]
+    fn paths_that_no_greeting_could_hold_are_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let paths = Vec::from_iter((0..100).map(|n| dir.path().join(format!("{n:0200}"))));
+        for path in &paths {
+            fs::create_dir(path).unwrap();
+        }
+        assert!(Registry::check(&Secrets::new(paths.clone(), [])).is_err());
+        assert!(Registry::check(&Secrets::new([], paths)).is_err());
+    }
 }
