@@ -26,7 +26,7 @@ use crate::mount::{Mount, blocking, failed};
 use crate::pages::{FrozenStalePages, OpenFiles};
 
 /// It also stands for what the kernel was told: the features agreed, and how inodes get their ids.
-pub const FROZEN_FORMAT: u8 = 4;
+pub const FROZEN_FORMAT: u8 = 5;
 /// The device numbers of `/dev/fuse`.
 const FUSE_DEVICE: (u32, u32) = (10, 229);
 const FUSE_MAGIC: rustix::fs::FsWord = 0x6573_5546;

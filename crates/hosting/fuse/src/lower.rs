@@ -5,7 +5,7 @@
 //! and a dead host leaves nothing to clear.
 //!
 //! The kernel does not say for whom it reads a page, so leases that shared a lower would share its waits
-//! and its damage. Only those that a host of 0.6 has handed over still do.
+//! and its damage. Each lease therefore has its own.
 
 use std::collections::HashMap;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
@@ -14,7 +14,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use forklog_core::{ChunkRef, Error, LeaseId, Namespace, Result, Snapshot};
+use forklog_core::{ChunkRef, Error, LeaseId, Result, Snapshot};
 use forklog_protocol::api::Owner;
 use forklog_tree::{Chunks, Tree};
 use forklog_workspace::{Waits, Workspace};
@@ -29,14 +29,8 @@ use crate::fuse::Device;
 use crate::handover::{inherit, inherit_path};
 use crate::mount::{blocking, check_descriptors, failed};
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct Key {
-    namespace: Namespace,
-    root: ChunkRef,
-}
-
 struct Lower {
-    key: Key,
+    root: ChunkRef,
     files: Workspace,
     connection: Arc<Connection>,
     reader: Reader,
@@ -48,16 +42,16 @@ struct Lower {
 
 #[derive(Serialize, Deserialize)]
 struct FrozenLower {
-    key: Key,
+    lease: LeaseId,
+    root: ChunkRef,
     device: RawFd,
     anchor: RawFd,
     requests: Vec<Request>,
     cookies: Cookies,
-    leases: Vec<LeaseId>,
 }
 
 impl Lower {
-    fn new(context: &MountContext, chunks: &Chunks, key: Key) -> Result<Arc<Self>> {
+    fn new(context: &MountContext, chunks: &Chunks, root: ChunkRef) -> Result<Arc<Self>> {
         check_descriptors()?;
         let device = open_device()?;
         let anchor = mount_read_only(device.as_fd()).map_err(failed)?;
@@ -66,7 +60,7 @@ impl Lower {
             Connection::new(device, context.self_calls.clone(), false),
             anchor,
             chunks,
-            key,
+            root,
             &[],
         )
     }
@@ -76,39 +70,39 @@ impl Lower {
         let anchor = anchor.ok_or_else(|| Error::invalid("an image came without its mount"))?;
         let connection = Connection::new(device, context.self_calls.clone(), false);
         *connection.cookies.lock() = frozen.cookies;
-        Self::serve(connection, anchor, chunks, frozen.key, &frozen.requests)
+        Self::serve(connection, anchor, chunks, frozen.root, &frozen.requests)
     }
 
     fn serve(
         connection: Arc<Connection>,
         anchor: OwnedFd,
         chunks: &Chunks,
-        key: Key,
+        root: ChunkRef,
         requests: &[Request],
     ) -> Result<Arc<Self>> {
-        let tree = Tree::open(chunks.clone(), &Snapshot::of_root(key.root));
+        let tree = Tree::open(chunks.clone(), &Snapshot::of_root(root));
         let files = Workspace::read_only(tree, Owner { uid: 0, gid: 0 });
         let _ = connection.is_lower.set(());
         connection.inherit(files.clone(), requests);
         let reader = Reader::start(connection.clone()).map_err(failed)?;
-        Ok(Arc::new(Self { key, files, connection, reader, anchor, damage_handed_over: 0.into() }))
+        Ok(Arc::new(Self { root, files, connection, reader, anchor, damage_handed_over: 0.into() }))
     }
 
-    async fn freeze(&self, leases: Vec<LeaseId>) -> Result<FrozenLower> {
+    async fn freeze(&self, lease: LeaseId) -> Result<FrozenLower> {
         self.reader.pause().await;
         let requests = self.connection.freeze().await.unwrap_or_default();
-        // The leases were frozen earlier, and their successors would not know of it.
+        // The lease was frozen earlier, and its successor would not know of the damage.
         if self.files.damage_count() != self.damage_handed_over.load(Relaxed) {
             return Err(Error::unavailable("a command met damaged data during the hand-over"));
         }
         self.set_flags(FdFlags::empty()).map_err(|errno| failed(errno.into()))?;
         Ok(FrozenLower {
-            key: self.key,
+            lease,
+            root: self.root,
             device: self.connection.device.as_fd().as_raw_fd(),
             anchor: self.anchor.as_raw_fd(),
             requests,
             cookies: self.connection.cookies.lock().clone(),
-            leases,
         })
     }
 
@@ -129,7 +123,7 @@ impl Drop for Lower {
     }
 }
 
-/// One lease's use of a lower.
+/// A lease's lower, and what the lease has waited for it.
 struct Use {
     lower: Arc<Lower>,
     waits: SummedWaits,
@@ -149,18 +143,10 @@ pub struct Lowers {
 
 #[derive(Default)]
 struct State {
-    all: Vec<Arc<Lower>>,
     uses: HashMap<LeaseId, Use>,
-    is_frozen: bool,
-}
-
-impl State {
-    fn leases_of(&self, lower: &Arc<Lower>) -> impl Iterator<Item = LeaseId> {
-        self.uses
-            .iter()
-            .filter(move |(_, it)| Arc::ptr_eq(&it.lower, lower))
-            .map(|(lease, _)| *lease)
-    }
+    /// During a hand-over, the lowers whose descriptors a successor is promised. They must stay open
+    /// even if their leases end.
+    frozen: Option<Vec<Arc<Lower>>>,
 }
 
 impl Lowers {
@@ -177,16 +163,14 @@ impl Lowers {
         chunks: &Chunks,
         root: ChunkRef,
     ) -> Result<bool> {
-        let key = Key { namespace: lease.session.family.namespace(), root };
         let state = &mut *self.state.lock();
         if let Some(first) = state.uses.get(&lease) {
-            return Ok(first.lower.key == key);
+            return Ok(first.lower.root == root);
         }
-        if state.is_frozen {
+        if state.frozen.is_some() {
             return Err(Error::unavailable("the host is being upgraded"));
         }
-        let lower = Lower::new(&self.context, chunks, key)?;
-        state.all.push(lower.clone());
+        let lower = Lower::new(&self.context, chunks, root)?;
         self.follow(lease, workspace, &lower);
         state.uses.insert(lease, Use::new(lower));
         Ok(true)
@@ -203,11 +187,8 @@ impl Lowers {
         let frozen: Vec<FrozenLower> = postcard::from_bytes(frozen)
             .map_err(|error| Error::corrupt(format!("the frozen images: {error}")))?;
         let state = &mut *self.state.lock();
-        for mut frozen in frozen {
-            let leases = std::mem::take(&mut frozen.leases);
-            let lower = Lower::adopt(&self.context, chunks, frozen)?;
-            state.uses.extend(leases.into_iter().map(|lease| (lease, Use::new(lower.clone()))));
-            state.all.push(lower);
+        for frozen in frozen {
+            state.uses.insert(frozen.lease, Use::new(Lower::adopt(&self.context, chunks, frozen)?));
         }
         Ok(())
     }
@@ -232,7 +213,7 @@ impl Lowers {
 
     /// Call it before any lease is frozen.
     pub(crate) fn begin_hand_over(&self) {
-        for lower in &self.state.lock().all {
+        for Use { lower, .. } in self.state.lock().uses.values() {
             lower.damage_handed_over.store(lower.files.damage_count(), Relaxed);
         }
     }
@@ -240,33 +221,27 @@ impl Lowers {
     pub(crate) async fn freeze(&self) -> Result<Bytes> {
         let all = {
             let state = &mut *self.state.lock();
-            state.is_frozen = true;
-            Vec::from_iter(state.all.iter().map(|it| (it.clone(), state.leases_of(it).collect())))
+            state.frozen = Some(state.uses.values().map(|it| it.lower.clone()).collect());
+            Vec::from_iter(state.uses.iter().map(|(lease, it)| (*lease, it.lower.clone())))
         };
         let mut frozen = Vec::new();
-        for (lower, leases) in all {
-            frozen.push(lower.freeze(leases).await?);
+        for (lease, lower) in all {
+            frozen.push(lower.freeze(lease).await?);
         }
         Ok(postcard::to_stdvec(&frozen).expect("a Vec has room").into())
     }
 
     pub(crate) fn thaw(&self) {
-        let state = &mut *self.state.lock();
-        state.is_frozen = false;
-        state.all.iter().for_each(|lower| lower.thaw());
+        let Some(frozen) = self.state.lock().frozen.take() else { return };
+        for lower in &frozen {
+            lower.thaw();
+        }
+        // Some of their leases may have ended, and freeing a superblock blocks.
+        tokio::task::spawn_blocking(move || drop(frozen));
     }
 
     pub async fn release(&self, lease: LeaseId) {
-        let evicted = {
-            let state = &mut *self.state.lock();
-            state.uses.remove(&lease);
-            // A successor has been promised the descriptors of all that are frozen.
-            let all = std::mem::take(&mut state.all).into_iter();
-            let (kept, unused): (_, Vec<_>) =
-                all.partition(|it| state.is_frozen || state.leases_of(it).next().is_some());
-            state.all = kept;
-            unused
-        };
+        let evicted = self.state.lock().uses.remove(&lease);
         // The last reference to a superblock frees all that the kernel has cached of it.
         blocking(move || drop(evicted)).await;
     }
