@@ -43,7 +43,7 @@ def raise_if_void(disturbance: Disturbance) -> None:
         raise RuntimeRequestError(f"{type(cause).__name__}: {cause}") from cause
 
 
-class Oversight:
+class TrialHooks:
     """An agent and its separate verifiers have environments of their own, and share one of these.
 
     Each method that has the name of one of the trial's takes its place, and is given the original.

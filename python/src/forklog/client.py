@@ -896,8 +896,7 @@ def _limiting(limits: LimitOptions) -> dict[str, Any]:
     given = {name: value for name, value in limits.items() if value is not None}
     if (network := limits.get("network")) is not None:
         given["network"] = network if isinstance(network, str) else ",".join(network) or "none"
-    # An older server refuses the field, even if it is empty.
-    return {"limits": given} if given else {}
+    return {"limits": given}
 
 
 def _merge_policy(

@@ -29,7 +29,7 @@ from pydantic import Field
 from . import _chores, _copies, _harbor_tasks
 from ._disposable import TTL, CannotStart, Container, DisposableSession
 from ._disturbance import Disturbance
-from ._harbor_trials import Oversight, RuntimeRequestError, SandboxBuildFailedError, raise_if_void
+from ._harbor_trials import RuntimeRequestError, SandboxBuildFailedError, TrialHooks, raise_if_void
 from .client import LimitOptions
 from .errors import ForklogError, Invalid, TimedOut
 from .models import MergedMany, Move
@@ -89,8 +89,8 @@ class ForklogEnvironment(BaseEnvironment):
         """An exception here would end Harbor's whole job, so a refusal waits for `start`."""
         self._is_constructed = False
         self._refusal: Exception | None = None
-        self._oversight = Oversight.of_caller()
-        self._disturbance = self._oversight.disturbance if self._oversight else Disturbance()
+        self._hooks = TrialHooks.of_caller()
+        self._disturbance = self._hooks.disturbance if self._hooks else Disturbance()
         try:
             super().__init__(*arguments, **options)
         except (ValueError, RuntimeError) as refusal:
@@ -237,12 +237,12 @@ class ForklogEnvironment(BaseEnvironment):
             raise SandboxBuildFailedError(message)
 
     async def start(self, force_build: bool) -> None:
-        oversight = self._oversight
-        if oversight is None:
+        hooks = self._hooks
+        if hooks is None:
             self._disturbance = Disturbance()
-        is_verifiers = oversight is not None and oversight.trial.agent_environment is not self
-        if oversight is not None and not is_verifiers:
-            oversight.trial.add_hook(TrialEvent.AGENT_START, self._check_first_user)
+        is_verifiers = hooks is not None and hooks.trial.agent_environment is not self
+        if hooks is not None and not is_verifiers:
+            hooks.trial.add_hook(TrialEvent.AGENT_START, self._check_first_user)
         with self._reporting(), self._disturbance.watching(is_start=True):
             if self._refusal is not None:
                 raise SandboxBuildFailedError(str(self._refusal)) from self._refusal
@@ -412,7 +412,7 @@ class ForklogEnvironment(BaseEnvironment):
         async with contextlib.AsyncExitStack() as stack:
             if source in self._mount_targets():
                 # Under Docker the reward needs no download, so that is not the verifier's time.
-                if self._oversight is not None and self._oversight.is_verifying:
+                if self._hooks is not None and self._hooks.is_verifying:
                     stack.enter_context(self._disturbance.clock.stopped())
                 mirror = self._mirrors.setdefault((source, copy), _copies.Mirror(copy))
                 await stack.enter_async_context(mirror.downloading())
@@ -455,8 +455,8 @@ class ForklogEnvironment(BaseEnvironment):
 
     async def _check_first_user(self, _: object) -> None:
         """An agent can remove the users of later phases, so only its first is the task's fault."""
-        assert self._oversight is not None
-        trial = self._oversight.trial
+        assert self._hooks is not None
+        trial = self._hooks.trial
         if len(trial.result.step_results or ()) <= 1:
             task = trial.task.config
             users = (it.agent.user for it in (task.steps or ())[:1] if it.agent.user is not None)

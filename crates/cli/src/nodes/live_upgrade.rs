@@ -19,7 +19,7 @@ use std::time::Duration;
 use forklog_core::{Error, Result, text};
 use forklog_exec::StallWatch;
 use forklog_fuse::FROZEN_FORMAT;
-use forklog_host::{Host, HostState, LEGACY_FORMAT};
+use forklog_host::{HOST_STATE_FORMAT, Host, HostState};
 use forklog_net::Credentials;
 use forklog_protocol::version::{NODE_VERSION, UPGRADE_STEPS};
 use forklog_protocol::{Address, Servers};
@@ -322,7 +322,7 @@ fn inherited(variable: &str) -> Option<OwnedFd> {
 }
 
 fn file_of(bytes: &[u8], flags: MemfdFlags) -> io::Result<File> {
-    let mut file = File::from(memfd_create("legacy", flags)?);
+    let mut file = File::from(memfd_create("host-state", flags)?);
     file.write_all(bytes)?;
     file.rewind()?;
     Ok(file)
@@ -334,7 +334,7 @@ pub fn is_heir() -> bool {
 
 /// A successor must also speak to the same servers, and to the shims that outlive the hand-over.
 fn format() -> String {
-    format!("{LEGACY_FORMAT}.{FROZEN_FORMAT}.{NODE_VERSION}")
+    format!("{HOST_STATE_FORMAT}.{FROZEN_FORMAT}.{NODE_VERSION}")
 }
 
 fn acceptance(format: &str) -> String {

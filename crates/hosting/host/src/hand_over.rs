@@ -23,7 +23,7 @@ use crate::lease::Lease;
 use crate::table::{Ending, Uploads};
 
 /// Raise it with any change to the bytes of a [`HostState`], so that an upgrade across it is refused.
-pub const LEGACY_FORMAT: u8 = 7;
+pub const HOST_STATE_FORMAT: u8 = 7;
 /// A mount whose save takes longer than this is frozen before the others, which then do not wait
 /// for it.
 const SLOW_SAVE: Duration = Duration::from_millis(500);
@@ -74,13 +74,13 @@ impl HostState {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![LEGACY_FORMAT]).expect("a vector has room")
+        postcard::to_extend(self, vec![HOST_STATE_FORMAT]).expect("a vector has room")
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let damaged = || Error::corrupt("what the last host process handed over is damaged");
         match bytes.split_first().ok_or_else(damaged)? {
-            (&LEGACY_FORMAT, rest) => postcard::from_bytes(rest).map_err(|_| damaged()),
+            (&HOST_STATE_FORMAT, rest) => postcard::from_bytes(rest).map_err(|_| damaged()),
             (version, _) => Err(Error::invalid(format!(
                 "the last host process handed over in format {version}, which this one cannot read"
             ))),

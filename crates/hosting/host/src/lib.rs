@@ -15,7 +15,7 @@ mod store_watch;
 mod table;
 
 pub use forklog_workspace::Limits;
-pub use hand_over::{HostState, LEGACY_FORMAT, Standstill};
+pub use hand_over::{HOST_STATE_FORMAT, HostState, Standstill};
 pub use hints::Peers;
 pub use host::{Config, Host, Parts};
 pub use sandboxes::Sandboxes;

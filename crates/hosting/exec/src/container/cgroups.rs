@@ -215,11 +215,9 @@ impl Places {
         let number_in = |name: &str| {
             let rest =
                 name.strip_prefix("forklog-")?.rsplit_once('-')?.1.strip_prefix(&self.tag)?;
-            // An earlier release gave a network's helper no number.
-            Some(rest.get(..DIGITS).and_then(|it| u32::from_str_radix(it, 16).ok()))
+            u32::from_str_radix(rest.get(..DIGITS)?, 16).ok()
         };
-        let is_unclaimed =
-            |number: Option<u32>| number.is_none_or(|it| !Claim::is_held(&locks, it));
+        let is_unclaimed = |number| !Claim::is_held(&locks, number);
         let all = self.parents.iter().flat_map(fs::read_dir).flatten().flatten();
         let left =
             all.filter(|it| it.file_name().to_str().and_then(number_in).is_some_and(is_unclaimed));

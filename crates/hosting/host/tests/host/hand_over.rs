@@ -134,7 +134,7 @@ fn version_7_is_read_and_any_other_is_refused() {
 
 proptest! {
     #[test]
-    fn damage_is_an_error_or_another_legacy(at: prop::sample::Index, junk: Vec<u8>) {
+    fn damage_is_an_error_or_another_state(at: prop::sample::Index, junk: Vec<u8>) {
         let mut bytes = version_7();
         let at = at.index(bytes.len());
         bytes.splice(at..=at, junk);

@@ -129,7 +129,6 @@ impl Gets {
             Error::corrupt(format!("cannot read {path}: its stored data is damaged"))
                 .with_hint("`forklog check` finds the damage")
         } else if self.is_link_or_special(path) {
-            // The clients of 0.5 recognise this hint, so it cannot be reworded.
             refusal("read", path, cause)
                 .with_hint("this name is a symlink's or a special file's")
                 .with_code(ErrorCode::LinkOrSpecialFile)
