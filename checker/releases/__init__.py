@@ -1,0 +1,1 @@
+"""Upgrades what the real program of an earlier release has written, and compares it afterwards."""
