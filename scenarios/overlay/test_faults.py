@@ -1,8 +1,10 @@
 """Under faults an overlay loses no synced write, and leaves nothing frozen or attached."""
 
+import fcntl
 import os
 import re
 import signal
+import struct
 import threading
 import time
 from pathlib import Path
@@ -14,6 +16,7 @@ from harness.processes import kill_and_await
 
 from .leases import Disk, background, compiled, out, resume, start
 
+SHUT_DOWN = 0x8004_587D
 WRITER = "echo; read line; echo > file"
 # Its page keeps every cut from doing without a freeze. It then writes bytes that it has never read.
 COLD_WRITER = """
@@ -194,6 +197,39 @@ def test_no_program_is_blamed_for_a_direct_write_to_a_full_host(
         (disks / "filler").unlink()
     _, told = writer.communicate()
     promise(writer.returncode == 125, told)
+
+
+def test_no_program_is_blamed_for_a_direct_write_that_a_roomy_host_has_failed(scene: Scene) -> None:
+    """The host's disk is thinly provisioned, so it still shows room once its pool is used up."""
+    cluster = scene.up("--runtime=runc")
+    disks = cluster.directory / "nodes/host-0/disk"
+    sh("mkdir pool; mount -t tmpfs -o size=64m pool pool", scene.directory)
+    sh("EXT2FS_PRETEND_RO_MOUNT=1 mkfs.ext4 -qFF -O ^has_journal pool/ext4 2g", scene.directory)
+    sh(f"mount -o loop,noinit_itable pool/ext4 {disks}", scene.directory)
+    mount, bystander = start(cluster), start(cluster)
+    write = "dd if=/dev/zero of=new bs=1M count=4 oflag=direct"
+    out(cluster, mount, f"{write}; echo saved > kept", "--sync")
+    sh("cat /dev/zero > pool/filler || :", scene.directory)
+    ended = cluster.run("--json", "exec", mount.lease, "--", "sh", "-c", f"{write} seek=4")
+    promise(ended.kind == "fenced", ended)
+    (scene.directory / "pool/filler").unlink()
+    assert out(cluster, bystander, "echo fine") == "fine\n"
+    assert out(cluster, resume(cluster, mount.session, "--takeover"), "cat kept") == "saved\n"
+
+
+def test_no_program_is_blamed_for_a_read_that_the_hosts_disk_has_failed(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runc")
+    disks = cluster.directory / "nodes/host-0/disk"
+    sh("EXT2FS_PRETEND_RO_MOUNT=1 mkfs.ext4 -qFF -O ^has_journal ext4 2g", scene.directory)
+    sh(f"mount -o loop,noinit_itable ext4 {disks}", scene.directory)
+    mount = start(cluster)
+    out(cluster, mount, "dd if=/dev/urandom of=file bs=1M count=4 oflag=direct", "--sync")
+    top = os.open(disks, os.O_DIRECTORY)
+    fcntl.ioctl(top, SHUT_DOWN, struct.pack("I", 0))
+    os.close(top)
+    words = ["dd", "if=file", "of=/dev/null", "bs=1M", "iflag=direct"]
+    ended = cluster.run("--json", "exec", mount.lease, "--", *words)
+    promise(ended.kind == "fenced", ended)
 
 
 def test_an_upgrade_in_place_is_refused_until_the_host_is_drained(cluster: Cluster) -> None:

@@ -11,10 +11,12 @@
 //! | `connection` | serving one mount's requests |
 //! | `priority` | letting a mount's thread share a core with its caller |
 //! | `pages` | keeping the kernel's cached pages and the workspace alike |
+//! | `bpf` | loading small programs into the kernel |
 //! | `self_calls` | the host's own calls into its mounts |
 
 mod attach;
 mod blanks;
+pub mod bpf;
 mod connection;
 mod context;
 mod fuse;

@@ -5,55 +5,28 @@
 
 use std::ffi::CStr;
 use std::io;
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd};
 
+use forklog_fuse::bpf::{self, Instruction, step};
 use ipnet::Ipv4Net;
 
 /// These are offsets in an Ethernet frame.
 const PROTOCOL_AT: i16 = 12;
 const SOURCE_AT: i16 = 26;
 
-/// A `bpf_insn`.
-#[repr(C)]
-struct Instruction {
-    code: u8,
-    registers: u8,
-    offset: i16,
-    value: u32,
-}
-
 /// Lets in only IPv4 packets from the `allowed` networks, and ARP, until the descriptor is closed.
 /// The thread must be in the interface's namespace.
 pub fn attach(interface: &CStr, allowed: &[Ipv4Net]) -> io::Result<OwnedFd> {
-    const PROG_LOAD: u32 = 5;
     const LINK_CREATE: u32 = 28;
-    const PROG_TYPE_XDP: u64 = 6;
+    const PROG_TYPE_XDP: u32 = 6;
     const ATTACH_XDP: u32 = 37;
     /// The driver's own mode takes no large packets.
     const XDP_FLAGS_SKB_MODE: u32 = 2;
-    let (program, licence) = (program(allowed), c"Apache-2.0");
-    let kind_and_len = PROG_TYPE_XDP | (program.len() as u64) << 32;
-    // SAFETY: the pointers are to that many instructions and to a C string, which outlive the call.
-    let loaded = unsafe {
-        bpf(PROG_LOAD, &[kind_and_len, program.as_ptr() as u64, licence.as_ptr() as u64])
-    }?;
+    let loaded = bpf::load(PROG_TYPE_XDP, &program(allowed))?;
     // SAFETY: the name is a C string, and the second call takes only numbers.
     unsafe {
         let index = libc::if_nametoindex(interface.as_ptr());
-        bpf(LINK_CREATE, &[loaded.as_raw_fd() as u32, index, ATTACH_XDP, XDP_FLAGS_SKB_MODE])
-    }
-}
-
-/// # Safety
-///
-/// `fields` must be the start of the `bpf_attr` of a command that returns a descriptor.
-unsafe fn bpf<T>(command: u32, fields: &T) -> io::Result<OwnedFd> {
-    // SAFETY: the caller has promised it.
-    unsafe {
-        match libc::syscall(libc::SYS_bpf, command, std::ptr::from_ref(fields), size_of::<T>()) {
-            -1 => Err(io::Error::last_os_error()),
-            fd => Ok(OwnedFd::from_raw_fd(fd as _)),
-        }
+        bpf::open(LINK_CREATE, &[loaded.as_raw_fd() as u32, index, ATTACH_XDP, XDP_FLAGS_SKB_MODE])
     }
 }
 
@@ -71,12 +44,6 @@ fn program(allowed: &[Ipv4Net]) -> Vec<Instruction> {
     const XDP_DROP: u32 = 1;
     const XDP_PASS: u32 = 2;
     let [verdict, context, frame, end, scratch] = [0, 1, 2, 3, 4];
-    let step = |code, to: u8, from: u8, offset, value| Instruction {
-        code,
-        registers: from << 4 | to,
-        offset,
-        value,
-    };
     let exit = || step(EXIT, 0, 0, 0, 0);
     let mut program = vec![
         step(SET, verdict, 0, 0, XDP_PASS),

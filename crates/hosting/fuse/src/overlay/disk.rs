@@ -15,6 +15,7 @@ use rustix::mount::{
     fsconfig_set_string, fsmount, fsopen,
 };
 
+use super::failures::DeviceFailures;
 use crate::attach::{BLOCK_BYTES, DISK_FILE_PREFIX, DiskImage, LoopDevice};
 
 /// Without it, a file whose attributes fill more than a block could not be copied up.
@@ -34,6 +35,7 @@ const WRITTEN_FIELD: usize = 6;
 
 pub struct Disk {
     pub top: OwnedFd,
+    pub failures: DeviceFailures,
     device: LoopDevice,
     statistics: File,
 }
@@ -43,13 +45,14 @@ impl Disk {
     pub fn new(image: &DiskImage, dir: &Path, tag: &str) -> io::Result<Self> {
         let file = image.copy_to(dir, tag)?;
         let device = LoopDevice::claim_uncached(file.as_fd())?;
+        let failures = DeviceFailures::watch(&device.open)?;
         let statistics = File::open(device.path.replace("/dev/", "/sys/block/") + "/stat")?;
         let before = written_sectors(&statistics)?;
         let top = open_top(&mount(&device.path)?)?;
         // Ext4 would otherwise build the bitmaps of 64 groups for each top directory, to hide the seeks of
         // a real disk. That takes more time and memory than all the rest of a new disk.
         let _ = fs::write(device.path.replace("/dev/", "/sys/fs/ext4/") + "/mb_prefetch", "1");
-        let disk = Self { top, device, statistics };
+        let disk = Self { top, failures, device, statistics };
         // Mounting writes the superblock.
         if disk.written_sectors()? == before {
             return Err(io::Error::other("the kernel keeps no statistics for loop devices"));

@@ -16,12 +16,14 @@
 //! | `cuts` | reading the upper at one instant |
 //! | `processes` | when that needs no freeze |
 //! | `syncs` | hearing of sync calls and of lost writes |
+//! | `failures` | hearing of the requests that the disk has failed |
 //! | `room` | noticing that the host's own disk is short of room |
 //! | `lease` | one lease's overlay, from its grant to its end |
 
 mod cuts;
 mod disk;
 mod disks;
+mod failures;
 mod lease;
 mod processes;
 mod room;

@@ -51,9 +51,11 @@ impl SyncWatch {
         self.tell(Workspace::note_sync_in_cut)
     }
 
-    /// A page whose write-back has failed reads as zeroes once it is evicted. So neither an output nor
-    /// a cut may be used unless this succeeds afterwards.
+    /// A page whose write-back has failed reads as zeroes once it is evicted, and a program must not be
+    /// blamed for a call that its disk has failed. So neither an output nor a cut may be used unless this
+    /// succeeds afterwards.
     pub fn check(&self) -> io::Result<()> {
+        self.disk.failures.check()?;
         self.error_probe.get().map(rustix::fs::fsync).transpose()?;
         self.disk.check_metadata().and_then(|()| self.check_room())
     }
