@@ -4,10 +4,17 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
+import httpx
 import pytest
 
-from e2b import CommandExitException, SandboxException, SandboxNotRunningException, TimeoutException
-from harness import PATIENCE, TRIGGER, Mount, Scene, eventually, known_issue, promise
+from e2b import (
+    CommandExitException,
+    SandboxException,
+    SandboxNotRunningException,
+    SandboxUnreachableException,
+    TimeoutException,
+)
+from harness import PATIENCE, TRIGGER, Mount, Scene, eventually, promise
 from harness.fronts import Front, output, session_of
 from harness.processes import child_of, kill_and_await, listening_shim
 
@@ -49,16 +56,12 @@ def test_an_outage_passes_for_no_timeout_and_no_failure(front: Front) -> None:
     impatient.send_stdin("\n")
     assert_unscored(impatient.wait)
     assert_unscored(late.wait)
+    # The front cannot know that those two ends were read.
+    assert_unscored(lambda: output(box, "exit 1"))
     with pytest.raises(CommandExitException):
         output(box, "exit 1")
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Through E2B's SDK, a failure can pass for a timeout, since the SDK has its own timer:"
-    " under a timeout of less than 1 s, in a timeout's last 2 s, in a file's read or write, or when"
-    " no front answers.",
-)
 @pytest.mark.usefixtures("ahead_of_others")
 def test_a_frozen_host_passes_for_no_short_timeout(front: Front) -> None:
     box = front.create()
@@ -66,6 +69,83 @@ def test_a_frozen_host_passes_for_no_short_timeout(front: Front) -> None:
     with front.cluster.frozen("host-0"), pytest.raises(SandboxException) as raised:
         box.commands.run("true", timeout=0.5 if TRIGGER else 7)
     promise(not isinstance(raised.value, TimeoutException), raised.value)
+
+
+@pytest.mark.usefixtures("ahead_of_others")
+def test_a_short_timeout_on_a_sound_host_is_a_timeout(front: Front) -> None:
+    box = front.create()
+    output(box, "true")
+    with pytest.raises(TimeoutException):
+        box.commands.run("sleep 1000", timeout=0.9)
+
+
+def test_a_stall_between_commands_is_told_to_one_call_which_does_nothing(front: Front) -> None:
+    box = front.create()
+    output(box, "true")
+    calls = [lambda: box.commands.run("touch ran", background=True), lambda: box.files.read("ran")]
+    for call in calls:
+        with front.cluster.frozen("host-0"):
+            time.sleep(3)
+        assert_unscored(call)
+        assert not box.files.exists("ran")
+
+
+@pytest.mark.usefixtures("ahead_of_others")
+@pytest.mark.parametrize(("node", "seconds"), [("host-0", 8), ("store", 20)])
+def test_a_files_transfer_does_not_outwait_an_outage(front: Front, node: str, seconds: int) -> None:
+    """Neither the lease nor the front's own patience runs out within the SDK's timeout."""
+    box = front.create()
+    box.files.write("note", "kept")
+    with front.cluster.frozen(node), ThreadPoolExecutor() as pool:
+        reading = pool.submit(box.files.read, "note", request_timeout=seconds)
+        assert_unscored(lambda: box.files.write("other", "new", request_timeout=seconds))
+        assert_unscored(reading.result)
+
+
+def test_a_download_that_a_lost_host_breaks_off_passes_for_no_timeout(front: Front) -> None:
+    """The SDK asks for the sandbox's health, and takes a sandbox that has ended for a timeout."""
+    other, box = front.another(), front.create()
+    output(box, "mkfifo pipe")
+    box.commands.run("exec >pipe; yes | head -c 2000000; touch read; sleep 1000", True, timeout=0)
+    with ThreadPoolExecutor() as pool:
+        reading = pool.submit(box.files.read, "pipe")
+        eventually(lambda: box.files.exists("read"))
+        through_other = other.connect(box)
+        front.cluster.call("cluster", "kill", "host-0")
+        failure = reading.exception(PATIENCE)
+    promise(isinstance(failure, httpx.TransportError), repr(failure))
+    promise(not isinstance(failure, httpx.TimeoutException), repr(failure))
+    assert_unscored(through_other.is_running)
+
+
+def test_a_front_that_is_stopped_tells_its_callers(front: Front) -> None:
+    only = front.another()
+    running = only.create().commands.run("sleep 1000", background=True, timeout=0)
+    assert only.process
+    only.process.terminate()
+    assert only.process.wait(PATIENCE) == 0
+    assert_unscored(running.wait)
+
+
+def test_a_front_that_is_killed_is_told_from_a_timeout_by_its_class(front: Front) -> None:
+    running = front.create().commands.run("sleep 1000", background=True, timeout=0)
+    front.cluster.call("cluster", "kill", "e2b")
+    with pytest.raises(SandboxUnreachableException):
+        running.wait()
+
+
+def test_connecting_repeats_no_output_that_a_lost_front_had_passed_on(front: Front) -> None:
+    other, box = front.another(), front.create()
+    script = "read a; echo one; touch said; read b; echo two"
+    first = box.commands.run(script, background=True, stdin=True, timeout=0)
+    same = other.connect(box)
+    # The host cannot tell this front from one that has passed the line on, and died before it asked again.
+    with front.cluster.frozen("e2b"):
+        same.commands.send_stdin(first.pid, "\n")
+        eventually(lambda: same.files.exists("said"))
+        followed = same.commands.connect(first.pid, timeout=0)
+        followed.send_stdin("\n")
+        promise(followed.wait().stdout == "two\n")
 
 
 def test_a_resume_that_no_host_could_mount_loses_no_sandbox(front: Front) -> None:

@@ -8,6 +8,7 @@ use axum::http::request::Parts;
 use forklog_client::{Client, Endpoint};
 use forklog_core::{BaseId, SessionId};
 use quick_cache::sync::Cache;
+use tokio::sync::watch;
 
 use crate::FrontArgs;
 use crate::envd::Standstills;
@@ -31,6 +32,8 @@ pub struct Front {
     pub default_users: Cache<BaseId, &'static str>,
     pub schedule: Schedule,
     pub standstills: Standstills,
+    /// Each open call that could pass for a timeout has a receiver.
+    pub is_stopping: watch::Sender<bool>,
     pub builds: Followers,
     endpoint: Endpoint,
     callers: Cache<String, Client>,
@@ -49,6 +52,7 @@ impl Front {
             default_users: Cache::new(CACHED_MAX),
             schedule: Schedule::default(),
             standstills: Standstills::default(),
+            is_stopping: watch::Sender::default(),
             builds: Followers::default(),
             callers: Cache::new(CALLERS_MAX),
             args,

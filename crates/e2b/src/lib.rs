@@ -24,7 +24,6 @@ mod sandbox;
 mod secret;
 mod templates;
 
-use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -35,6 +34,11 @@ use forklog_core::Result;
 
 use crate::front::Front;
 use crate::listener::Listener;
+
+/// A caller that does not read may keep its call from hearing of a stop.
+const STOP_TIME_MAX: Duration = Duration::from_secs(2);
+/// Nothing shows when a call's last words have reached its socket.
+const FLUSH_TIME: Duration = Duration::from_millis(250);
 
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Its own token must be a client's with no namespace. Callers bring theirs.")]
@@ -59,11 +63,21 @@ pub struct FrontArgs {
     template_key: Option<String>,
 }
 
-/// Serves until it is dropped. `timeout` bounds how long each call to the cluster is retried.
-pub async fn serve(args: FrontArgs, endpoint: Endpoint, timeout: Duration) -> Result<Infallible> {
+/// Serves until `stop` returns. `timeout` bounds how long each call to the cluster is retried.
+pub async fn serve(
+    args: FrontArgs,
+    endpoint: Endpoint,
+    timeout: Duration,
+    stop: impl Future,
+) -> Result<()> {
     let front = Arc::new(Front::new(args, endpoint, timeout)?);
     let listener = Listener::bind(&front.args)?;
     tracing::info!(url = listener.url(), "serving E2B's API");
     tokio::spawn(sandbox::sweep(front.clone()));
-    Ok(listener.serve(routing::router(front)).await)
+    tokio::spawn(listener.serve(routing::router(front.clone())));
+    stop.await;
+    front.is_stopping.send_replace(true);
+    let _ = tokio::time::timeout(STOP_TIME_MAX, front.is_stopping.closed()).await;
+    tokio::time::sleep(FLUSH_TIME).await;
+    Ok(())
 }

@@ -79,8 +79,8 @@ impl Command {
             }
             Self::Host { node, .. } => node.prepare()?.run(&mut signals, cx.timeout).await?,
             Self::E2b(node) => {
-                let front = forklog_e2b::serve(node.prepare()?, cx.endpoint.clone(), cx.timeout);
-                signals.unless_stopped(front).await.transpose()?;
+                let stop = signals.unless_stopped(std::future::pending::<()>());
+                forklog_e2b::serve(node.prepare()?, cx.endpoint.clone(), cx.timeout, stop).await?;
             }
             Self::Store(node) => {
                 signals.unless_stopped(forklog_standin::run(node.prepare()?)).await.transpose()?;

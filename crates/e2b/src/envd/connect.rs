@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::Visit;
-use super::outages::deadline;
+use super::outages::OutageWatch;
 use crate::http::{Json, header, parse, read_whole};
 use crate::refusal::{Refusal, Result};
 
@@ -129,7 +129,7 @@ pub async fn answer_unary<F: Future<Output = Result<Value>>>(
 ) -> Response {
     let answer = async {
         let (visit, limit) = (visit?, check(request.headers(), "application/json")?);
-        let deadline = deadline(visit.clone(), limit);
+        let deadline = OutageWatch::begin(&visit).deadline(limit);
         let body = read_whole(request.into_body(), MESSAGE_BYTES_MAX).await?;
         tokio::select! {
             answer = work(visit, body) => answer,
@@ -163,7 +163,7 @@ pub async fn answer_streamed<F: Future<Output = Result<()>> + Send + 'static>(
     let (sender, receiver) = mpsc::channel(MESSAGES_AHEAD);
     let requests =
         Requests { body: request.into_body().into_data_stream(), buffer: BytesMut::new() };
-    let deadline = deadline(visit.clone(), limit).boxed();
+    let deadline = OutageWatch::begin(&visit).deadline(limit).boxed();
     let work = work(visit, Streams { requests, replies: Replies(sender.clone()), limit });
     tokio::spawn(async move { sender.send(ending(work.await)).await });
 

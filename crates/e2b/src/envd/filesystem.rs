@@ -38,7 +38,7 @@ pub async fn unary(visit: Visit, call: &str, body: Bytes) -> Result<Value> {
         "move" => vec![destination],
         _ => Vec::new(),
     };
-    let sandbox = visit.enter().await?;
+    let sandbox = visit.enter_undisturbed().await?;
     let exec = helper::call(&visit, &sandbox, verb, &path, &more);
     let mut entries = read_entries(&Helper::start(&sandbox, &exec).await?.finish().await?)?;
     entries.sort_by(|one, other| one.path.split('/').cmp(other.path.split('/')));

@@ -11,6 +11,7 @@ mod transfers;
 mod watches;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::Request;
 use axum::http::{HeaderMap, Method, StatusCode};
@@ -18,16 +19,20 @@ use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use forklog_client::Client;
+use tokio::time::timeout;
 
 use self::connect::{answer_streamed, answer_unary};
 pub use self::helper::HELPER_NAME;
-pub use self::outages::Standstills;
+pub use self::outages::{LeaseStalls, Standstills};
 use crate::front::Front;
 use crate::http::{Json, header};
 use crate::refusal::{Refusal, Result};
 use crate::routing::unknown;
 use crate::sandbox::{Entered, SandboxId, State};
 use crate::secret::are_equal;
+
+/// After a broken call an SDK asks for the sandbox's health, and raises a kind of timeout if that takes 5 s.
+const HEALTH_TIME_MAX: Duration = Duration::from_secs(4);
 
 pub fn access_token(front: &Front, id: SandboxId) -> String {
     front.secret.sign("access", &id.to_string())
@@ -64,6 +69,11 @@ impl Visit {
 
     async fn enter(&self) -> Result<Entered> {
         self.front.enter(self.id, &self.client).await
+    }
+
+    /// For a command or a call on files, by whose result a trial may be scored.
+    async fn enter_undisturbed(&self) -> Result<Entered> {
+        self.enter().await.and_then(|sandbox| outages::check_earlier(&sandbox).map(|()| sandbox))
     }
 }
 
@@ -104,9 +114,13 @@ pub async fn serve(front: Arc<Front>, id: SandboxId, request: Request) -> Respon
 
 /// It wakes no sandbox.
 async fn health(front: &Front, id: SandboxId) -> Result<StatusCode> {
-    match front.load(&front.client, id).await.map(|(_, state)| state) {
-        Ok(State::Running | State::Moving) => Ok(StatusCode::NO_CONTENT),
-        Ok(state) => Err(Refusal::not_running(state.refusal(id).message)),
+    let loaded = timeout(HEALTH_TIME_MAX, front.load(&front.client, id)).await;
+    match loaded.map_err(|_| Refusal::internal("forklog's cluster does not answer"))? {
+        Ok((_, State::Running | State::Moving)) => Ok(StatusCode::NO_CONTENT),
+        Ok((record, state)) if record.has_just_broken_off() => {
+            Err(Refusal::internal(state.refusal(id).message))
+        }
+        Ok((_, state)) => Err(Refusal::not_running(state.refusal(id).message)),
         Err(refusal) if refusal.is_not_found() => Err(Refusal::not_running(refusal.message)),
         Err(refusal) => Err(refusal),
     }

@@ -1,8 +1,9 @@
 //! Keeps an outage of forklog's from passing for a command's own timeout or failure.
 //!
 //! An SDK keeps a call's time limit by its own wall clock, so the front cannot give back the time that an
-//! outage took, as `exec` does. It can only end the call just ahead of the SDK's timer, with an error that is
-//! no timeout. A program can cause none of the evidence for that, so it cannot void its own score.
+//! outage took, as `exec` does. It can only end the call ahead of the SDK's timer, with an error that is
+//! no timeout. It looks for the same evidence as a host does, so that a program cannot void its own score.
+//! `journal/timeouts-through-e2b.md` shows why some failures must still pass.
 
 use std::future::pending;
 use std::time::Duration;
@@ -11,34 +12,58 @@ use axum::http::StatusCode;
 use forklog_core::{ErrorKind, LeaseId, STALL_MIN};
 use forklog_protocol::api::{ExecOutcome, ListBackground, ShowUnsaved};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Visit;
 use crate::refusal::{Refusal, Result};
 use crate::sandbox::Entered;
 
-/// How long before a deadline the sandbox's host is asked about its state, and by when it must answer.
+/// How long before a deadline the search for outages begins, and how long before it a host must have answered.
 const PROBE_LEAD: Duration = Duration::from_secs(2);
 const VERDICT_LEAD: Duration = Duration::from_millis(300);
-/// A shorter timeout leaves a sound host too little time to answer.
-const PROBED_TIMEOUT_MIN: Duration = Duration::from_secs(1);
-/// A command that was stalled for this long may have met timeouts of its own. The adapters draw the same line.
-const DISTURBED_SECONDS: f64 = 2.0;
+/// A sandbox that was stalled for this long may have met timeouts of its own. The adapters draw the same line.
+const DISTURBED: Duration = Duration::from_secs(2);
+/// A file's transfer is not told its caller's timeout. It outwaits a server's failover, and nothing longer.
+const TRANSFER_PATIENCE: Duration = Duration::from_secs(5);
 const TICK: Duration = Duration::from_millis(200);
+/// What the front knows by itself costs no call, so it is looked at more often.
+const OWN_TICK: Duration = Duration::from_millis(50);
 
-/// When this process last woke from standing still. To a host, that looks like a caller who reads slowly.
+/// When this process last woke from standing still, and for how long it had stood. To a host, that looks
+/// like a caller who reads slowly.
 #[derive(Default)]
-pub struct Standstills(Mutex<Option<Instant>>);
+pub struct Standstills(Mutex<Option<(Instant, Duration)>>);
 
 impl Standstills {
     pub async fn watch(&self) {
         loop {
             let before = Instant::now();
             sleep(TICK).await;
-            if before.elapsed() >= TICK + STALL_MIN {
-                *self.0.lock() = Some(Instant::now());
+            let stood = before.elapsed().saturating_sub(TICK);
+            if stood >= STALL_MIN {
+                *self.0.lock() = Some((Instant::now(), stood));
             }
         }
+    }
+
+    fn latest_since(&self, moment: Instant) -> Duration {
+        self.0.lock().filter(|(woke, _)| *woke > moment).map(|it| it.1).unwrap_or_default()
+    }
+}
+
+/// For how long a lease has been stalled in all, as far as this front knows.
+#[derive(Default)]
+pub struct LeaseStalls {
+    seen: Duration,
+    /// The part for which a call has been refused.
+    told: Duration,
+}
+
+impl LeaseStalls {
+    pub fn note(&mut self, seconds: Option<f64>) -> Duration {
+        let total = Duration::try_from_secs_f64(seconds.unwrap_or_default()).unwrap_or_default();
+        self.seen = self.seen.max(total);
+        self.seen
     }
 }
 
@@ -46,74 +71,168 @@ pub fn timed_out() -> Refusal {
     Refusal::new(StatusCode::GATEWAY_TIMEOUT, "context deadline exceeded")
 }
 
-/// Returns when the time of a call that begins now is up.
-pub fn deadline(visit: Visit, limit: Option<Duration>) -> impl Future<Output = Refusal> {
-    let (began, before) = (Instant::now(), stalled_so_far(&visit));
-    async move {
-        let Some(limit) = limit else { return pending().await };
-        let end = began + limit;
-        if limit >= PROBED_TIMEOUT_MIN {
-            sleep_until(end - PROBE_LEAD.min(limit * 4 / 5)).await;
-            let verdict = end - VERDICT_LEAD.min(limit / 5);
-            let (is_there, was_stalled) =
-                tokio::join!(host_answers(&visit, verdict), was_stalled(&visit, before, verdict));
-            // What is known already is told at once, since a busy machine may lose the race with the SDK.
-            if !was_stalled && !was_held_up(&visit, began) {
-                sleep_until(verdict).await;
+/// Looks for the outages that one call meets. Each search returns only once it has found one.
+pub struct OutageWatch {
+    visit: Visit,
+    began: Instant,
+    stalled_before: Option<(LeaseId, Duration)>,
+}
+
+impl OutageWatch {
+    pub fn begin(visit: &Visit) -> Self {
+        let live = visit.front.live.get(&visit.id.session);
+        let stalled_before = live.map(|it| (it.lease, it.stalls.lock().seen));
+        Self { visit: visit.clone(), began: Instant::now(), stalled_before }
+    }
+
+    /// Returns when the call's time is up, or shortly before that if an outage may be to blame.
+    pub async fn deadline(self, limit: Option<Duration>) -> Refusal {
+        let Some(limit) = limit else { return self.front_stops().await };
+        let (end, lead) = (self.began + limit, PROBE_LEAD.min(limit * 9 / 10));
+        let patience = lead.saturating_sub(VERDICT_LEAD.min(limit * 2 / 5));
+        // Whatever is found is told at once, since a busy machine may lose the race with the SDK.
+        let search = async {
+            sleep_until(end - lead).await;
+            tokio::select! {
+                refusal = self.host_is_silent(patience, limit < STALL_MIN) => refusal,
+                refusal = self.lease_stalls(Duration::from_millis(1)) => refusal,
+                refusal = self.way_stalls(patience.min(STALL_MIN)) => refusal,
+                () = until(|| self.visit.client.silences() > 0) => self.held_up(),
             }
-            let id = visit.id;
-            if !is_there {
-                let why = format!("forklog cannot reach the host of sandbox {id}");
-                return Refusal::internal(format!(
-                    "{why}, and the call's time is up. Do not score it"
-                ));
-            } else if was_stalled || was_held_up(&visit, began) {
-                let why = format!("an outage of forklog's has held up sandbox {id}");
-                return Refusal::internal(format!(
-                    "{why}, and the call's time is up. Do not score it"
-                ));
-            }
+        };
+        tokio::select! {
+            biased;
+            refusal = self.front_stops() => refusal,
+            refusal = search => refusal,
+            () = sleep_until(end) => timed_out(),
         }
-        sleep_until(end).await;
-        timed_out()
+    }
+
+    /// Enters the sandbox for a file's transfer. Later on a silent host proves nothing, since the transfer's
+    /// own bytes may be filling its link.
+    pub async fn enter(&self) -> Result<Entered> {
+        let silence = async {
+            sleep(STALL_MIN).await;
+            self.host_is_silent(TRANSFER_PATIENCE - STALL_MIN, false).await
+        };
+        let entering = async {
+            tokio::select! {
+                entered = self.visit.enter_undisturbed() => entered,
+                refusal = silence => Err(refusal),
+            }
+        };
+        self.guard(entering).await
+    }
+
+    /// Gives a file's `transfer` up in an outage, before its caller's unknown timeout runs out.
+    pub async fn guard<T>(&self, transfer: impl Future<Output = Result<T>>) -> Result<T> {
+        let search = async {
+            sleep(STALL_MIN).await;
+            tokio::select! {
+                refusal = self.lease_stalls(DISTURBED) => refusal,
+                refusal = self.way_stalls(TRANSFER_PATIENCE) => refusal,
+            }
+        };
+        tokio::select! {
+            biased;
+            done = transfer => done,
+            refusal = self.front_stops() => Err(refusal),
+            refusal = search => Err(refusal),
+        }
+    }
+
+    /// The SDK would find no front, and raise a kind of timeout.
+    async fn front_stops(&self) -> Refusal {
+        let _ = self.visit.front.is_stopping.subscribe().wait_for(|it| *it).await;
+        Refusal::internal("this front of forklog's is stopping. Do not score it")
+    }
+
+    /// Neither question passes the output gate, so the sandbox's programs cannot hold them up. The first
+    /// needs the store too. If the `patience` `is_short` of what that may take, the second will do.
+    async fn host_is_silent(&self, patience: Duration, is_short: bool) -> Refusal {
+        let Visit { front, id, .. } = &self.visit;
+        let show = ShowUnsaved { session: id.session };
+        let answers = async {
+            tokio::select! {
+                shown = front.client.call(&show) => {
+                    shown.err().is_none_or(|error| error.kind == ErrorKind::NotFound)
+                }
+                Some(_) = self.ask_for_stalls(), if is_short => true,
+            }
+        };
+        if timeout(patience, answers).await == Ok(true) {
+            return pending().await;
+        }
+        Refusal::internal(format!("forklog cannot reach the host of sandbox {id}. Do not score it"))
+    }
+
+    /// Finds that the host has counted at least so much of a stall.
+    async fn lease_stalls(&self, least: Duration) -> Refusal {
+        while self.ask_for_stalls().await.is_none_or(|it| it < least) {
+            sleep(TICK).await;
+        }
+        self.held_up()
+    }
+
+    /// For how long the lease has been stalled since the front last asked before this call.
+    async fn ask_for_stalls(&self) -> Option<Duration> {
+        let Visit { front, id, .. } = &self.visit;
+        let live = front.live.get(&id.session)?;
+        let call = ListBackground { lease: live.lease, pid: Some(0), outages: true };
+        let answer = front.client.call(&call).await.ok()?;
+        let total = live.stalls.lock().note(answer.lease_outage_seconds);
+        let before = self.stalled_before.filter(|it| it.0 == live.lease).map(|it| it.1);
+        Some(total.saturating_sub(before.unwrap_or_default()))
+    }
+
+    /// Finds that the call has lost at least so much time at the servers or here, which no host can see.
+    async fn way_stalls(&self, least: Duration) -> Refusal {
+        let Visit { front, .. } = &self.visit;
+        let lost = || {
+            let at_servers = front.client.servers().net().0.stalled_in(self.began.elapsed());
+            at_servers.max(front.standstills.latest_since(self.began))
+        };
+        until(|| lost() >= least).await;
+        self.held_up()
+    }
+
+    fn held_up(&self) -> Refusal {
+        let id = self.visit.id;
+        Refusal::internal(format!(
+            "an outage of forklog's has held up sandbox {id}. Do not score it"
+        ))
     }
 }
 
-fn stalled_so_far(Visit { front, id, .. }: &Visit) -> Option<(LeaseId, f64)> {
-    front.live.get(&id.session).map(|it| (it.lease, *it.stalled.lock()))
+async fn until(is_so: impl Fn() -> bool) {
+    while !is_so() {
+        sleep(OWN_TICK).await;
+    }
 }
 
-/// The question does not pass the output gate, so the sandbox's programs cannot hold it up.
-async fn host_answers(Visit { front, id, .. }: &Visit, until: Instant) -> bool {
-    let answer = timeout_at(until, front.client.call(&ShowUnsaved { session: id.session })).await;
-    answer.is_ok_and(|it| it.err().is_none_or(|error| error.kind == ErrorKind::NotFound))
-}
-
-/// This question does pass the gate, so silence proves nothing.
-async fn was_stalled(visit: &Visit, before: Option<(LeaseId, f64)>, until: Instant) -> bool {
-    let Some((lease, _)) = stalled_so_far(visit) else { return false };
-    let before = before.filter(|it| it.0 == lease).map_or(0.0, |it| it.1);
-    let call = ListBackground { lease, pid: Some(0), outages: true };
-    let Ok(Ok(answer)) = timeout_at(until, visit.front.client.call(&call)).await else {
-        return false;
-    };
-    answer.lease_outage_seconds.is_some_and(|now| now - before >= STALL_MIN.as_secs_f64())
-}
-
-/// Whether the call has lost time on its way to the host, which that cannot see.
-fn was_held_up(Visit { front, client, .. }: &Visit, began: Instant) -> bool {
-    client.silences() > 0
-        || client.servers().net().0.stalled_in(began.elapsed()) >= STALL_MIN
-        || front.standstills.0.lock().is_some_and(|woke| woke > began)
+/// Refuses one call for the stalls that a sandbox has had before it, in which a daemon may have met its own
+/// timeouts. An earlier command's end cannot stand for that, since nobody may ever read it.
+pub fn check_earlier(sandbox: &Entered) -> Result<()> {
+    let LeaseStalls { seen, told } = &mut *sandbox.stalls.lock();
+    let untold = *seen - *told;
+    if untold < DISTURBED {
+        return Ok(());
+    }
+    *told = *seen;
+    Err(Refusal::internal(format!(
+        "this call has done nothing, since outages of forklog's have held up sandbox {} for {:.1} s. \
+        Do not score it",
+        sandbox.id,
+        untold.as_secs_f64()
+    )))
 }
 
 /// Refuses an outcome that an outage may have decided.
 pub fn check(sandbox: &Entered, outcome: &ExecOutcome, was_held_up: bool) -> Result<()> {
-    let mut stalled = sandbox.stalled.lock();
-    *stalled = stalled.max(outcome.lease_outage_seconds.unwrap_or_default());
+    sandbox.stalls.lock().note(outcome.lease_outage_seconds);
     // Failing calls matter only if the command's output had to wait for them.
     let lost = outcome.outage_seconds.filter(|_| was_held_up).unwrap_or(outcome.waited_seconds);
-    if lost < DISTURBED_SECONDS {
+    if lost < DISTURBED.as_secs_f64() {
         return Ok(());
     }
     Err(Refusal::internal(format!(

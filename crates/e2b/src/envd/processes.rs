@@ -104,7 +104,12 @@ enum InputEvent {
 pub async fn start(visit: Visit, Streams { mut requests, replies, limit }: Streams) -> Result<()> {
     let Start { process: Config { cmd, args, envs, cwd }, pty, tag, stdin } =
         requests.only().await?;
-    let sandbox = visit.enter().await?;
+    // A caller that has given up must not be the one to hear of a stall, and its command must not start late.
+    let sandbox = tokio::select! {
+        biased;
+        () = replies.closed() => return Ok(()),
+        entered = visit.enter_undisturbed() => entered?,
+    };
     let mut exec = sandbox.exec([cmd].into_iter().chain(args).collect(), visit.user.as_deref());
     exec.env.extend(envs);
     let in_home =
@@ -126,7 +131,7 @@ pub async fn start(visit: Visit, Streams { mut requests, replies, limit }: Strea
     // Nothing shows whether the caller reads its stream, which for a command in the background it may never.
     let mut command = sandbox.attempt(sandbox.client.start(&exec)).await?.peeking();
     let pid = command.pid().unwrap_or_default();
-    if let Some(ending) = relay(&sandbox, pid, &exec, &mut command, &replies, false).await {
+    if let Some(ending) = relay(&sandbox, pid, &exec, &mut command, &replies).await {
         return ending;
     }
     // The host would hold the process up for a while before it dropped any output itself.
@@ -140,10 +145,11 @@ pub async fn start(visit: Visit, Streams { mut requests, replies, limit }: Strea
 pub async fn connect(visit: Visit, Streams { mut requests, replies, .. }: Streams) -> Result<()> {
     let Order { process, .. } = requests.only().await?;
     let sandbox = visit.enter().await?;
-    let BackgroundCommand { exec, pid, taken, .. } = find(&sandbox, &process).await?;
+    let BackgroundCommand { exec, pid, written, .. } = find(&sandbox, &process).await?;
     sandbox.connected.send_modify(|counts| *counts.entry(pid).or_default() += 1);
-    let mut command = sandbox.client.follow(sandbox.lease, &exec.key, taken).peeking();
-    let ending = relay(&sandbox, pid, &exec, &mut command, &replies, true).await;
+    // As under E2B it gets only what is written from now on. It may have had any of the earlier bytes.
+    let mut command = sandbox.client.follow(sandbox.lease, &exec.key, written).peeking();
+    let ending = relay(&sandbox, pid, &exec, &mut command, &replies).await;
     sandbox.connected.send_modify(|counts| {
         counts.entry(pid).and_modify(|count| *count -= 1);
         counts.retain(|_, count| *count > 0);
@@ -151,15 +157,13 @@ pub async fn connect(visit: Visit, Streams { mut requests, replies, .. }: Stream
     ending.unwrap_or(Ok(()))
 }
 
-/// Passes on a process's output and its end. Gives `None` if the caller has gone before that. A caller
-/// who `is_late` has no claim to the output from before its first piece.
+/// Passes on a process's output and its end. Gives `None` if the caller has gone before that.
 async fn relay(
     sandbox: &Entered,
     pid: u32,
     exec: &Exec,
     command: &mut RemoteCommand<'_>,
     replies: &Replies,
-    mut is_late: bool,
 ) -> Option<Result<()>> {
     let send = async |event: Value| {
         let mut sending = pin!(replies.send(json!({ "event": event })));
@@ -172,7 +176,7 @@ async fn relay(
         loop {
             let Output { stdout, stderr, outcome, .. } = sandbox.attempt(command.next()).await?;
             let dropped = stdout.dropped + stderr.dropped;
-            if !std::mem::take(&mut is_late) && dropped > 0 {
+            if dropped > 0 {
                 return Err(Refusal::internal(format!(
                     "{dropped} bytes of the output are gone, since another reader was ahead or the \
                     cluster was out of reach"

@@ -3,33 +3,36 @@
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_compression::tokio::bufread::GzipDecoder;
 use axum::body::Body;
 use axum::extract::Request;
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD_NO_PAD;
 use bytes::Bytes;
-use forklog_client::{CommandInput, InputFailure};
-use forklog_protocol::api::{Base64, InputSource, PIECE_BYTES_MAX};
+use forklog_client::{CommandInput, InputFailure, fresh_key};
+use forklog_protocol::api::{Base64, InputSource, Label, PIECE_BYTES_MAX};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
 use tokio_util::io::{ReaderStream, StreamReader};
 
 use super::filesystem::read_entries;
 use super::forms::Form;
 use super::helper::{self, Helper};
+use super::outages::OutageWatch;
 use super::{Visit, access_token};
 use crate::front::Front;
 use crate::http::{Json, Query, header, now_ms};
 use crate::refusal::{Refusal, Result};
-use crate::sandbox::{Entered, SandboxId};
+use crate::sandbox::{Entered, Record, SandboxId};
 use crate::secret::are_equal;
 
 const PIECES_AHEAD: usize = 16;
@@ -38,6 +41,8 @@ const INFLATED_PIECE_BYTES: usize = 128 << 10;
 const FILES_MAX: usize = 10_000;
 /// How much more of an upload is read, once its answer is known.
 const DISCARDED_BYTES_MAX: usize = 16 << 20;
+/// If the cluster takes no label in this time, it will hardly answer a question about health either.
+const NOTE_TIME_MAX: Duration = Duration::from_secs(3);
 const METADATA_PREFIX: &str = "x-metadata-";
 
 #[derive(Deserialize)]
@@ -77,8 +82,9 @@ fn authorize(
 }
 
 pub async fn download(front: Arc<Front>, id: SandboxId, request: Request) -> Result<Response> {
-    let (visit, path) = authorize(front, id, &request, "read")?;
-    let sandbox = visit.enter().await?;
+    let (visit, path) = authorize(front.clone(), id, &request, "read")?;
+    let watch = OutageWatch::begin(&visit);
+    let sandbox = watch.enter().await?;
     let exec = helper::call(&visit, &sandbox, "read", &path.unwrap_or_default(), &[]);
     let ((sender, mut pieces), (tell_end, end)) = (mpsc::channel(2), oneshot::channel());
     tokio::spawn(async move {
@@ -95,7 +101,7 @@ pub async fn download(front: Arc<Front>, id: SandboxId, request: Request) -> Res
         };
         tokio::select! {
             () = sender.closed() => {}
-            last = pass_all => drop(tell_end.send(last)),
+            last = watch.guard(pass_all) => drop(tell_end.send(last)),
         }
     });
     let last = async { end.await.unwrap_or_else(|cause| Err(Refusal::internal(cause))) };
@@ -104,11 +110,26 @@ pub async fn download(front: Arc<Front>, id: SandboxId, request: Request) -> Res
         // A failure from now on breaks the connection off, so no part of a file passes for the whole.
         Some(first) => {
             let middle = stream::poll_fn(move |context| pieces.poll_recv(context));
+            let last = async move {
+                let last = last.await;
+                if last.as_ref().is_err_and(|it| it.status == StatusCode::INTERNAL_SERVER_ERROR) {
+                    note_break(&front, id).await;
+                }
+                last
+            };
             let all = stream::iter([first]).chain(middle).map(Ok).chain(stream::once(last));
             Body::from_stream(all.map_err(|refusal: Refusal| io::Error::other(refusal.message)))
         }
     };
     Ok(([("content-type", "application/octet-stream")], body).into_response())
+}
+
+/// An SDK asks any front for the sandbox's health after a broken download, and raises a kind of timeout if
+/// it hears that the sandbox has ended. This label has that front answer with an error instead.
+async fn note_break(front: &Front, id: SandboxId) {
+    let labels = Record::break_labels();
+    let label = Label { session: id.session, labels, remove: Vec::new(), key: fresh_key() };
+    let _ = timeout(NOTE_TIME_MAX, front.client.call(&label)).await;
 }
 
 pub async fn upload(
@@ -119,7 +140,12 @@ pub async fn upload(
     let (visit, path) = authorize(front, id, &request, "write")?;
     let (head, body) = request.into_parts();
     let (attributes, mut body) = (attributes(&head.headers)?, decoded(&head.headers, body)?);
-    let written = write_all(&visit, path, &head.headers, &attributes, &mut body).await;
+    let watch = OutageWatch::begin(&visit);
+    let written = async {
+        let sandbox = watch.enter().await?;
+        watch.guard(write_all(&visit, &sandbox, path, &head.headers, &attributes, &mut body)).await
+    };
+    let written = written.await;
     // A caller that is still sending would see a broken connection, and not the answer.
     let mut room = DISCARDED_BYTES_MAX;
     while let Some(Ok(piece)) = body.next().await
@@ -134,16 +160,16 @@ type Pieces = BoxStream<'static, io::Result<Bytes>>;
 
 async fn write_all(
     visit: &Visit,
+    sandbox: &Entered,
     path: Option<String>,
     headers: &HeaderMap,
     attributes: &[String],
     body: &mut Pieces,
 ) -> Result<Vec<Value>> {
-    let (sandbox, kind) =
-        (visit.enter().await?, header(headers, "content-type").unwrap_or_default());
+    let kind = header(headers, "content-type").unwrap_or_default();
     if !kind.starts_with("multipart/") {
         let path = path.ok_or_else(|| Refusal::invalid("the upload names no path"))?;
-        return Ok(vec![write(visit, &sandbox, &path, attributes, body).await?]);
+        return Ok(vec![write(visit, sandbox, &path, attributes, body).await?]);
     }
     let bad_form = |cause| Refusal::invalid(format!("cannot read the form: {cause}"));
     let (mut form, mut written) = (Form::new(kind, body).map_err(bad_form)?, Vec::new());
@@ -165,7 +191,7 @@ async fn write_all(
         let data = stream::try_unfold(&mut form, |form| async {
             Ok(form.next_piece().await?.map(|it| (it, form)))
         });
-        written.push(write(visit, &sandbox, &path, attributes, data).await?);
+        written.push(write(visit, sandbox, &path, attributes, data).await?);
     }
     Ok(written)
 }

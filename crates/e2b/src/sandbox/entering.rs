@@ -16,6 +16,7 @@ use tokio::sync::{OwnedRwLockReadGuard, RwLock, watch};
 
 use super::life::{LOOKS_MAX, State, obstacle};
 use super::record::{Record, SETTINGS, SandboxId, Settings};
+use crate::envd::LeaseStalls;
 use crate::front::Front;
 use crate::refusal::{Refusal, Result};
 
@@ -32,8 +33,7 @@ pub struct Live {
     pub is_private: bool,
     /// How many callers have connected to each process through this front, after its start.
     pub connected: watch::Sender<HashMap<u32, usize>>,
-    /// For how many seconds the lease had been stalled at the last outcome that this front has seen.
-    pub stalled: Mutex<f64>,
+    pub stalls: Mutex<LeaseStalls>,
     host: String,
     /// Each request shares it, and a move takes it alone.
     turn: Arc<RwLock<()>>,
@@ -64,8 +64,8 @@ impl Front {
         if let Some(live) = self.live.get(&id.session).filter(|it| it.id == id) {
             self.leave_draining_host(&live).await;
             let entered = share(live, client).await;
-            match entered.background(Some(0)).await {
-                Ok(_) => return Ok(entered),
+            match entered.ask_for_stalls().await {
+                Ok(()) => return Ok(entered),
                 Err(error) if error.is_retryable() => return Err(error.into()),
                 Err(_) => _ = self.live.remove(&id.session),
             }
@@ -73,7 +73,14 @@ impl Front {
         for _ in 0..LOOKS_MAX {
             let (record, state) = self.load(&self.client, id).await?;
             match self.settle(&record, state).await? {
-                Some(State::Running) => return Ok(share(self.remember(&record)?, client).await),
+                Some(State::Running) => {
+                    let entered = share(self.remember(&record)?, client).await;
+                    // The request's own call meets any lasting refusal too, and explains it.
+                    return match entered.ask_for_stalls().await {
+                        Err(error) if error.is_retryable() => Err(error.into()),
+                        _ => Ok(entered),
+                    };
+                }
                 Some(State::Paused { lost: None }) if record.info.wakes => {
                     Box::pin(self.wake(&self.client, &record, WOKEN_SECONDS)).await?;
                 }
@@ -125,7 +132,7 @@ impl Front {
             settings,
             is_private,
             connected,
-            stalled: Mutex::default(),
+            stalls: Mutex::default(),
             host,
             turn,
         });
@@ -204,6 +211,13 @@ impl Entered {
             user: Some(user.into()),
             ..Client::exec_call(self.lease, command)
         }
+    }
+
+    async fn ask_for_stalls(&self) -> forklog_core::Result<()> {
+        let call = ListBackground { lease: self.lease, pid: Some(0), outages: true };
+        let answer = self.client.call_long(&call).await?;
+        self.stalls.lock().note(answer.lease_outage_seconds);
+        Ok(())
     }
 
     pub async fn background(

@@ -11,6 +11,7 @@ use forklog_core::{Epoch, LeaseId, SessionId};
 use forklog_protocol::api::{Labels, SessionInfo};
 use serde::{Deserialize, Serialize};
 
+use crate::http::now_ms;
 use crate::refusal::{Refusal, Result};
 use crate::secret::Secret;
 
@@ -23,11 +24,15 @@ pub const END: &str = "e2b.end";
 const PAUSE: &str = "e2b.pause";
 /// A sandbox has it if some of its metadata is in its [`Settings`], for want of room in its labels.
 pub const MORE: &str = "e2b.more";
-const OWN_LABELS: [&str; 6] = [KIND, SEED, INFO, END, PAUSE, MORE];
+/// When a failure last broke off one of its downloads.
+const BREAK: &str = "e2b.break";
+const OWN_LABELS: [&str; 7] = [KIND, SEED, INFO, END, PAUSE, MORE, BREAK];
+/// An SDK asks why a download broke off as soon as it has read that far.
+const BREAK_SPAN_MS: u64 = 30_000;
 /// The variable that holds the [`Settings`].
 pub const SETTINGS: &str = "FORKLOG_E2B";
 /// A session has 16 labels, of 1,024 bytes in all. These leave room for the sandbox's own.
-const METADATA_MAX: usize = 10;
+const METADATA_MAX: usize = 9;
 const METADATA_BYTES_MAX: usize = 440;
 const TEMPLATE_BYTES_MAX: usize = 128;
 /// The metadata by which a caller accepts that only files are kept.
@@ -236,6 +241,15 @@ impl Record {
             labels.extend(Settings::of(&self.session, secret)?.metadata);
         }
         Ok(labels)
+    }
+
+    pub fn break_labels() -> Labels {
+        Labels::from([(BREAK.into(), now_ms().to_string())])
+    }
+
+    pub fn has_just_broken_off(&self) -> bool {
+        let at = self.session.labels.get(BREAK).and_then(|it| it.parse().ok());
+        at.is_some_and(|at| now_ms().saturating_sub(at) < BREAK_SPAN_MS)
     }
 
     pub fn waives_processes(&self) -> bool {

@@ -14,6 +14,7 @@ use forklog_protocol::node::{
     RefusePut, ShimCall, ShimReply, ToShim,
 };
 use forklog_protocol::{Attempted, Call, namespace, while_wanted};
+use futures::future::Either;
 use tokio::time::Instant;
 
 use super::attempts::{first, mark};
@@ -167,6 +168,11 @@ async fn pass_on_with<C: ForShim>(
             let waits_since = (!is_within_stream(&call.call, &reply)).then(Instant::now);
             Ok((reply, held, waits_since))
         };
+        // Confirmations take turns, so one that is begun in vain would hold up that of the caller's next call.
+        let timed = match is_never_confirmed(&call.call) {
+            true => Either::Left(std::future::ready(timed.await)),
+            false => Either::Right(timed),
+        };
         let (reply, _held, waits_since) =
             leader.confirming_if(timed, |(_, _, since)| since.is_some()).await?;
         // A command that printed as it started has often ended by now. Asking again costs a call to the
@@ -213,11 +219,15 @@ async fn refuse_ended<T>(leader: &ShardLeader, lease: LeaseId, error: Error) -> 
 /// to the store's pace while its clock runs. Its start and its outcome vouch for the lease.
 fn is_within_stream(call: &ShimCall, reply: &ShimReply) -> bool {
     match (call, reply.progress()) {
-        (ShimCall::WriteInput(_) | ShimCall::ListBackground(_), _) => true,
         (ShimCall::CheckStream(check), _) => check.decode().is_ok_and(|it| !it.is_last),
         (ShimCall::ReadOutput(_), Some(it)) => it.outcome.is_none(),
-        _ => false,
+        _ => is_never_confirmed(call),
     }
+}
+
+/// Whether only a refusal of the call needs to be confirmed.
+fn is_never_confirmed(call: &ShimCall) -> bool {
+    matches!(call, ShimCall::WriteInput(_) | ShimCall::ListBackground(_))
 }
 
 /// Whether the answer has no outcome, and a repeat of the call would return promptly with whatever has

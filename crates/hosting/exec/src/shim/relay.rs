@@ -123,8 +123,15 @@ impl Relay {
         let gate = OutputGate::of(&self.host, lease).await?;
         let ask_again = AskAgain::for_call(&call.call)?;
         let is_sealed = call.limits.is_sealed();
+        // A list of no command tells nothing of the container. It is how a caller learns of a stall, in
+        // which the gate may be shut.
+        let is_ungated = matches!(&call.call, ShimCall::ListBackground(list)
+            if list.decode().is_ok_and(|it| it.pid == Some(0)));
         let gated = async {
             let mut answer = self.ask(call).await;
+            if is_ungated && answer.is_ok() {
+                return answer;
+            }
             ask_again.note_at_gate();
             let bytes = answer.as_ref().map_or(0, ShimReply::bytes);
             // A command whose output comes in large pieces is probably waiting for room in its pipe.
