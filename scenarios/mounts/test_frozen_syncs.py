@@ -46,6 +46,22 @@ forklog exec "$other" --time-limit=15 -- sleep 60 >/dev/null || echo "sleeper $?
 forklog cluster thaw host-0
 wait
 """
+DAEMONS = (
+    TWO_HOSTS.partition("own=")[0]
+    + """
+by_exec=$(lease_on host-1) by_enter=$(lease_on host-1)
+files() { echo "$FORKLOG_CLUSTER/mounts/host-1/$1/files"; }
+daemon='(until [ -e /go ]; do sleep 0.2; done; sync) </dev/null >/dev/null 2>&1 &'
+forklog exec "$by_exec" -- sh -c "$daemon"
+"$0" enter "$by_enter" -- sh -c "${daemon/\\/go/go}"
+lease_on host-0
+forklog cluster freeze host-0
+echo > "$(files "$by_exec")/go"; echo > "$(files "$by_enter")/go"
+sleep "$2"
+forklog cluster thaw host-0
+for lease in "$by_exec" "$by_enter"; do echo "outcome $(forklog exec "$lease" -- true | jq -c .)"; done
+"""
+)
 
 
 def in_guest(scene: Scene, script: str, *arguments: object) -> str:
@@ -74,3 +90,13 @@ def test_a_sync_that_waits_for_another_host_is_not_timed_out(scene: Scene) -> No
     (outcome,) = map(json.loads, re.findall(r"outcome (\{.*\})", said))
     promise(outcome.get("exit") == 0 and outcome["waited_seconds"] >= 10 * TRIGGER, outcome)
     promise("sleeper 124" in said, said)
+
+
+@pytest.mark.heavy
+def test_a_daemons_sync_that_waits_for_another_host_is_a_stall(scene: Scene) -> None:
+    """No command is running meanwhile. One daemon is in a container, and one in a sandbox."""
+    layout = scene.directory / "layout"
+    write_image(layout, [busybox_layer(scene.directory)], {"Env": ["PATH=/bin"]})
+    said = in_guest(scene, DAEMONS, True, 15, layout)
+    outcomes = [json.loads(it) for it in re.findall(r"outcome (\{.*\})", said)]
+    promise([it.get("lease_outage_seconds", 0) >= 5 for it in outcomes] == [True, True], said)

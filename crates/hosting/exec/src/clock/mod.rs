@@ -25,7 +25,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub use self::stall_watch::StallWatch;
 use self::stalls::{Stalls, TimeUsed};
-use self::sync_callers::SyncCallers;
 use crate::registry::{ACCEPT_PAUSE, address};
 
 const SOCKET: &str = "outages";
@@ -40,9 +39,6 @@ const MESSAGE_BYTES_MAX: u64 = 1024;
 struct Question {
     lease: LeaseId,
     streams: Streams,
-    /// Whether the command is in `sync(2)`. It is looked for only while a neighbour is silent.
-    #[serde(default)]
-    is_in_sync: bool,
 }
 
 /// What a command's streams need of its caller, who can reach them only through the servers.
@@ -63,9 +59,6 @@ struct Reading {
     calls_held: Duration,
     /// Whether it would be stalled if it waited now.
     is_in_stall: bool,
-    /// Whether another host of the machine may be holding up `sync(2)`.
-    #[serde(default)]
-    is_neighbour_silent: bool,
     waits: Waits,
 }
 
@@ -99,7 +92,6 @@ pub struct Clock {
     /// Whether the command may have run past its limit while the clock waited for its host's word.
     may_be_late: bool,
     has_lacked_input: bool,
-    sync_callers: SyncCallers,
 }
 
 impl Clock {
@@ -113,7 +105,6 @@ impl Clock {
             readings: None,
             may_be_late: false,
             has_lacked_input: false,
-            sync_callers: SyncCallers::default(),
         }
     }
 
@@ -218,12 +209,7 @@ impl Clock {
         // To say so has the host ask a server, which an idle shell should not keep doing.
         let is_input_awaited = streams.is_input_awaited && self.limits.time_limit.is_some();
         let streams = Streams { is_input_awaited, ..streams };
-        if !self.readings.is_some_and(|(_, last)| last.is_neighbour_silent) {
-            self.sync_callers = SyncCallers::default();
-        } else if self.started.elapsed() >= READ_INTERVAL {
-            self.sync_callers.look();
-        }
-        let question = Question { lease: self.lease, streams, is_in_sync: self.sync_callers.any() };
+        let question = Question { lease: self.lease, streams };
         let patience = self.patience().min(patience).max(ANSWER_TIMEOUT);
         let Ok(answer) = timeout(patience, ask(&self.registry, &question)).await else {
             let silence = patience.as_secs_f64();

@@ -5,7 +5,7 @@
 //! a frozen one, and it leaves out whatever [load](super::own_load) explains. While every service answers, a look touches no lease.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::mem::replace;
 use std::ops::Range;
@@ -28,14 +28,19 @@ use tokio::time::{Instant, sleep, timeout};
 use super::neighbours::{Heartbeat, Neighbours};
 use super::own_load::{Responsiveness, RunQueue};
 use super::stalls::{Stalls, standstill};
+use super::sync_callers::leases_in_sync;
 use super::{ANSWER_TIMEOUT, Question, READ_INTERVAL, Reading, SOCKET, receive, send};
 use crate::registry::{ACCEPT_PAUSE, bind_patiently, listen_async, registry_of};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// A leader that has been silent for this long is sent a small request, whose answer would end the silence.
 const PROBE_AFTER: Duration = Duration::from_millis(500);
-/// A neighbour that has missed this many looks has commands checked for a `sync`.
+/// A neighbour that has missed this many looks has leases searched for a `sync`.
 const NEIGHBOUR_DOUBTED_AFTER: Duration = LOOK_INTERVAL.saturating_mul(3);
+/// How often the neighbours are looked at while no lease is known to be in `sync`.
+const NEIGHBOURS_INTERVAL: Duration = Duration::from_millis(400);
+/// It keeps the search of many leases' processes to a small part of a core.
+const REST_PER_SEARCH: u32 = 20;
 /// It takes the counts through an upgrade.
 const HAND_OVER_FILE: &str = "stalls";
 
@@ -67,14 +72,11 @@ struct Counts {
     /// The runtime's total of lateness, at the last look.
     #[serde(skip)]
     late_before: Duration,
-    /// Until when a command is taken to be running, for whose sake the neighbours are looked at.
-    #[serde(skip)]
-    has_commands_until: Duration,
     #[serde(skip)]
     neighbours: Silence,
-    /// The leases whose commands are in `sync(2)`, and until when they are taken to be.
+    /// The leases that had a process in `sync(2)` at the last search, which is made only beside a silent neighbour.
     #[serde(skip)]
-    in_sync_until: HashMap<LeaseId, Duration>,
+    in_sync: HashSet<LeaseId>,
     /// Whether the counts have been left for a successor, in the standstill that is going on.
     #[serde(skip)]
     is_handing_over: bool,
@@ -121,6 +123,12 @@ impl StallWatch {
             let _runtime = runtime.enter();
             looker.keep_looking();
         })?;
+        if let Some(neighbours) = watch.neighbours.clone() {
+            let (searcher, registry, runtime) =
+                (watch.clone(), registry_of(mount_dir), Handle::current());
+            let search = move || searcher.keep_searching(&neighbours, &registry, &runtime);
+            std::thread::Builder::new().name("sync-search".into()).spawn(search)?;
+        }
         let (listener, answerer) =
             (bind_patiently(mount_dir, SOCKET, listen_async)?, watch.clone());
         tokio::spawn(async move {
@@ -146,6 +154,21 @@ impl StallWatch {
             let counts = &mut *self.counts.lock();
             // Whoever had the lock may have been starved too.
             self.look(counts, starved + (now() - woke));
+        }
+    }
+
+    /// Finds the leases whose `sync` a silent neighbour may be holding up.
+    fn keep_searching(&self, neighbours: &Neighbours, registry: &Path, runtime: &Handle) {
+        let cpu_time =
+            || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        loop {
+            let before = cpu_time();
+            let in_sync = match neighbours.silence(now()).age >= NEIGHBOUR_DOUBTED_AFTER {
+                true => leases_in_sync(registry, runtime),
+                false => HashSet::new(),
+            };
+            self.counts.lock().in_sync = in_sync;
+            std::thread::sleep(NEIGHBOURS_INTERVAL.max((cpu_time() - before) * REST_PER_SEARCH));
         }
     }
 
@@ -238,12 +261,11 @@ impl StallWatch {
         let own = frozen.or(self.standstill(counts));
         let (outages, late) = (self.host.outages(), self.runtime.lateness());
         outages.excuse_own_delay(late.saturating_sub(replace(&mut counts.late_before, late)));
-        let neighbours = self.neighbours.as_ref().filter(|_| at < counts.has_commands_until);
+        let neighbours = self.neighbours.as_ref().filter(|_| !counts.in_sync.is_empty());
         counts.neighbours = neighbours.map(|it| it.silence(at)).unwrap_or_default();
-        counts.in_sync_until.retain(|_, until| at < *until);
         let is_calm = own.is_none() && outages.silence(|_| true).age < LOOK_INTERVAL;
         counts.looked_at = at;
-        let (causes, sync_held) = match is_calm && counts.in_sync_until.is_empty() {
+        let (causes, sync_held) = match is_calm && counts.in_sync.is_empty() {
             true => Default::default(),
             false => self.count(counts, interval, own),
         };
@@ -275,7 +297,7 @@ impl StallWatch {
         let is_sync_waiting = leases.values().any(|it| it.has_syncfs);
         let (mut silences, mut probed) = (BTreeMap::new(), BTreeMap::new());
         for (&lease, waits) in &leases {
-            let held_sync = counts.in_sync_until.contains_key(&lease).then_some(counts.neighbours);
+            let held_sync = counts.in_sync.contains(&lease).then_some(counts.neighbours);
             let (shard, counts) = (lease.session.shard(), counts.leases.entry(lease).or_default());
             let silence = *silences.entry(shard).or_insert_with(|| self.silence_for(shard));
             let workspace = self.host.live_workspace(lease).now_or_never().and_then(Result::ok);
@@ -330,7 +352,7 @@ impl StallWatch {
         send(&mut caller, &self.read(&question)).await
     }
 
-    fn read(&self, &Question { lease, streams, is_in_sync }: &Question) -> Reading {
+    fn read(&self, &Question { lease, streams }: &Question) -> Reading {
         // A lease that saves nothing would never show that its servers are silent.
         if streams.is_output_full || streams.is_input_awaited {
             self.probe_leader(lease);
@@ -339,17 +361,13 @@ impl StallWatch {
         // The end of a lease kills its commands.
         let waits = self.host.waits_of(lease, false).unwrap_or_default();
         let counts = &mut *self.counts.lock();
-        counts.has_commands_until = now() + 2 * READ_INTERVAL;
-        if is_in_sync {
-            counts.in_sync_until.insert(lease, counts.has_commands_until);
-        }
         if streams.is_output_full {
             counts.leases.entry(lease).or_default().output_waits_until = now() + 2 * READ_INTERVAL;
         }
         let LeaseCounts { all, traffic, calls_held, .. } =
             counts.leases.get(&lease).copied().unwrap_or_default();
         // Looks pass leases over once the silence has ended, so this is where the doubt ends.
-        let held_sync = counts.neighbours.age * u32::from(is_in_sync);
+        let held_sync = counts.neighbours.age * u32::from(counts.in_sync.contains(&lease));
         let stands = self.standstill(counts).unwrap_or_default().age;
         let in_doubt = all.in_doubt.min(silence.age.max(stands).max(held_sync));
         Reading {
@@ -357,7 +375,6 @@ impl StallWatch {
             traffic_stalled: traffic.total,
             calls_held,
             is_in_stall: silence.is_stall,
-            is_neighbour_silent: counts.neighbours.age >= NEIGHBOUR_DOUBTED_AFTER,
             waits,
         }
     }

@@ -1,78 +1,57 @@
-//! Finds whether a command is waiting in `sync(2)`, which no mount hears of until its own turn comes.
+//! Finds the leases that have a process in `sync(2)`, which no mount hears of until its own turn comes.
 //!
-//! It is asked only while [another host](super::neighbours) of the machine is silent, which no program can
-//! bring about.
+//! The host looks only while [another host](super::neighbours) of the machine is silent, which no program
+//! can bring about. Each of a lease's processes is in the PID namespace of its shim or of a sandbox's init,
+//! so this finds daemons too, whether or not a command is running.
 
-use std::collections::HashMap;
-use std::fs;
-use std::time::{Duration, Instant};
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileTypeExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use futures::FutureExt;
-use tokio::sync::oneshot;
+use forklog_core::LeaseId;
+use serde::de::IgnoredAny;
+use tokio::net::UnixStream;
+use tokio::runtime::Handle;
+use tokio::time::timeout;
 
-/// `enter` sees all of the machine's processes, so its looks are kept to this small a part of a core.
-const REST_PER_LOOK: u32 = 50;
+use crate::registry::{address, greeted};
+
+/// One stuck shim must not hide the others' processes.
+const GREETING_TIMEOUT: Duration = Duration::from_millis(250);
 /// Both x86 and Arm have it at this number for 32-bit programs.
 const SYNC_OF_32_BITS: libc::c_long = 36;
 
-#[derive(Default)]
-pub struct SyncCallers {
-    looking: Option<oneshot::Receiver<(bool, Instant)>>,
-    /// What the last look found, and when the next may begin.
-    found: Option<(bool, Instant)>,
-}
-
-impl SyncCallers {
-    /// Whether any descendant of this process was in `sync` at the last look.
-    pub fn any(&self) -> bool {
-        self.found.is_some_and(|(is_any, _)| is_any)
-    }
-
-    /// Takes in the last look and starts the next. It does not wait, since `/proc` blocks on a process that
-    /// is in an `exec`.
-    pub fn look(&mut self) {
-        if let Some(found) = self.looking.as_mut().and_then(FutureExt::now_or_never) {
-            (self.looking, self.found) = (None, found.ok());
-        }
-        if self.looking.is_none() && self.found.is_none_or(|(_, next)| next <= Instant::now()) {
-            let (sender, receiver) = oneshot::channel();
-            let _ = std::thread::Builder::new().spawn(move || {
-                let (began, is_any) = (cpu_time(), descendants().into_iter().any(is_in_sync));
-                sender.send((is_any, Instant::now() + (cpu_time() - began) * REST_PER_LOOK))
-            });
-            self.looking = Some(receiver);
-        }
-    }
-}
-
-fn cpu_time() -> Duration {
-    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
-}
-
-fn descendants() -> Vec<u32> {
-    let with_parent = |name: &str| {
-        let id: u32 = name.parse().ok()?;
-        let status = fs::read(format!("/proc/{id}/status")).ok()?;
-        let status = String::from_utf8_lossy(&status);
-        Some((status.lines().find_map(|it| it.strip_prefix("PPid:"))?.trim().parse().ok()?, id))
+/// Blocks, since `/proc` does on a process that is in an `exec`.
+pub fn leases_in_sync(registry: &Path, runtime: &Handle) -> HashSet<LeaseId> {
+    let if_in_sync = |registration: fs::DirEntry| {
+        let lease = registration.file_name().to_str()?.parse().ok()?;
+        let dir = File::open(registration.path()).ok()?;
+        let mut procs = entries(registration.path())
+            .filter(|it| it.file_type().is_ok_and(|it| it.is_socket()))
+            .filter_map(|it| runtime.block_on(proc_of(address(&dir, it.file_name()))));
+        procs.any(|proc| entries(proc).any(|it| is_in_sync(&it.path()))).then_some(lease)
     };
-    let mut children = HashMap::<u32, Vec<u32>>::new();
-    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
-    for (parent, id) in entries.filter_map(|it| with_parent(it.file_name().to_str()?)) {
-        children.entry(parent).or_default().push(id);
-    }
-    let (mut left, mut found) = (vec![std::process::id()], Vec::new());
-    while let Some(parent) = left.pop() {
-        let own = children.remove(&parent).unwrap_or_default();
-        left.extend(&own);
-        found.extend(own);
-    }
-    found
+    entries(registry).filter_map(if_in_sync).collect()
 }
 
-fn is_in_sync(process: u32) -> bool {
-    let mut threads = fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
-    threads.any(|thread| {
+fn entries(dir: impl AsRef<Path>) -> impl Iterator<Item = fs::DirEntry> {
+    fs::read_dir(dir).into_iter().flatten().flatten()
+}
+
+/// The `/proc` of whoever listens at `socket`.
+async fn proc_of(socket: PathBuf) -> Option<PathBuf> {
+    let greet = async { greeted::<IgnoredAny>(&UnixStream::connect(socket).await?).await };
+    let (_, process) = timeout(GREETING_TIMEOUT, greet).await.ok()?.ok()?;
+    let about = fs::read_to_string(format!("/proc/self/fdinfo/{}", process.as_raw_fd())).ok()?;
+    let id = about.lines().find_map(|it| it.strip_prefix("Pid:"))?.trim();
+    Some(format!("/proc/{id}/root/proc").into())
+}
+
+fn is_in_sync(process: &Path) -> bool {
+    entries(process.join("task")).any(|thread| {
         let read = |name| fs::read(thread.path().join(name)).unwrap_or_default();
         waits_in_sync(|name| String::from_utf8_lossy(&read(name)).into())
     })
