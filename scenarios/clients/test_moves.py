@@ -170,6 +170,35 @@ def test_a_move_whose_new_host_goes_during_its_commit_waits_for_another(scene: S
         promise(say(workspace, "cat log") == "one" and workspace.host == "host-1")
 
 
+def test_a_move_that_commits_after_its_timeout_loses_no_trial(scene: Scene, pair: Cluster) -> None:
+    balancer, held = scene.proxy(pair.url), list[Request]()
+    has_timed_out, has_committed = threading.Event(), threading.Event()
+
+    def hold_moves(request: Request) -> Reply | None:
+        if request.path == "/v1/roll-back" and not has_committed.is_set():
+            held.append(request)
+            return Reply(503, b"")
+        if request.path == "/v1/show-lease" and held:
+            # The client has given up, and hears that its lease goes on.
+            reply = request.forward()
+            has_timed_out.set()
+            return reply
+        return None
+
+    balancer.rule = hold_moves
+    with pair.client(balancer.url, token=pair.admin_token) as client:
+        workspace = mount(pair, client)
+        say(workspace, "echo one > log")
+        client._inner._servers.timeout = 2
+        pair.call("cluster", "drain", "host-0", "--deadline=1h")
+        assert has_timed_out.wait(PATIENCE)
+        client._inner._servers.timeout = PATIENCE
+        assert held[0].forward().status == 200
+        has_committed.set()
+        promise(say(workspace, "cat log") == "one" and workspace.host == "host-1")
+        promise(len(workspace.moves) == 1, workspace.moves)
+
+
 def test_a_workspace_whose_path_or_lease_is_in_use_stays(pair: Cluster) -> None:
     with pair.client() as client:
         by_path, by_id, free = (mount(pair, client) for _ in range(3))

@@ -69,6 +69,15 @@ class _Call:
     """That of a `put` with `carry_on`."""
 
 
+@dataclasses.dataclass(frozen=True)
+class _Unanswered:
+    """A move that got no answer. It may yet commit, in the middle of whatever came next."""
+
+    plan: Plan
+    move_within: Callable[[float | None], Awaitable[None]]
+    failure: Unavailable
+
+
 class Mover:
     def __init__(self, workspace: AsyncWorkspace, *, carry_on: bool, is_new: bool) -> None:
         """A lease that is not `is_new` may have been used already, under the same key."""
@@ -90,6 +99,7 @@ class Mover:
         self._looking: asyncio.Task[None] | None = None
         self._moving: asyncio.Task[None] | None = None
         self._failure: Exception | None = None
+        self._unanswered: _Unanswered | None = None
         self._is_active = self._has_warned = self._is_pausing = self._is_stopped = False
         self._next_look = self._next_try = 0.0
         self._backoff = RETRY_FIRST
@@ -214,12 +224,25 @@ class Mover:
     async def _await_turn(self, kind: Kind) -> None:
         """A command that starts on a draining host may be cut short, so the move comes first."""
         await self._await_move()
+        await self._settle()
         if kind is not Kind.COMMAND or self._calls:
             return
         if self._notice and not self._has_obstacle() and time.monotonic() >= self._next_try:
             await self._look(trusts_known=True)
         await self._keep_checkpoint()
         await self._await_move()
+        self._check_settled()
+
+    async def _settle(self) -> None:
+        """Asks again about a move that got no answer. No call is sent until it has one."""
+        if self._unanswered is not None and not self._is_stopped and not self._moving:
+            self._start(self._unanswered.plan, 0, is_needed=False)
+        await self._await_move()
+        self._check_settled()
+
+    def _check_settled(self) -> None:
+        if self._unanswered is not None and not self._is_stopped:
+            raise self._unanswered.failure
 
     async def _await_move(self) -> None:
         while (moving := self._moving) is not None:
@@ -331,7 +354,9 @@ class Mover:
         workspace, begun = self._workspace, self._calls_begun
         lease, left = workspace.lease, self._known.left_behind if trusts_known else None
         with contextlib.suppress(ForklogError):
-            if self._notice is Notice.UNHEARD:
+            if self._unanswered is not None:
+                self._begin(self._unanswered.plan, is_needed=False)
+            elif self._notice is Notice.UNHEARD:
                 is_awaited = trusts_known or bool(self._calls)
                 if await self._replace_lost(lease, only_if_silent=not is_awaited) is not None:
                     self._next_look = time.monotonic() + LOOK_AGAIN_AFTER
@@ -410,9 +435,12 @@ class Mover:
             return reason
         for call in self._calls:
             call.is_abandoned, call.repeats = True, call.repeats + (call in cut)
-        self._given_up = asyncio.Event()
-        self._moving = self._in_background(self._move(plan, len(cut), is_needed=is_needed))
+        self._start(plan, len(cut), is_needed=is_needed)
         return None
+
+    def _start(self, plan: Plan, repeated: int, *, is_needed: bool) -> None:
+        self._given_up = asyncio.Event()
+        self._moving = self._in_background(self._move(plan, repeated, is_needed=is_needed))
 
     async def _move(self, plan: Plan, repeated: int, *, is_needed: bool) -> None:
         workspace, began = self._workspace, time.monotonic()
@@ -420,16 +448,22 @@ class Mover:
         # A session that has nowhere to go is better off where it is.
         patience = workspace._client._servers.timeout if self._is_pausing else None
         move_within = workspace._new_move(plan.checkpoint or old)
+        if (earlier := self._unanswered) is not None:
+            # Only an answer to the same request tells what has become of its earlier copies.
+            plan, move_within, is_needed = earlier.plan, earlier.move_within, False
+        self._unanswered = None
         GIVEN_UP.set(self._given_up)
         try:
             try:
                 await move_within(patience if is_needed else 0)
-            except ForklogError:
+            except ForklogError as failure:
+                if isinstance(failure, Unavailable) and failure._queued is None and not is_needed:
+                    self._unanswered = _Unanswered(plan, move_within, failure)
                 # The new host may have gone only after the commit that ended the old lease.
                 ended = None if is_needed else (await workspace._client.show_lease(old)).ended
                 if ended is None or ended.cause != "rolled_back":
                     raise
-                is_needed = True
+                is_needed, self._unanswered = True, None
                 await move_within(patience)
             self._known, self._notice, self._has_warned = self._at_mount(), None, False
             self._next_look, self._backoff, self._silence = 0.0, RETRY_FIRST, None
