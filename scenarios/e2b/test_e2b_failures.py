@@ -139,7 +139,7 @@ def test_connecting_repeats_no_output_that_a_lost_front_had_passed_on(front: Fro
     script = "read a; echo one; touch said; read b; echo two"
     first = box.commands.run(script, background=True, stdin=True, timeout=0)
     same = other.connect(box)
-    # The host cannot tell this front from one that has passed the line on, and died before it asked again.
+    # To the host, this front may have passed the line on, and died before it could say so.
     with front.cluster.frozen("e2b"):
         same.commands.send_stdin(first.pid, "\n")
         eventually(lambda: same.files.exists("said"))

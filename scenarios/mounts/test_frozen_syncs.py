@@ -59,7 +59,9 @@ forklog cluster freeze host-0
 echo > "$(files "$by_exec")/go"; echo > "$(files "$by_enter")/go"
 sleep "$2"
 forklog cluster thaw host-0
-for lease in "$by_exec" "$by_enter"; do echo "outcome $(forklog exec "$lease" -- true | jq -c .)"; done
+for lease in "$by_exec" "$by_enter"; do
+    echo "outcome $(forklog exec "$lease" -- true | jq -c .)"
+done
 """
 )
 
