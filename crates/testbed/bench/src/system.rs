@@ -75,11 +75,20 @@ impl Usage {
             return Err(Error::internal("/proc/stat has too few columns"));
         };
         let bytes = |name| numbers_after("/proc/meminfo", name).map(|kib| kib[0] * 1024.0);
+        let zones = std::fs::read_to_string("/proc/zoneinfo").doing("/proc/zoneinfo")?;
+        let held_by_cores = pages_held_by_cores(&zones) * rustix::param::page_size() as f64;
         Ok(Self {
             cpu_seconds: (user + nice + system + irq + softirq) / 100.0,
-            memory_bytes: bytes("MemTotal:")? - bytes("MemFree:")?,
+            memory_bytes: bytes("MemTotal:")? - bytes("MemFree:")? - held_by_cores,
         })
     }
+}
+
+/// Each core keeps a list of free pages, which `MemFree` leaves out. After many programs have ended, as
+/// at the end of an episode, each list can hold hundreds of megabytes.
+fn pages_held_by_cores(zoneinfo: &str) -> f64 {
+    let counts = zoneinfo.lines().filter_map(|line| line.trim_start().strip_prefix("count:"));
+    counts.filter_map(|count| count.trim().parse::<f64>().ok()).sum()
 }
 
 /// The CPU that a process has used, in the kernel and outside it.
@@ -95,4 +104,16 @@ pub fn numbers_after(file: &str, label: &str) -> Result<Vec<f64>> {
     let text = std::fs::read_to_string(file).doing(file)?;
     let line = text.lines().find_map(|line| line.strip_prefix(label)).ok_or(label).doing(file)?;
     Ok(line.split_whitespace().map_while(|number| number.parse().ok()).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_free_pages_of_every_core_are_counted_in_every_zone() {
+        let zone = "Node 0, zone Normal\n  pages free 900\n      nr_free_pages 900\n  pagesets\n    \
+                    cpu: 0\n        count:    17\n        high:     40\n    cpu: 1\n        count:    3\n";
+        assert_eq!(pages_held_by_cores(&zone.repeat(2)), 40.0);
+    }
 }
