@@ -1,8 +1,11 @@
 """A sealed command's own long save delays the calls beside it, and fails none."""
 
+import socket
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 from adapters.test_harbor_scores import TASK, add_task, agent
@@ -79,4 +82,40 @@ def test_a_stream_that_opens_during_a_long_save_waits_for_it(scene: Scene) -> No
     writer = cluster.start("exec", lease, "--", *LONG_SAVE.format(20).split())
     assert is_saving.wait(PATIENCE)
     promise(rest_of_get(cluster, lease, version, 0) == (bytes(1 << 20), "ok"))
+    Result.of(writer).ok()
+
+
+def test_forwarded_connections_wait_for_a_save_that_outlasts_every_timeout(scene: Scene) -> None:
+    """A server gives a connection's lease 30 s to be confirmed, and the save takes longer."""
+    cluster, proxy = scene.up_behind_proxy("--runtime=runc")
+    session = cluster.create(cluster.image(), "--sealed", "--service=echo=nc -ll -p 7 -e cat")
+    lease = cluster.cli("resume", session)
+
+    def forward() -> subprocess.Popen:
+        return cluster.start(f"--timeout={TIMEOUT}", "forward", lease, 7)
+
+    def connect(forwarder: subprocess.Popen) -> socket.socket:
+        assert forwarder.stdout
+        address = forwarder.stdout.readline()
+        promise(address, "`forward` has given up")
+        port = int(address.rsplit(b":", 1)[1])
+        return scene.cleanup.enter_context(socket.create_connection(("127.0.0.1", port)))
+
+    def echoes(connection: socket.socket) -> bool:
+        connection.settimeout(2 * PATIENCE)
+        with suppress(ConnectionError):
+            connection.sendall(b"x")
+            return connection.recv(1) == b"x"
+        return False
+
+    earlier = connect(forward())
+    assert echoes(earlier)
+    is_saving = narrow(proxy)
+    writer = cluster.start("exec", lease, "--", *LONG_SAVE.format(40).split())
+    assert is_saving.wait(PATIENCE)
+    latecomer = forward()
+    meanwhile = scene.cleanup.enter_context(socket.create_connection(earlier.getpeername()))
+    answers = [echoes(it) for it in (earlier, meanwhile)]
+    promise(all(answers), answers)
+    promise(echoes(connect(latecomer)))
     Result.of(writer).ok()

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use forklog_core::retry::retry;
+use forklog_core::retry::retry_through_saves;
 use forklog_core::{Error, ErrorKind, Result};
 use forklog_net::callers_tcp_stream;
 use forklog_protocol::Call;
@@ -29,7 +29,7 @@ impl Client {
             let to = addresses.next().expect("a client has a server");
             async move { self.servers.net().0.open(&to, name, query).await }
         };
-        retry(self.timeout, attempt).await
+        retry_through_saves(self.timeout, attempt).await
     }
 
     /// Forwards each connection to `listener`, until the lease or the token ends. An outage only breaks

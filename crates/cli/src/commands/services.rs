@@ -156,7 +156,7 @@ async fn forward(cx: &Context, call: ForwardPort, listen: SocketAddr) -> Result<
     let cannot = |cause| Error::invalid(format!("cannot listen on {listen}: {cause}"));
     let (client, listener) = (cx.client()?, forklog_net::listen_on(listen).map_err(cannot)?);
     let address = listener.local_addr().map_err(cannot)?;
-    client.call(&call).await?;
+    client.call_long(&call).await?;
     let mut signals = Signals::catch()?;
     say(if cx.json { json!({ "address": address }).to_string() } else { address.to_string() });
     let forwarding = client.forward(call, listener, |error| note_error(&error));

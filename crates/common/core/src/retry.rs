@@ -3,12 +3,12 @@
 use std::mem::{replace, take};
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::flow::{Backoff, Budget, Progress};
-use crate::{Error, Result, Store};
+use crate::{Error, ErrorCode, Result, Store};
 
 /// Keeps hedging from multiplying the load on something that is merely overloaded.
 const IN_FLIGHT_MAX: usize = 3;
@@ -25,6 +25,23 @@ pub async fn retry<T, F: Future<Output = Result<T>>>(
     attempt: impl FnMut() -> F,
 ) -> Result<T> {
     hedge(patience, FOREVER, attempt).await
+}
+
+/// As [`retry`], but the patience starts afresh whenever a host says that only the lease's own save is
+/// in the way. A program chooses how long that takes, and must not be able to fail a call with it.
+pub async fn retry_through_saves<T, F: Future<Output = Result<T>>>(
+    patience: Duration,
+    mut attempt: impl FnMut() -> F,
+) -> Result<T> {
+    let unless_saving = |answer: Result<T>| match answer {
+        Err(error) if error.is(ErrorCode::Saving) => Ok(None),
+        answer => answer.map(Some),
+    };
+    loop {
+        if let Some(answer) = retry(patience, || attempt().map(unless_saving)).await? {
+            return Ok(answer);
+        }
+    }
 }
 
 /// Deletes a few keys at a time, and only one after a failure. A store that limits requests would

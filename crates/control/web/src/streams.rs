@@ -17,7 +17,7 @@ use axum::http::HeaderMap;
 use axum::response::Response;
 use axum::routing::get;
 use bytes::Bytes;
-use forklog_core::retry::retry;
+use forklog_core::retry::retry_through_saves;
 use forklog_core::{Error, ErrorCode, LeaseId, Namespace, Result};
 use forklog_net::{Credentials, Refusal, StreamRequest, authorize};
 use forklog_protocol::api::{Channel, ChannelQuery, Done, ForwardPort};
@@ -227,7 +227,7 @@ impl Connection {
 
     async fn confirm(&self, is_last: bool) -> Result<()> {
         let attempt = || self.streams.check(&self.target, &self.headers, is_last);
-        retry(CONFIRM_TIMEOUT, attempt).await.map(drop)
+        retry_through_saves(CONFIRM_TIMEOUT, attempt).await.map(drop)
     }
 
     async fn watch(self: Arc<Self>, standing: watch::Sender<Standing>) {

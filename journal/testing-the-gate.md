@@ -1,0 +1,1 @@
+# An hour against the gate
