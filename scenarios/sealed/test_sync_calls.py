@@ -1,0 +1,31 @@
+"""Every way of asking for a sync shuts the gate, under each runtime and on each file system."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+from harness import Scene, promise
+
+SOURCE = Path(__file__).with_name("sync_calls.c")
+WAYS = re.findall(r'is\("(.*?)"\)', SOURCE.read_text())
+# gVisor refuses these calls, but for the last, whose flag it ignores.
+NOT_IN_GVISOR = ["O_SYNC-copy", "RWF_SYNC", "RWF_DSYNC", "RWF_DSYNC-direct", "aio-RWF_DSYNC-direct"]
+
+
+@pytest.mark.parametrize(
+    ("runtime", "file_system"), [("runc", "fuse"), ("crun", "overlay"), ("runsc", "fuse")]
+)
+def test_a_write_is_saved_before_the_outcome_that_follows_its_sync(
+    scene: Scene, runtime: str, file_system: str
+) -> None:
+    cluster = scene.up(f"--runtime={runtime}")
+    ways = [it for it in WAYS if runtime != "runsc" or it not in NOT_IN_GVISOR]
+    image = cluster.image(f"cc -static -o program {SOURCE}")
+    mount = cluster.resume(cluster.create(image, "--sealed", f"--file-system={file_system}"))
+    # On an overlay the first change of an inherited file would itself count as a sync.
+    make = "mkdir $way; head -c 4096 /dev/zero > $way/$way; echo > $way/other"
+    cluster.exec(mount, f"for way in {' '.join(ways)}; do {make}; done; sync -f .").ok()
+    for way in ways:
+        cluster.exec(mount, f"cd {way}; /program {way}").ok()
+        promise(cluster.cli("cat", f"{mount.session}@saved", f"work/{way}/{way}")[0] == "x", way)
