@@ -41,9 +41,11 @@ static long note(long result) {
     return result;
 }
 
-// The manual lists this difference: an inherited file lacks an attribute with another errno.
-static long note_xattr(long result) {
-    if (result < 0 && errno == EOPNOTSUPP) errno = ENODATA;
+// The manual lists this difference: an inherited file lacks an attribute with another errno. Only
+// such a file has a number above 2^63.
+static long note_xattr(long result, const char *path) {
+    struct stat found;
+    if (result < 0 && errno == EOPNOTSUPP && !lstat(path, &found) && found.st_ino >> 63) errno = ENODATA;
     return note(result);
 }
 
@@ -104,10 +106,10 @@ static void use_name(void) {
     case 25: note(number % 2 ? symlink("nowhere", path) : mkfifo(path, 0644)); break;
     case 26: note(number % 2 ? chmod(path, number >> 1 & 0777) : lchown(path, number % 3, 1)); break;
     case 27:
-        if (number % 3) note_xattr(lremovexattr(path, "user.a"));
+        if (number % 3) note_xattr(lremovexattr(path, "user.a"), path);
         else note(lsetxattr(path, "user.a", noise, number % 99, 0));
         break;
-    case 28: digest = mix(digest, buffer, note_xattr(lgetxattr(path, "user.a", buffer, PAGE))); break;
+    case 28: digest = mix(digest, buffer, note_xattr(lgetxattr(path, "user.a", buffer, PAGE), path)); break;
     case 29: list(type == S_IFDIR ? path : "."); break;
     case 30: if (has_tmpfile()) hold(it, ".", O_RDWR | O_TMPFILE); break;
     case 31:

@@ -3,7 +3,8 @@
     FORKLOG_BIN=target/release/forklog .venv/bin/python journal/experiments/e2b_record.py OUT SEED SECONDS [FAULTS] [overlay]
 
 Each sandbox has one owner, who knows every state that it may be in. `FAULTS` is a list with commas.
-Unless a host is struck, only a sandbox with a live process or an unheard outcome may be lost.
+A sandbox may be lost only if a host was struck under its lease, or drained while it had a live process
+or an outcome that nobody had heard.
 """
 
 import hashlib
@@ -37,6 +38,16 @@ FAULTS = (sys.argv[4:] or [ALL_FAULTS])[0].replace("all", ALL_FAULTS).split(",")
 OWNERS = int(os.environ.get("OWNERS", 8))
 counts, lock = Counter[str](), threading.Lock()
 record = OUT.open("w")
+# A host keeps an outcome for 30 s after its caller has gone, and a turn may first sleep for 2 s.
+UNHEARD_SECONDS = 32
+struck: list[dict[str, Any]] = []
+"""The faults so far, each with its times."""
+
+
+def was_struck(faults: tuple[str, ...], since: float, until: float) -> bool:
+    return any(
+        it["fault"] in faults and it["began"] < until and it["ended"] > since for it in struck
+    )
 
 
 def note(event: str, **fields: object) -> None:
@@ -76,6 +87,17 @@ class Box:
     mark: str | None = None
     """The script that shows what no save keeps: a live process, or a file in memory."""
     is_paused: bool = False
+    leased: float = field(default_factory=time.monotonic)
+    """When it was made, or last woken."""
+    unheard: list[float] = field(default_factory=list)
+    """When each of its commands failed under that lease."""
+
+    def may_be_lost(self) -> bool:
+        now = time.monotonic()
+        spells = [(it, it + UNHEARD_SECONDS) for it in self.unheard]
+        spells += [(self.leased, now)] * bool(self.mark)
+        is_evicted = any(was_struck(("drain",), *it) for it in spells)
+        return is_evicted or was_struck(("host-kill", "host-freeze"), self.leased, now)
 
 
 class Owner:
@@ -98,12 +120,13 @@ class Owner:
             )
             hold("no failure passes for the sandbox's own", not is_scored, name, id, kind, text)
             if "has been lost" in text or "leave its host" in text:
-                is_excused = any(it.startswith("host") for it in FAULTS) or bool(
-                    box and (box.mark or box.doubtful)
-                )
+                faults = ("host-kill", "host-freeze")
+                is_excused = box.may_be_lost() if box else was_struck(faults, began, float("inf"))
                 hold("a sandbox is lost only for a cause", is_excused, name, id, text)
                 hold("a paused sandbox is never lost", not (box and box.is_paused), name, id, text)
                 raise GiveUp from None
+            if box and name == "run":
+                box.unheard.append(time.monotonic())
             raise Unknown(text) from None
         note(f"call: {name}", box=id, answer=repr(answer)[:80], seconds=time.monotonic() - began)
         return answer
@@ -190,6 +213,8 @@ class Owner:
 
     def switch(self, box: Box) -> None:
         id = box.sdk.sandbox_id
+        if box.is_paused:
+            box.leased, box.unheard = time.monotonic(), []
         box.sdk = self.insist("connect", box, lambda: e2b.Sandbox.connect(id, **self.options()))
         box.is_paused = False
 
@@ -315,6 +340,7 @@ def strike(front: Front, lane: int, end: float, busy: set[str]) -> None:
                 continue
             busy.add(kind)
         note(f"fault: {fault}", node=node, seconds=seconds)
+        struck.append(times := {"fault": fault, "began": time.monotonic(), "ended": float("inf")})
         if fault == "drain":
             order("drain", node, "--deadline=12s", "--wait")
             order("drain", node, "--undo")
@@ -330,6 +356,7 @@ def strike(front: Front, lane: int, end: float, busy: set[str]) -> None:
             order(blow, node)
             time.sleep(seconds)
             order("thaw" if blow == "freeze" else "restart", node)
+        times["ended"] = time.monotonic()
         note("undone", node=node)
         busy.remove(kind)
 
