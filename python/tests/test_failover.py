@@ -2,11 +2,11 @@ import json
 import random
 import subprocess
 import threading
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from rig import BINARY, PATIENCE, running
+from rig import BINARY, PATIENCE, eventually, running
 
 import forklog
 from forklog import _servers
@@ -119,6 +119,45 @@ def test_calls_about_a_lease_go_to_its_leader_until_that_fails(
             for _ in range(3):
                 assert caller.read_file(lease, "file") == b"first\n"
             assert urls.count(address) == 2
+
+
+def test_calls_go_to_the_leader_again_after_a_restart_of_every_server(
+    own_cluster, tree, monkeypatch
+):
+    send, urls, last_choice = _servers.Servers._send, [], None
+
+    async def noting(servers, url, name, body):
+        urls.append(url)
+        # The leader is the last server that it would choose by itself.
+        if last_choice:
+            servers._urls.sort(key=last_choice.__eq__)
+        return await send(servers, url, name, body)
+
+    servers = [name for name in own_cluster.nodes() if name.startswith("server")]
+    with own_cluster.client() as client:
+        lease = client.resume(client.create(client.import_dir(tree))).lease
+    monkeypatch.setattr(_servers.Servers, "_send", noting)
+    with own_cluster.client(timeout=2) as caller:
+        for server in servers:
+            own_cluster.cli("cluster", "kill", server)
+        while len(set(urls)) < len(servers):
+            with pytest.raises(forklog.Unavailable):
+                caller.read_file(lease, "file")
+        for server in servers:
+            own_cluster.cli("cluster", "restart", server)
+
+        def is_direct():
+            nonlocal last_choice
+            shards = own_cluster.post("cluster/status", json={}).json()["shards"]
+            leader = own_cluster.nodes().get(shards[int(lease.split("-")[1], 16)]["leader"], {})
+            last_choice = leader.get("address")
+            urls.clear()
+            with suppress(forklog.Unavailable):
+                for _ in range(3):
+                    caller.read_file(lease, "file")
+            return urls == [last_choice] * 3
+
+        eventually(is_direct)
 
 
 def test_a_child_of_a_killed_host_carries_on_elsewhere(own_cluster, tree):

@@ -4,13 +4,9 @@ A server that has passed a call on names the leader in its answer. That is only 
 still takes any call, and only an address that the caller has given is ever used.
 """
 
-import time
 from collections.abc import Collection
 
 HEADER = "forklog-leader"
-# Other servers may go on naming a leader that this machine cannot reach, and each try to would
-# cost its callers the time that it takes to find a server silent.
-PASS_OVER_FOR = 300.0
 
 
 class Leaders:
@@ -18,21 +14,29 @@ class Leaders:
         self._urls = urls
         # A shard is in hexadecimal, as in the id of a lease.
         self._by_shard = dict[str, str]()
-        self._passed_over_until = dict[str, float]()
+        # Other servers may go on naming a leader that this machine cannot reach, and each call to
+        # it would cost its caller the time that it takes to find a server silent.
+        self._silent = set[str]()
 
     def of(self, lease: object) -> str | None:
         if not self._by_shard or not isinstance(lease, str):
             return None
         return self._by_shard.get(lease.partition("-")[2].partition("-")[0])
 
-    def learn(self, header: str | None) -> None:
+    def learn(self, header: str | None) -> str | None:
+        """Returns the leader's address if it must answer a trial before it is used again."""
         shard, _, url = (header or "").partition(" ")
-        is_usable = url in self._urls and time.monotonic() >= self._passed_over_until.get(url, 0)
-        if is_usable and shard.isdecimal():
+        if url in self._silent:
+            return url
+        if url in self._urls and shard.isdecimal():
             self._by_shard[f"{int(shard):x}"] = url
+        return None
 
     def forget(self, url: str, *, has_answered: bool) -> None:
         """Call it when a call to `url` has failed."""
         self._by_shard = {shard: it for shard, it in self._by_shard.items() if it != url}
         if not has_answered:
-            self._passed_over_until[url] = time.monotonic() + PASS_OVER_FOR
+            self._silent.add(url)
+
+    def note_answer(self, url: str) -> None:
+        self._silent.discard(url)

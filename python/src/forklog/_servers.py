@@ -115,6 +115,7 @@ class Servers:
         # By server: the attempts that it has kept waiting, and the task that watches it for them.
         self._suspended: dict[str, set[asyncio.Timeout]] = {url: set() for url in self._urls}
         self._probes: dict[str, asyncio.Task[None]] = {}
+        self._trials: dict[str, asyncio.Task[None]] = {}
         self._finishing: set[asyncio.Task[None]] = set()
         self._background: set[asyncio.Task[Any]] = set()
         self._clock = LoopClock()
@@ -266,8 +267,18 @@ class Servers:
         self._note_stalls(response.headers.get(HEADER))
         if response.status != 200:
             raise _error_of(url, response.status, await response.read())
-        self._leaders.learn(response.headers.get(_leaders.HEADER))
+        leader = self._leaders.learn(response.headers.get(_leaders.HEADER))
+        if leader and (leader not in self._trials or self._trials[leader].done()):
+            self._trials[leader] = asyncio.create_task(self._try_again(leader))
+            self.cancel_at_close(self._trials[leader])
         return response
+
+    async def _try_again(self, url: str) -> None:
+        """No caller waits for it. Its pause spaces the trials of a server that refuses at once."""
+        if await self._is_alive(url):
+            self._leaders.note_answer(url)
+        else:
+            await asyncio.sleep(SUSPECT_AFTER)
 
     @asynccontextmanager
     async def stream(
@@ -423,8 +434,8 @@ class Servers:
             self._probes[url] = asyncio.create_task(self._probe(url))
 
     async def _probe(self, url: str) -> None:
-        while self._suspended[url] and await self._is_alive(url):
-            pass
+        while self._suspended[url] and await self._is_alive(url):  # noqa: ASYNC110
+            await asyncio.sleep(SUSPECT_AFTER)
         if self._suspended[url] and self._multiplexer:
             self._multiplexer.forget(url)
         for limit in self._suspended[url]:
@@ -437,7 +448,6 @@ class Servers:
                 await (await session.get(f"{url}/healthz", allow_redirects=False)).read()
         except (TimeoutError, aiohttp.ClientError):
             return False
-        await asyncio.sleep(SUSPECT_AFTER)
         return True
 
     def _session(self, **options: Any) -> aiohttp.ClientSession:

@@ -2,14 +2,15 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use axum::extract::{ConnectInfo, Request};
 use axum::response::IntoResponse;
 use forklog_core::{Error, ErrorKind, FamilyId, ShardId};
 use forklog_net::{Authority, Credentials, Refusal, Role, Throttle, authenticate, connect, routes};
+use forklog_protocol::api::ClusterStatus;
 use forklog_protocol::version::{NODE_VERSION, UPGRADE_STEPS};
 use forklog_protocol::{Address, Caller, Net, Referral, Router, Servers, call};
 use hyper::service::Service;
@@ -179,13 +180,22 @@ struct Who;
 call!(Who => String, "who", Json, Read, |_call| [FamilyId { shard: ShardId(0), number: 1 }]);
 
 #[tokio::test]
-async fn a_client_follows_a_referral_to_an_address_of_its_own_that_has_not_failed_it() {
+async fn a_client_follows_a_referral_to_an_address_of_its_own_whenever_that_answers() {
     let (cluster, is_cut_off) = (Cluster::new(), Arc::new(AtomicBool::new(false)));
     let serve_calls = |router| {
         serve(routes(Arc::new(router), &cluster.credentials("server"), &Throttle::default()))
     };
     let (mut router, cut) = (Router::default(), is_cut_off.clone());
+    let (calls, trials) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicUsize::new(0)));
+    let (is_cut, counted) = (is_cut_off.clone(), trials.clone());
+    router.on(move |ClusterStatus {}| {
+        counted.fetch_add(1, SeqCst);
+        let refuse = if is_cut.load(SeqCst) { Error::unavailable } else { Error::denied };
+        std::future::ready(Err(refuse("any definite answer will do")))
+    });
+    let counted = calls.clone();
     router.on(move |Who| {
+        counted.fetch_add(1, SeqCst);
         let answer = (!cut.load(SeqCst)).then(|| "leader".to_owned());
         std::future::ready(answer.ok_or_else(|| Error::unavailable("it is cut off")))
     });
@@ -211,8 +221,16 @@ async fn a_client_follows_a_referral_to_an_address_of_its_own_that_has_not_faile
     assert_eq!([who(&both).await, who(&both).await], ["other", "leader"]);
     is_cut_off.store(true, SeqCst);
     assert_eq!(who(&both).await, "other");
+    let sent_to_leader = calls.load(SeqCst);
+    while trials.load(SeqCst) < 2 {
+        assert_eq!(who(&both).await, "other");
+        assert_eq!(calls.load(SeqCst), sent_to_leader);
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
     is_cut_off.store(false, SeqCst);
-    assert_eq!([who(&both).await, who(&both).await], ["other", "other"]);
+    while who(&both).await != "leader" {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
 }
 
 #[tokio::test]

@@ -8,8 +8,9 @@ use forklog_core::flow::Budget;
 use forklog_core::retry::hedge_within;
 use forklog_core::{Env, Error, Outages, Result, Service, ShardId};
 use parking_lot::{Mutex, RwLock};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::api::ClusterStatus;
 use crate::gate::{Gate, Passage};
 use crate::{Access, Address, Call, Net, Series};
 
@@ -20,8 +21,8 @@ const HEDGE_AFTER_MAX: Duration = Duration::from_secs(8);
 const SLOWNESS_LASTS: Duration = Duration::from_secs(5);
 /// A leader that only this caller cannot reach stays the leader, and would cost each call a hedge.
 const PASS_OVER_FOR: Duration = Duration::from_secs(10);
-/// A client that could not reach a shard's leader has another server pass its calls on for this long.
-const DIVERTED_FOR: Duration = Duration::from_secs(60);
+/// How often a client whose calls for a shard are being passed on tries whether its leader answers.
+const RETURN_TRIAL_INTERVAL: Duration = Duration::from_secs(1);
 /// When a server freezes, every call that waits for it needs a hedge to reach another.
 const FREE_HEDGES_PER_SECOND: u32 = 100;
 
@@ -46,7 +47,8 @@ struct Known {
     last_answers: BTreeMap<Address, Instant>,
     /// When each server was last silent on a call that another then answered.
     overtaken: BTreeMap<Address, Instant>,
-    /// When a call for each shard last needed another server than its first.
+    /// The shards for which a call has needed another server than its first. Each has the time of that,
+    /// or of the last trial of its leader.
     diverted: BTreeMap<ShardId, Instant>,
     /// For a host's calls, by the server to which they first went.
     gates: BTreeMap<Address, Arc<Gate>>,
@@ -279,12 +281,29 @@ impl Servers {
     }
 
     /// A client calls only the addresses that it was given, since it may be unable to reach any other.
-    /// Nor does it soon go back to a leader that has failed it, which other servers may well reach.
+    /// A leader that has failed it may well be reached by other servers, so it goes back only once that has
+    /// answered a trial, for which no caller waits.
     fn follow_referral(&self, shard: ShardId) {
         let Some(leader) = self.net.0.take_referral(shard) else { return };
-        let mut known = self.known.write();
-        let is_diverted = known.diverted.get(&shard).is_some_and(|at| at.elapsed() < DIVERTED_FOR);
-        if known.addresses.contains(&leader) && !is_diverted {
+        let known = &mut *self.known.write();
+        if !known.addresses.contains(&leader) {
+            return;
+        }
+        match known.diverted.get_mut(&shard) {
+            None => drop(known.leaders.insert(shard, leader)),
+            Some(tried) if tried.elapsed() < RETURN_TRIAL_INTERVAL => {}
+            Some(tried) => {
+                *tried = Instant::now();
+                tokio::spawn(self.clone().return_if_answered(shard, leader));
+            }
+        }
+    }
+
+    async fn return_if_answered(self, shard: ShardId, leader: Address) {
+        let trial = timeout(HEDGE_AFTER, self.net.call(&leader, &ClusterStatus {})).await;
+        if trial.is_ok_and(|answer| !answer.is_err_and(|error| error.is_retryable())) {
+            let known = &mut *self.known.write();
+            known.diverted.remove(&shard);
             known.leaders.insert(shard, leader);
         }
     }
