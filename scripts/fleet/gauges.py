@@ -23,7 +23,7 @@ def words(path: str) -> list[list[str]]:
 
 
 def machine(groups: dict[int, str]) -> dict[str, float]:
-    """Every figure but `free_mib` only grows, and times are in seconds."""
+    """Every figure but `free_mib` and `descriptors` only grows, and times are in seconds."""
     now = Counter[str]()
     now.update(
         {
@@ -41,6 +41,10 @@ def machine(groups: dict[int, str]) -> dict[str, float]:
         with contextlib.suppress(OSError):
             fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
             now.update({f"cpu_{group}": (int(fields[11]) + int(fields[12])) / TICK})
+    # Listing those of many hosts would add to their machine's load.
+    if len(nodes := [pid for pid, it in groups.items() if it == "forklog"]) == 1:
+        with contextlib.suppress(OSError):
+            now["descriptors"] = len(os.listdir(f"/proc/{nodes[0]}/fd"))
     now["free_mib"] = int(words("/proc/meminfo")[2][1]) >> 10
     return {name: round(it, 2) for name, it in now.items()}
 

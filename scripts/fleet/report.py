@@ -155,6 +155,21 @@ def print_waits(role: str, machines: list[Machine], began: float, ended: float) 
             )
 
 
+def print_descriptors(servers: list[Machine], began: float, ended: float) -> None:
+    """The most that each server had open at once, in all and in each of its shares."""
+    peaks = defaultdict[str, Counter[str]](Counter)
+    for server in servers:
+        for sample in server.samples:
+            figures = sample.get("machine") or sample["metrics"]
+            if began <= sample["at"] <= ended:
+                peaks[server.name] |= Counter(figures)
+    names = {name for it in peaks.values() for name in it}
+    kinds = sorted(it for it in names if it.partition("{")[0] == "descriptors")
+    header("most descriptors", *((it.split('"')[1:] or ["all"])[0] for it in kinds))
+    for name, peak in sorted(peaks.items()):
+        row(name, *(round(peak[it]) for it in kinds))
+
+
 def print_turns(calls: list[Call], start: float) -> None:
     header("turns begun at, s", "count", "failed", "p50, s", "p99", "worst")
     windows = defaultdict(list)
@@ -185,6 +200,7 @@ def report(phase: str, calls: list[Call], machines: list[Machine]) -> None:
     )
     for role, members in roles.items():
         print_waits(role, members, start, most)
+    print_descriptors(roles["server"], start, max(it.ended for it in calls))
     # A host is named MACHINE-NUMBER.
     ends = {
         host.rpartition("-")[0]: at
