@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use forklog_client::machine_name;
 use forklog_cluster::LocalCluster;
+use forklog_core::descriptors::{RAISE_THE_LIMIT, needed_for};
 use forklog_core::retry::retry;
 use forklog_core::{Env, Error, Result};
 use forklog_net::SameStore;
@@ -46,22 +47,23 @@ impl DoctorArgs {
             OptionFuture::from(has_cluster.then(|| check_servers(cx, patience))),
             OptionFuture::from(has_cluster.then(|| list_hosts(cx, patience))),
         );
+        let fleet = hosts.as_ref().and_then(|it| it.as_ref().ok()).map_or(0, Vec::len);
         let (hosts, commands) = match hosts {
             Some(Ok(hosts)) => (Some(check_hosts(&hosts)), Some(Ok(check_commands(&hosts)))),
             other => (other.and_then(Result::err).map(Err), None),
         };
         let found = |outcome: Result<String>| outcome.map(Finding::Fine);
+        let open_files = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
         let checks = [
-            ("mounting", Some(check_mounting())),
-            ("sandbox", Some(check_sandbox().await)),
-            ("open files", Some(check_open_files())),
-            ("store", store),
-            ("servers", servers),
-            ("hosts", hosts),
+            ("mounting", Some(found(check_mounting()))),
+            ("sandbox", Some(found(check_sandbox().await))),
+            ("open files", Some(check_open_files(open_files, fleet))),
+            ("store", store.map(found)),
+            ("servers", servers.map(found)),
+            ("hosts", hosts.map(found)),
+            ("commands", commands),
         ];
-        let checks = checks.into_iter().map(|(name, it)| (name, it.map(found)));
-        let checks = checks.chain([("commands", commands)]);
-        Ok(report(&Vec::from_iter(checks.filter_map(|(name, it)| Some((name, it?))))))
+        Ok(report(&Vec::from_iter(checks.into_iter().filter_map(|(name, it)| Some((name, it?))))))
     }
 }
 
@@ -115,12 +117,18 @@ async fn check_sandbox() -> Result<String> {
     })
 }
 
-fn check_open_files() -> Result<String> {
-    match getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX) {
-        limit @ OPEN_FILES_MIN.. => Ok(format!("a node may have {limit}")),
-        limit => Err(Error::invalid(format!("a node may have only {limit}"))
-            .with_hint("raise the hard limit: `ulimit -Hn`, or LimitNOFILE in a systemd unit")),
+/// This machine may be no server, so a limit that is too low only for a server is a warning.
+fn check_open_files(limit: u64, hosts: usize) -> Result<Finding> {
+    if limit < OPEN_FILES_MIN {
+        let error = Error::invalid(format!("a node may have only {limit}"));
+        return Err(error.with_hint(RAISE_THE_LIMIT));
     }
+    let needed = needed_for(hosts);
+    let found = format!("a node may have {limit}, and a server of {hosts} hosts needs {needed}");
+    Ok(match limit < needed {
+        true => Finding::Warning(format!("{found}; on servers, {RAISE_THE_LIMIT}")),
+        false => Finding::Fine(found),
+    })
 }
 
 async fn check_store(args: StoreArgs, patience: Duration, timeout: Duration) -> Result<String> {
@@ -206,5 +214,18 @@ fn check_hosts(hosts: &[HostInfo]) -> Result<String> {
         0 => Err(Error::unavailable("no host takes sessions")
             .with_hint("start one with `forklog host`, or see `forklog cluster status`")),
         count => Ok(format!("{count} of {} take sessions, {here} on this machine", hosts.len())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_limit_on_open_files_is_judged_by_the_size_of_the_fleet() {
+        assert!(check_open_files(1024, 0).is_err());
+        assert!(matches!(check_open_files(20_000, 3000), Ok(Finding::Fine(_))));
+        let found = check_open_files(8192, 3000);
+        assert!(matches!(found, Ok(Finding::Warning(it)) if it.contains("3000 hosts needs 19096")));
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_cache::CacheStats;
+use forklog_core::descriptors::{Share, Shares};
 use forklog_core::flow::{FlowStats, Link};
 use forklog_core::{Condition, EndCause, ErrorKind, Listed, Object, PutOutcome, Result, Store};
 use forklog_exec::ContainerMetrics;
@@ -127,6 +128,19 @@ impl Gauges {
             family.get_or_create(&[("cause", crate::report::word(&cause))]).inc_by(total);
         }
         self.0.register("leases_ended", "Leases of this server's shards that have ended", family);
+    }
+
+    pub fn set_descriptors(&mut self, shares: &Shares) {
+        for (name, help, of) in [
+            ("descriptors", "Descriptors in use", Share::taken as fn(&Share) -> usize),
+            ("descriptors_max", "Descriptors that may be in use", |it| it.size),
+        ] {
+            let family = Family::<[(&str, &str); 1], Gauge>::default();
+            for share in shares.all() {
+                family.get_or_create(&[("share", share.name)]).set(of(share) as i64);
+            }
+            self.0.register(name, help, family);
+        }
     }
 
     pub fn set_cache(&mut self, cache: &CacheStats) {

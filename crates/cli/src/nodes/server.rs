@@ -6,7 +6,7 @@ use std::time::Duration;
 use forklog_build::{Builds, describe_plan};
 use forklog_client::machine_name;
 use forklog_core::retry::FOREVER;
-use forklog_core::{Env, Result, WorkBudget, commit_threads, membership_thread};
+use forklog_core::{Env, Result, WorkBudget, commit_threads, descriptors, membership_thread};
 use forklog_net::{ListenArgs, Listener, SameStore, Throttle};
 use forklog_protocol::api::{ClusterStatus, Cpus, FileSystem, Limits, ListHosts, Memory, Network};
 use forklog_protocol::{Call, Caller, Incoming, Router};
@@ -14,6 +14,7 @@ use forklog_registry::Allowed;
 use forklog_server::{Collection, Config, Server};
 use forklog_web::{Pulls, Transfers};
 use futures::FutureExt;
+use rustix::process::{Resource, getrlimit};
 
 use super::buckets::BucketArgs;
 use super::mebibytes;
@@ -81,6 +82,7 @@ fn at_least_a_second(text: &str) -> Result<Duration, String> {
 impl ServerArgs {
     pub async fn run(self, signals: &mut Signals) -> Result<()> {
         let (metrics, throttle) = (Metrics::default(), Throttle::default());
+        let shares = descriptors::divide(getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX))?;
         membership_thread::start();
         commit_threads::start();
         let open = |args: &_| Ok(metrics.measure(TwoClients::open(args)?));
@@ -145,7 +147,8 @@ impl ServerArgs {
         let routes =
             forklog_net::report_stalls(standing.guard(routes), move || node.longest_silence());
         let vitals = Arc::new(ServerVitals(server.router(), server.node().work.clone(), standing));
-        listener.serve_with_membership(monitored(routes, vitals, metrics, credentials));
+        let routes = monitored(routes, vitals, metrics, credentials);
+        listener.serve_with_membership(routes, shares.clone());
         signals.next().await;
         tracing::info!("handing shards over");
         server.stop().await;
@@ -178,6 +181,9 @@ impl Vitals for ServerVitals {
             "Calls that wait for room at this server",
             self.2.node.waiting_calls(),
         );
+        if let Some(shares) = descriptors::shares() {
+            gauges.set_descriptors(shares);
+        }
         gauges.set_endings(self.2.node.ending_totals());
         if let Ok(state) = self.ask(ClusterStatus {}).await {
             let led_by = |name: Option<&String>| {

@@ -2,6 +2,7 @@
 //! interfaces behind which a simulation can replace the outside world.
 
 pub mod commit_threads;
+pub mod descriptors;
 mod duration;
 mod encoding;
 mod env;

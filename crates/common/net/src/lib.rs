@@ -11,6 +11,7 @@ mod credits;
 mod lingering;
 mod listener;
 mod liveness;
+mod placed;
 mod private_file;
 mod rate;
 mod refusal;

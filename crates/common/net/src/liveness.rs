@@ -60,6 +60,10 @@ impl Liveness {
         self.bulk.last()
     }
 
+    pub fn has_calls(&self) -> bool {
+        self.silence.lock().calls > 0
+    }
+
     pub fn is_lost(&self) -> bool {
         self.is_lost.initialized()
     }

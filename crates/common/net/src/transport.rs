@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use forklog_core::descriptors::{self, Place, Share};
 use forklog_core::flow::Progress;
 use forklog_core::{Error, ErrorKind, Result, ShardId, is_loopback, membership_thread};
 use forklog_protocol::same_store::Greet;
@@ -14,7 +15,7 @@ use forklog_protocol::stream::Stream;
 use forklog_protocol::version::{explain_refusal, is_between_servers, version_of};
 use forklog_protocol::{Address, Call, Net, Referral, Transport};
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, OptionFuture, Shared};
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http2::{self, SendRequest};
 use hyper::header::{AUTHORIZATION, HOST};
@@ -32,6 +33,7 @@ use tokio_rustls::TlsConnector;
 use crate::credits::{BUSY, Credits};
 use crate::listener::MEMBERSHIP_MARK;
 use crate::liveness::Liveness;
+use crate::placed::Placed;
 use crate::routes::LEADER;
 use crate::same_store::{PROCESS, Route, SameStore, needs_proof, processes_in};
 use crate::streams::{self, Handshake};
@@ -53,7 +55,8 @@ type Sender = (SendRequest<Full<Bytes>>, Liveness, Credits);
 /// Shared, so that all the calls waiting for a node make one attempt to connect.
 type Connection = Shared<BoxFuture<'static, Result<Sender>>>;
 /// Each node's connection, and when a call last began on it.
-type Connections = Mutex<HashMap<Address, (Connection, Instant)>>;
+type Pool = HashMap<Address, (Connection, Instant)>;
+type Connections = Mutex<Pool>;
 
 #[derive(Clone)]
 pub(crate) struct Http {
@@ -177,8 +180,11 @@ impl Http {
         let request = Request::get(url.path_and_query().map_or("/", |it| it.as_str()))
             .header(HOST, url.authority().map_or("", |it| it.as_str()));
         let request = self.introduce(request, name);
+        // Streams last as long as their callers like, so they must not take the places of calls to hosts.
+        let place = place_in(descriptors::shares().map(|it| &it.callers)).await?;
         let (stream, tls) = reach(to, &self.credentials).await?;
         streams::bound_buffers(&stream).map_err(|error| out_of_reach(to, error))?;
+        let stream = Placed::new(stream, place);
         let answer = match tls {
             None => streams::handshake(stream, request).await,
             Some((tls, server)) => {
@@ -271,9 +277,9 @@ impl Http {
                 .is_ok_and(|(sender, liveness, _)| !sender.is_closed() && !liveness.is_lost()),
             None => true,
         };
-        let pool = match membership_thread::is_current() {
-            true => &self.membership_connections,
-            false => &self.connections,
+        let (pool, share) = match membership_thread::is_current() {
+            true => (&self.membership_connections, None),
+            false => (&self.connections, descriptors::shares().map(|it| &it.nodes)),
         };
         let mut connections = pool.lock();
         if let Some((connection, used)) = connections.get_mut(to)
@@ -282,7 +288,17 @@ impl Http {
             *used = Instant::now();
             return connection.clone();
         }
-        let connection = open(to.clone(), self.credentials.clone()).boxed().shared();
+        // The place is taken under the lock, so that each call which finds none makes room for itself.
+        let place = share.and_then(Share::try_take);
+        if share.is_some() && place.is_none() {
+            forget_least_used(&mut connections);
+        }
+        let (address, credentials) = (to.clone(), self.credentials.clone());
+        let opening = async move {
+            let place = if place.is_some() { place } else { place_in(share).await? };
+            open(address, credentials, place).await
+        };
+        let connection = opening.boxed().shared();
         // It finishes even if every caller gives up, so that no later call inherits its timeout.
         tokio::spawn(connection.clone());
         if connections.insert(to.clone(), (connection.clone(), Instant::now())).is_none() {
@@ -306,8 +322,23 @@ async fn forget_when_idle(connections: Weak<Connections>, to: Address) -> Option
     }
 }
 
-async fn open(to: Address, credentials: Credentials) -> Result<Sender> {
-    let opened = tokio::time::timeout(SILENCE_MAX, dial(&to, &credentials)).await;
+/// Lets a server reach more nodes than it has descriptors for, by turns.
+fn forget_least_used(connections: &mut Pool) {
+    let open = connections.iter().filter_map(|(to, (connection, used))| {
+        let (sender, liveness, _) = connection.peek()?.as_ref().ok()?;
+        (!sender.is_closed()).then(|| (liveness.has_calls(), *used, to))
+    });
+    if let Some(to) = open.min().map(|(.., to)| to.clone()) {
+        connections.remove(&to);
+    }
+}
+
+async fn place_in(share: Option<&Share>) -> Result<Option<Place>> {
+    OptionFuture::from(share.map(Share::take_soon)).await.transpose()
+}
+
+async fn open(to: Address, credentials: Credentials, place: Option<Place>) -> Result<Sender> {
+    let opened = tokio::time::timeout(SILENCE_MAX, dial(&to, &credentials, place)).await;
     let opened = opened.map_err(|_| out_of_reach(&to, "it does not answer"))?;
     // A client's user can correct an address at once. A node has other addresses to try, and would
     // take any lasting error for the callee's refusal, which can end a lease.
@@ -343,13 +374,14 @@ async fn reach(
     Ok((stream, Some((tls, name))))
 }
 
-async fn dial(to: &Address, credentials: &Credentials) -> Result<Sender> {
+async fn dial(to: &Address, credentials: &Credentials, place: Option<Place>) -> Result<Sender> {
     let (mut stream, tls) = reach(to, credentials).await?;
     if membership_thread::is_current() {
         stream.write_u8(MEMBERSHIP_MARK).await.map_err(|error| out_of_reach(to, error))?;
     }
     let liveness = Liveness::default();
     let stream = liveness.watch(stream).map_err(|error| out_of_reach(to, error))?;
+    let stream = Placed::new(stream, place);
     let Some((tls, name)) = tls else { return handshake(to, stream, liveness).await };
     let stream = TlsConnector::from(tls).connect(name, stream).await;
     handshake(to, stream.map_err(|error| out_of_reach(to, error))?, liveness).await

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, mpsc};
 
+use forklog_core::descriptors::Shares;
 use forklog_core::membership_thread;
 use forklog_net::{Authority, ListenArgs, Listener, Role, Throttle, connect, routes};
 use forklog_protocol::{Router, call};
@@ -32,7 +33,7 @@ async fn a_server_whose_threads_are_all_busy_still_pings_and_answers_pings() {
         let (net, server) =
             (connect(listener.credentials(), &throttle), listener.address().clone());
         let routes = routes(Arc::new(router), listener.credentials(), &throttle);
-        listener.serve_with_membership(routes);
+        listener.serve_with_membership(routes, Shares::within(1024).unwrap());
         assert_eq!(net.call(&server, &Work).await, Ok(false));
 
         let (answer, answered) = mpsc::channel();

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use forklog_core::descriptors::{StoreShare, shares};
 use forklog_core::flow::Progress;
 use forklog_core::{
     DAMAGE_TRIAL_SUFFIX, Error, Result, TRIAL_PREFIX, commit_threads, is_read_back,
@@ -24,7 +25,7 @@ use object_store::client::{
 };
 use url::Url;
 
-use crate::StoreArgs;
+use crate::{StoreArgs, descriptors};
 
 /// Under the 20 s or so after which S3 closes an idle connection.
 const IDLE_MAX: Duration = Duration::from_secs(15);
@@ -61,6 +62,8 @@ pub struct Http {
     client: reqwest::Client,
     /// A server's second pool, for its [`commit_threads`].
     for_commits: Option<reqwest::Client>,
+    /// Keys are fetched one at a time, and must not wait behind the requests that need them.
+    is_for_bucket: bool,
 }
 
 impl Http {
@@ -88,19 +91,24 @@ impl Http {
     pub fn for_roles(args: &StoreArgs) -> Result<Self> {
         let own = args.store_ca.as_deref().map(certificates).transpose()?;
         let client = Self::build(Self::builder(args)?.tls_certs_merge(own.unwrap_or_default()))?;
-        Ok(Self { client, for_commits: None })
+        Ok(Self { client, for_commits: None, is_for_bucket: false })
     }
 
     pub fn new(bucket: &Url, args: &StoreArgs) -> Result<Self> {
-        let pool = || Self::pool_for(bucket, args);
+        let for_commits = || Self::pool_for(bucket, args, shares().map(|it| &it.commits));
         Ok(Self {
-            client: pool()?,
-            for_commits: commit_threads::are_started().then(pool).transpose()?,
+            client: Self::pool_for(bucket, args, shares().map(|it| &it.store))?,
+            for_commits: commit_threads::are_started().then(for_commits).transpose()?,
+            is_for_bucket: true,
         })
     }
 
-    fn pool_for(bucket: &Url, args: &StoreArgs) -> Result<reqwest::Client> {
-        let mut builder = Self::builder(args)?;
+    fn pool_for(
+        bucket: &Url,
+        args: &StoreArgs,
+        share: Option<&StoreShare>,
+    ) -> Result<reqwest::Client> {
+        let mut builder = descriptors::bound(Self::builder(args)?, share);
         let is_plain = bucket.scheme() == "http";
         // Plain text must stay on loopback, whatever a name server makes of `BUCKET.localhost`.
         if let Some(name) = bucket.domain().filter(|_| is_plain && args.store_virtual_hosted) {
@@ -113,8 +121,19 @@ impl Http {
         })
     }
 
-    /// The library would hand over a body in one piece, and so hide how far it has got.
     async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let place = if self.is_for_bucket { descriptors::place_for_request().await? } else { None };
+        let response = self.send_in_pieces(request).await?;
+        let Some(place) = place else { return Ok(response) };
+        let keep_place = move |frame| {
+            let _kept = &place;
+            frame
+        };
+        Ok(response.map(|body| HttpResponseBody::new(body.map_frame(keep_place))))
+    }
+
+    /// The library would hand over a body in one piece, and so hide how far it has got.
+    async fn send_in_pieces(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let own = self.for_commits.as_ref().filter(|_| commit_threads::is_current());
         let client = own.unwrap_or(&self.client);
         if request.body().content_length() <= PIECE_BYTES {

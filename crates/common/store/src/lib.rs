@@ -1,6 +1,7 @@
 //! The way to the object store: an S3 client behind [`forklog_core::Store`].
 
 mod args;
+mod descriptors;
 mod digests;
 mod http;
 mod identity;

@@ -11,10 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
+use forklog_core::descriptors::{CALLERS_MAX, Place, Share, Shares};
 use forklog_core::{Error, Result, membership_thread};
 use forklog_protocol::Address;
 use hyper::body::Incoming;
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::service::{Service, service_fn};
+use hyper::{StatusCode, Version};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
@@ -22,12 +25,13 @@ use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 pub(crate) use self::membership::MEMBERSHIP_MARK;
 use crate::lingering::linger;
+use crate::placed::Placed;
 use crate::streams::Carrier;
 use crate::watchdog::{Verdict, Watchdog};
 use crate::{
@@ -43,8 +47,6 @@ const CALLS_PER_CONNECTION_MAX: u32 = 16_384;
 /// A connection keeps its buffer for as long as it is open, and no budget counts that. The library's
 /// 408 KiB would be most of a server's memory with a few thousand. It also bounds a request's head.
 const HTTP1_BUFFER_BYTES: usize = 32 << 10;
-/// Room for every host of the largest cluster, and for its clients.
-const CONNECTIONS_MAX: u64 = 100_000;
 /// How often a node that is out of connections closes the idle ones.
 const MAKE_ROOM_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a call that raced the closing of an idle connection gets. After that it is retried.
@@ -95,8 +97,6 @@ pub struct Listener {
     credentials: Credentials,
     uses_tls: bool,
     address: Address,
-    /// Where to serve all but membership's connections, if they are accepted on its thread.
-    usual_threads: Option<Handle>,
 }
 
 impl Listener {
@@ -116,7 +116,7 @@ impl Listener {
         let address =
             Address(args.advertise.as_ref().unwrap_or(&own_url).trim_end_matches('/').into());
         let uses_tls = credentials.has_certificate();
-        Ok(Self { socket, uses_tls, credentials, address, usual_threads: None })
+        Ok(Self { socket, uses_tls, credentials, address })
     }
 
     pub fn socket(&self) -> BorrowedFd<'_> {
@@ -135,69 +135,151 @@ impl Listener {
     /// descriptors, which leaves the rest for the store, for peers and for mounts.
     pub async fn serve(self, routes: axum::Router) -> Infallible {
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        self.serve_at_most(CONNECTIONS_MAX.min(descriptors / 4 * 3) as usize, routes).await
+        self.serve_at_most(CALLERS_MAX.min(descriptors / 4 * 3), routes).await
+    }
+
+    async fn serve_at_most(self, connections: u64, routes: axum::Router) -> Infallible {
+        let room = self.room(Share::new("callers", connections), routes);
+        let accept = async {
+            loop {
+                let stream = self.accept().await;
+                // Meanwhile, later connections wait in the kernel's backlog.
+                let place = room.callers.take().await;
+                tokio::spawn(room.clone().greet(stream, place));
+            }
+        };
+        tokio::select! {
+            never = accept => never,
+            never = room.close_idle_connections() => never,
+        }
     }
 
     /// As [`Self::serve`], in the background, for a server. The membership thread accepts, so that
     /// no backlog delays a peer's pings, and hands the other connections to the caller's threads.
-    pub fn serve_with_membership(self, routes: axum::Router) {
-        let usual_threads = Some(Handle::current());
+    ///
+    /// It goes on accepting when it is full, since a peer's connection could otherwise wait behind
+    /// thousands in the kernel's backlog. Some callers then wait for a place, and the rest are hung up on.
+    pub fn serve_with_membership(self, routes: axum::Router, shares: Shares) {
+        let room = self.room(shares.callers.clone(), routes);
+        let of_membership =
+            Room { routes: membership::only_its_calls(room.routes.clone()), ..room.clone() };
+        let door = Arc::new(Door { room, of_membership, shares, usual_threads: Handle::current() });
+        let room = door.room.clone();
+        tokio::spawn(async move { room.close_idle_connections().await });
         membership_thread::spawn(async move {
             let socket = self.socket.into_std().and_then(TcpListener::from_std);
             let socket = socket.expect("a starting server can watch one more socket");
-            Self { socket, usual_threads, ..self }.serve(routes).await
+            let listener = Self { socket, ..self };
+            loop {
+                let stream = listener.accept().await;
+                let entry = match door.shares.callers.try_take() {
+                    Some(place) => Entry::Admitted(place),
+                    None => Entry::Arrived(door.shares.arrivals.take().await),
+                };
+                tokio::spawn(door.clone().sort(stream, entry));
+            }
         });
     }
 
-    async fn serve_at_most(self, connections: usize, routes: axum::Router) -> Infallible {
+    fn room(&self, callers: Share, routes: axum::Router) -> Room {
         // Until a router has its state, it builds a handler's middleware anew for each request.
         let routes = routes.with_state(());
-        let of_membership = membership::only_its_calls(routes.clone());
-        let (room, full) = (Arc::new(Semaphore::new(connections)), Arc::new(Notify::new()));
+        let tls = self.uses_tls.then(|| self.credentials.clone());
+        Room { routes, tls, callers, full: Arc::default() }
+    }
+
+    async fn accept(&self) -> TcpStream {
         loop {
             match self.socket.accept().await {
-                Ok((mut stream, _)) => {
-                    let tls = self.uses_tls.then(|| self.credentials.clone());
-                    let (place, full) = (make_room(&room, &full).await, full.clone());
-                    let serve = async move |stream, routes| {
-                        greet(stream, tls, routes, full).await;
-                        drop(place);
-                    };
-                    let Some(usual_threads) = self.usual_threads.clone() else {
-                        tokio::spawn(serve(stream, routes.clone()));
-                        continue;
-                    };
-                    let (routes, of_membership) = (routes.clone(), of_membership.clone());
-                    tokio::spawn(async move {
-                        if membership::is_marked(&mut stream).await {
-                            tokio::spawn(serve(stream, of_membership));
-                            return;
-                        }
-                        let _entered = usual_threads.enter();
-                        match stream.into_std().and_then(TcpStream::from_std) {
-                            Ok(stream) => drop(tokio::spawn(serve(stream, routes))),
-                            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
-                        }
-                    });
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    tokio::time::sleep(Duration::from_millis(100)).await;
-                }
+                Ok((stream, _)) => return stream,
+                Err(error) => tracing::warn!(%error, "cannot accept a connection"),
             }
+            sleep(Duration::from_millis(100)).await;
         }
     }
 }
 
-/// Meanwhile, later connections wait in the kernel's backlog.
-async fn make_room(room: &Arc<Semaphore>, full: &Notify) -> OwnedSemaphorePermit {
-    loop {
-        match timeout(MAKE_ROOM_INTERVAL, room.clone().acquire_owned()).await {
-            Ok(place) => return place.expect("it is never closed"),
-            Err(_) => {
-                tracing::warn!("this node is out of connections, and closes the idle ones");
-                full.notify_waiters();
+/// Where a server's connections are sorted, on the membership thread.
+struct Door {
+    room: Room,
+    of_membership: Room,
+    shares: Shares,
+    usual_threads: Handle,
+}
+
+enum Entry {
+    /// It has a place among the callers.
+    Admitted(Place),
+    /// It has a place only until it is sorted.
+    Arrived(Place),
+}
+
+impl Door {
+    async fn sort(self: Arc<Self>, mut stream: TcpStream, entry: Entry) {
+        let is_for_pings = membership::is_marked(&mut stream).await;
+        let place = match entry {
+            Entry::Admitted(place) => place,
+            Entry::Arrived(arrival) => match self.find_place(is_for_pings, arrival).await {
+                Some(place) => place,
+                None => return tracing::debug!("hung up on a caller for want of descriptors"),
+            },
+        };
+        if is_for_pings {
+            tokio::spawn(self.of_membership.clone().greet(stream, place));
+            return;
+        }
+        let _entered = self.usual_threads.enter();
+        match stream.into_std().and_then(TcpStream::from_std) {
+            Ok(stream) => drop(tokio::spawn(self.room.clone().greet(stream, place))),
+            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+        }
+    }
+
+    async fn find_place(&self, is_for_pings: bool, arrival: Place) -> Option<Place> {
+        if is_for_pings && let Some(place) = self.shares.pings.try_take() {
+            return Some(place);
+        }
+        let _queued = self.shares.queued_callers.try_take()?;
+        drop(arrival);
+        Some(self.shares.callers.take().await)
+    }
+}
+
+/// Where connections are served.
+#[derive(Clone)]
+struct Room {
+    routes: axum::Router,
+    tls: Option<Credentials>,
+    callers: Share,
+    /// It tells the idle connections to close.
+    full: Arc<Notify>,
+}
+
+impl Room {
+    async fn close_idle_connections(&self) -> Infallible {
+        loop {
+            self.callers.wanted().await;
+            sleep(MAKE_ROOM_INTERVAL).await;
+            while self.callers.is_full() {
+                let places = self.callers.size;
+                tracing::warn!(places, "this node is out of connections, and closes the idle ones");
+                self.full.notify_waiters();
+                sleep(MAKE_ROOM_INTERVAL).await;
             }
+        }
+    }
+
+    async fn greet(self, stream: TcpStream, place: Place) {
+        let carrier = Some(Carrier(stream.as_raw_fd()));
+        let stream = Placed::new(stream, Some(place));
+        let Some(credentials) = &self.tls else { return converse(stream, carrier, self).await };
+        let Some(config) = credentials.current().server_tls.clone() else {
+            return tracing::warn!("refused a connection: this node's certificate is gone");
+        };
+        match timeout(HANDSHAKE_TIMEOUT, TlsAcceptor::from(config).accept(stream)).await {
+            Ok(Ok(stream)) => converse(stream, carrier, self).await,
+            Ok(Err(error)) => tracing::debug!(%error, "TLS handshake failed"),
+            Err(_) => tracing::debug!("TLS handshake timed out"),
         }
     }
 }
@@ -213,29 +295,10 @@ pub fn listen_on(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-async fn greet(
-    stream: TcpStream,
-    tls: Option<Credentials>,
-    routes: axum::Router,
-    full: Arc<Notify>,
-) {
-    let carrier = Some(Carrier(stream.as_raw_fd()));
-    let Some(credentials) = tls else { return converse(stream, carrier, routes, &full).await };
-    let Some(config) = credentials.current().server_tls.clone() else {
-        return tracing::warn!("refused a connection: this node's certificate is gone");
-    };
-    match timeout(HANDSHAKE_TIMEOUT, TlsAcceptor::from(config).accept(stream)).await {
-        Ok(Ok(stream)) => converse(stream, carrier, routes, &full).await,
-        Ok(Err(error)) => tracing::debug!(%error, "TLS handshake failed"),
-        Err(_) => tracing::debug!("TLS handshake timed out"),
-    }
-}
-
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     carrier: Option<Carrier>,
-    routes: axum::Router,
-    full: &Notify,
+    Room { routes, callers, full, .. }: Room,
 ) {
     let mut http = auto::Builder::new(TokioExecutor::new());
     http.http1().max_buf_size(HTTP1_BUFFER_BYTES);
@@ -253,9 +316,18 @@ async fn converse(
         if let Some(carrier) = carrier {
             request.extensions_mut().insert(carrier);
         }
-        let call = watchdog.begin_call();
+        let (call, callers) = (watchdog.begin_call(), callers.clone());
+        let is_http1 = request.version() <= Version::HTTP_11;
         let reply = routes.call(linger(request.map(|body| call.watch_request(Body::new(body)))));
-        async move { reply.await.map(|reply| reply.map(|body| call.watch_reply(body))) }
+        async move {
+            let mut reply = reply.await?;
+            // A client's pool may use each of its connections now and then, so that none is ever idle.
+            // Closing one with its reply gives the place to the next caller, and races no request.
+            if is_http1 && reply.status() != StatusCode::SWITCHING_PROTOCOLS && callers.is_full() {
+                reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            Ok::<_, Infallible>(reply.map(|body| call.watch_reply(body)))
+        }
     });
     let mut connection = pin!(http.serve_connection_with_upgrades(TokioIo::new(stream), service));
     let verdict = tokio::select! {
@@ -264,7 +336,7 @@ async fn converse(
         outcome = &mut connection => {
             return outcome.unwrap_or_else(|error| tracing::debug!(%error, "connection failed"));
         }
-        verdict = watchdog.verdict(full) => verdict,
+        verdict = watchdog.verdict(&full) => verdict,
     };
     tracing::debug!(?verdict, "closing a connection");
     if verdict == Verdict::Idle {

@@ -6,7 +6,7 @@ use http_body_util::{BodyExt, Empty};
 use hyper::client::conn::http2;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::*;
 use crate::{Authority, Role};
@@ -28,7 +28,8 @@ fn routes() -> axum::Router {
 fn connect() -> (DuplexStream, JoinHandle<u64>) {
     let ((ours, theirs), opened) = (duplex(64 << 10), Instant::now());
     let served = tokio::spawn(async move {
-        converse(theirs, None, routes(), &Notify::new()).await;
+        let (callers, full) = (Share::new("callers", 1), Arc::default());
+        converse(theirs, None, Room { routes: routes(), tls: None, callers, full }).await;
         opened.elapsed().as_secs()
     });
     (ours, served)
