@@ -262,3 +262,15 @@ had stalled, so we suspect the tunnels. The cause is not known. The dropped serv
 4. Start fewer threads in a shim, and time the overlay with spares, since it makes the search nearly free.
 
 Twice the limit is as far off as it was: a child may cost 50 ms, and costs over 300.
+
+# The same step, with descriptors divided
+
+## The questions, before any machine was borrowed
+
+Since then [a server divides its descriptors](bugs/servers-run-out-of-descriptors.md), and [clients go back to a leader as soon as it answers](bugs/clients-avoid-leaders-after-a-restart.md).
+
+1. Does the fleet now get through the step, the restart of all servers and the loss of a third of the hosts with every answer right and no live server dropped? How soon is it normal, and what holds a server's descriptors?
+2. Do two more runs, with new seeds, confirm that a storm's throughput grows with 1, 2 and 4 servers, and not with 8?
+
+The first needs the same 128 machines. A twentieth of the fleet on one machine ran out of descriptors too, but it was normal again within seconds and no server was dropped, so it cannot show that the collapse is gone.
+The second needs 18 machines, as before.
