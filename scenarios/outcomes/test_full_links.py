@@ -14,7 +14,10 @@ from harness import (
     Mount,
     Result,
     Scene,
+    eventually,
+    known_issue,
     promise,
+    sh,
     within,
 )
 from outcomes.test_command_clocks import is_only_timed_out
@@ -30,9 +33,18 @@ RULES = """table ip host {
         ct mark 1 meta priority set 1:2
     }
 }"""
+FAR = "198.51.100.2"
+# A container's connections to this port cross the same link.
+TRAFFIC = """table ip containers {
+    chain out {
+        type filter hook output priority 1
+        th dport 8000 meta priority set 1:1
+        th sport 8000 meta priority set 1:2
+    }
+}"""
 
 
-def up_with_host_apart(scene: Scene) -> Cluster:
+def up_with_host_apart(scene: Scene, *flags: str, hosts: int = 1) -> Cluster:
     """The cluster has a network of its own, in which its host's packets can be told from others."""
     script = "ip link set lo up mtu 1500 gso_max_segs 1; echo; exec sleep 999"
     words = ["unshare", "--net", "sh", "-ec", script]
@@ -41,9 +53,11 @@ def up_with_host_apart(scene: Scene) -> Cluster:
     inside = ["nsenter", "--net", f"--target={keeper.pid}"]
     subprocess.run([*inside, "nft", "--file", "-"], input=RULES, text=True, check=True)
     cluster = scene.cluster("cluster", inside + OTHER_GROUP)
-    cluster.call("cluster", "up", "--hosts=1")
+    # A host that stays in the other group cannot use runc.
+    flags = "--runtime=crun" if hosts > 1 else "--runtime=runc", *flags
+    cluster.call("cluster", "up", f"--hosts={hosts}", *flags * (hosts > 1))
     cluster.call("cluster", "kill", "host-0")
-    up = BINARY, f"--timeout={PATIENCE}", "cluster", "up", "--runtime=runc"
+    up = BINARY, f"--timeout={PATIENCE}", "cluster", "up", *flags
     assert scene.spawn(*inside, *up, env=cluster.environment).wait() == 0
     return cluster
 
@@ -107,4 +121,38 @@ def test_own_output_on_a_hosts_narrow_link_is_no_outage(scene: Scene) -> None:
     cluster = up_with_host_apart(scene)
     script = "head -c 1500000 /dev/zero >&2; sleep 999"
     done = run_through(cluster, cluster.container(), 1000, 2, script, limit=10)
+    promise(is_only_timed_out(done), done)
+
+
+@pytest.mark.parametrize("queue", [2, 0.05], ids=["delays", "four packets"])
+def test_own_reads_from_a_peer_on_a_hosts_narrow_link_are_no_outage(
+    scene: Scene, queue: float
+) -> None:
+    cluster = up_with_host_apart(scene, hosts=2)
+    session = cluster.create(cluster.image())
+    writer = cluster.resume(session, host="host-1")
+    sh("mkdir data; for it in $(seq 16); do head -c 8M /dev/urandom > data/$it; done", writer.path)
+    cluster.call("pause", writer.lease)
+    mount = cluster.resume(session)
+    cluster.exec(mount, "cat /bin/dd > /dev/null").ok()
+    done = run_through(cluster, mount, 1000, queue, READS)
+    promise(is_only_timed_out(done), done)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="Nothing paces a container's own network. On a host whose link carries about 1 Mbit/s, a"
+    " program's downloads or uploads can make forklog's calls fail, so that its command has no"
+    " score.",
+)
+def test_a_containers_own_traffic_on_a_hosts_narrow_link_is_no_outage(scene: Scene) -> None:
+    cluster = up_with_host_apart(scene, "--container-network")
+    subprocess.run([*cluster.inside, "ip", "address", "add", FAR, "dev", "lo"], check=True)
+    subprocess.run([*cluster.inside, "nft", "--file", "-"], input=TRAFFIC, text=True, check=True)
+    sh("truncate -s 100m large; echo text > small", scene.directory)
+    scene.spawn(*cluster.inside, "busybox", "httpd", "-f", "-p", f"{FAR}:8000")
+    mount = cluster.container("", f"--network={FAR}", "--sealed")
+    eventually(lambda: cluster.exec(mount, f"wget -qO- http://{FAR}:8000/small").out)
+    script = f"for it in $(seq 64); do wget -qO /dev/null http://{FAR}:8000/large & done; sleep 999"
+    done = run_through(cluster, mount, 1000, 0.05, script)
     promise(is_only_timed_out(done), done)

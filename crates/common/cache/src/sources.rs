@@ -268,7 +268,19 @@ impl Shared {
         *awaited.lock() =
             Some(Awaited { peer: peer.clone(), since, progress: Some(progress.clone()) });
         let call = GetBlock { block: *block, asker: self.own.clone(), role };
-        let answer = permit.send(&progress, Answer::bytes, self.call(peer, &call)).await;
+        let outages = self.store.outages();
+        let answer = tokio::select! {
+            biased;
+            // A peer sends whole blocks, and the store can be asked for pieces.
+            () = outages.narrow_link().found() => {
+                self.net.0.hang_up(peer);
+                return Ok(Answer::NotHere);
+            }
+            answer = outages.watch_peer(
+                &progress,
+                permit.send(&progress, Answer::bytes, self.call(peer, &call)),
+            ) => answer,
+        };
         if let Ok(block @ Answer::Block(_)) = &answer {
             self.peer_pace.record(block.bytes(), since.elapsed());
         }

@@ -133,6 +133,10 @@ impl Transport for Http {
         liveness.last_bulk()
     }
 
+    fn hang_up(&self, node: &Address) {
+        self.connections.lock().remove(node);
+    }
+
     fn take_referral(&self, shard: ShardId) -> Option<Address> {
         self.referrals.lock().remove(&shard)
     }
@@ -224,7 +228,7 @@ impl Http {
         let exchange = async {
             let (head, body) = sender.send_request(request).await?.into_parts();
             let arriving = body.map_frame(|frame| {
-                Progress::report();
+                Progress::report_received(frame.data_ref().map_or(0, Bytes::len));
                 frame
             });
             hyper::Result::Ok((head, arriving.collect().await?.to_bytes()))

@@ -180,6 +180,10 @@ pub trait Transport: Send + Sync + 'static {
         None
     }
 
+    /// Closes the connection to `node` once its calls have ended or been dropped. Only that stops the
+    /// answers that the node's kernel already has.
+    fn hang_up(&self, _node: &Address) {}
+
     /// The leader that an answer has named for `shard` since this was last asked.
     fn take_referral(&self, _shard: ShardId) -> Option<Address> {
         None

@@ -49,6 +49,14 @@ impl NarrowLink {
         }
     }
 
+    /// Returns once the link is taken to be narrow, which may be at once.
+    pub async fn found(&self) {
+        let found = self.found.notified();
+        if self.piece_bytes.lock().is_none() {
+            found.await;
+        }
+    }
+
     /// Makes one try at a `range` of an object that never changes, which is cut short at its end. The tries
     /// of one read share `got`, so that a failure costs only a piece.
     pub async fn read<F: Future<Output = Result<Option<Bytes>>>>(
