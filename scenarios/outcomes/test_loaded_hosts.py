@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import TRIGGER, Cluster, Result, Scene, promise
-from outcomes.test_command_clocks import start
+from outcomes.test_command_clocks import is_only_timed_out, start
 from outcomes.test_stalls import SAVE
 
 pytestmark = pytest.mark.usefixtures("ahead_of_others")
@@ -43,3 +43,13 @@ def test_a_starved_host_counts_no_stall(scene: Scene, cluster: Cluster, threads:
         (mount.path / "work/go").touch()
         done = Result.of(caller)
     promise(done.code == 0 and "lease_outage_seconds" not in done.json, done)
+
+
+def test_a_program_that_thrashes_at_its_limits_causes_no_stall(cluster: Cluster) -> None:
+    """Its files do not fit its memory, and it keeps its cores, its mount and its server busy."""
+    files = "for it in 1 2 3 4; do head -c 32M /dev/urandom > cold$it; done"
+    mount = cluster.container(files, "--memory=48m", "--cpus=1")
+    reads = "while :; do cat /cold$it > /dev/null; done"
+    script = f"for it in 1 2 3 4; do ({reads}) & (while :; do {SAVE}; done) & done; wait"
+    done = cluster.exec(mount, script, "--json", "--time-limit=8")
+    promise(is_only_timed_out(done), done)

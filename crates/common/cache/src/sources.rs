@@ -277,7 +277,7 @@ impl Shared {
                 return Ok(Answer::NotHere);
             }
             answer = outages.watch_peer(
-                &progress,
+                || self.net.0.take_bulk_bytes_from(peer),
                 permit.send(&progress, Answer::bytes, self.call(peer, &call)),
             ) => answer,
         };

@@ -64,6 +64,10 @@ impl Liveness {
         self.silence.lock().calls > 0
     }
 
+    pub fn take_bulk_bytes(&self) -> usize {
+        self.bulk.take_received()
+    }
+
     pub fn is_lost(&self) -> bool {
         self.is_lost.initialized()
     }
@@ -113,8 +117,8 @@ impl AsyncRead for Watched {
         if read.is_ready() {
             self.signs.note();
         }
-        if buffer.filled().len() - before >= BULK_BYTES_MIN {
-            self.bulk.note();
+        if let bytes @ BULK_BYTES_MIN.. = buffer.filled().len() - before {
+            self.bulk.note_received(bytes);
         }
         read
     }

@@ -133,6 +133,12 @@ impl Transport for Http {
         liveness.last_bulk()
     }
 
+    fn take_bulk_bytes_from(&self, node: &Address) -> usize {
+        let connections = self.connections.lock();
+        let opened = connections.get(node).and_then(|(it, _)| it.peek()?.as_ref().ok());
+        opened.map_or(0, |(_, liveness, _)| liveness.take_bulk_bytes())
+    }
+
     fn hang_up(&self, node: &Address) {
         self.connections.lock().remove(node);
     }
@@ -228,7 +234,7 @@ impl Http {
         let exchange = async {
             let (head, body) = sender.send_request(request).await?.into_parts();
             let arriving = body.map_frame(|frame| {
-                Progress::report_received(frame.data_ref().map_or(0, Bytes::len));
+                Progress::report();
                 frame
             });
             hyper::Result::Ok((head, arriving.collect().await?.to_bytes()))

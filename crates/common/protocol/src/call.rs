@@ -180,6 +180,12 @@ pub trait Transport: Send + Sync + 'static {
         None
     }
 
+    /// How much of large answers has arrived from `node` since this was last asked. A call hears of its
+    /// answer only in frames, each of which takes seconds on a narrow link.
+    fn take_bulk_bytes_from(&self, _node: &Address) -> usize {
+        0
+    }
+
     /// Closes the connection to `node` once its calls have ended or been dropped. Only that stops the
     /// answers that the node's kernel already has.
     fn hang_up(&self, _node: &Address) {}

@@ -44,10 +44,7 @@ impl Progress {
 
     /// As [`Self::report`], for so many `bytes` of a download.
     pub fn report_received(bytes: usize) {
-        let _ = WATCHER.try_with(|watcher| {
-            watcher.note();
-            watcher.0.lock().received += bytes;
-        });
+        let _ = WATCHER.try_with(|watcher| watcher.note_received(bytes));
     }
 
     /// Says that the other side has refused this task's transfer for getting too many requests.
@@ -83,6 +80,11 @@ impl Progress {
         let reports = &mut *self.0.lock();
         reports.last = Some(Instant::now());
         reports.first = reports.first.or(reports.last);
+    }
+
+    pub fn note_received(&self, bytes: usize) {
+        self.note();
+        self.0.lock().received += bytes;
     }
 
     /// Runs `transfer`, and takes its reports.

@@ -84,7 +84,7 @@ struct State {
     services: BTreeMap<Service, Health>,
     /// The transfers that have been refused at every try so far, each under a number of its own.
     refused: BTreeMap<u64, Refused>,
-    /// The bytes that the store and other nodes have sent.
+    /// The bytes that the store and peers have sent.
     received: u64,
     /// Outages of several services at once count once.
     counted_until: Instant,
@@ -236,7 +236,7 @@ impl Outages {
         self.0.slow_reads.notified().await;
     }
 
-    /// The bytes that the store and other nodes have sent so far.
+    /// The bytes that the store and peers have sent so far.
     pub fn received(&self) -> u64 {
         self.0.state.lock().received
     }
@@ -328,16 +328,19 @@ impl Outages {
 
     /// Runs the transfer of a block from a peer. That fills the node's link as a read of the store does, but
     /// its failure is no outage, since the store has the block too.
-    pub async fn watch_peer<T>(&self, progress: &Progress, transfer: impl Future<Output = T>) -> T {
+    pub async fn watch_peer<T>(
+        &self,
+        take_received: impl Fn() -> usize,
+        transfer: impl Future<Output = T>,
+    ) -> T {
         let (began, mut transfer) = (Instant::now(), pin!(transfer));
         loop {
             let outcome = timeout(TICK, &mut transfer).await;
-            self.0.state.lock().received += progress.take_received() as u64;
+            let received = take_received();
+            self.0.state.lock().received += received as u64;
             match outcome {
                 Ok(outcome) => return outcome,
-                Err(_) if progress.last().is_some_and(|it| it.elapsed() <= TICK) => {
-                    self.0.note_traffic(Service::StoreReads, began);
-                }
+                Err(_) if received > 0 => self.0.note_traffic(Service::StoreReads, began),
                 Err(_) => {}
             }
         }
