@@ -130,7 +130,7 @@ async fn relieve_link(outages: &Outages, first_hop: &str) {
             || is_slow() && is_any_late(first_hop, BURST).await
             || Segments::lose_over(segments, SEGMENTS_PER_LOSS_WHEN_FULL) == Some(true);
         if is_full && is_slow() && outages.received() > received {
-            outages.narrow_link().note_found();
+            outages.note_narrow_link();
         }
         match has_queue {
             true => outages.full_link().send_replace(()),

@@ -93,6 +93,8 @@ struct State {
     last_traffic: Option<Instant>,
     /// When the latest probe began that found the node's link to delay and lose nothing.
     link_was_clear: Option<Instant>,
+    /// When it was last found to be narrow and full.
+    link_was_full: Option<Instant>,
     load: LinkLoad,
 }
 
@@ -149,6 +151,7 @@ impl Outages {
             lost_to_store_errors: Duration::ZERO,
             last_traffic: None,
             link_was_clear: None,
+            link_was_full: None,
             load: LinkLoad::default(),
         });
         Self(Arc::new(Inner {
@@ -195,7 +198,7 @@ impl Outages {
     /// only if the link has been found clear meanwhile, or a request has been refused.
     pub fn silence(&self, is_chosen: impl Fn(Service) -> bool) -> Silence {
         let now = Instant::now();
-        let State { services, refused, link_was_clear, .. } = &*self.0.state.lock();
+        let State { services, refused, link_was_clear, link_was_full, .. } = &*self.0.state.lock();
         let of = |(service, it): (&Service, &Health)| {
             let awaits_retry = it.is_failing && it.is_between_attempts(now);
             let until = match it.requests {
@@ -203,7 +206,8 @@ impl Outages {
                 _ => now,
             };
             let age = now - it.quiet_since;
-            let is_link_clear = *link_was_clear > Some(it.quiet_since);
+            let is_link_clear =
+                *link_was_clear > Some(it.quiet_since) && *link_was_full < Some(it.quiet_since);
             let needed = if it.was_refused || is_link_clear { STALL_MIN } else { SILENCE_MAX };
             Some(Silence {
                 is_stall: until - it.quiet_since >= needed,
@@ -239,6 +243,14 @@ impl Outages {
     /// The bytes that the store and peers have sent so far.
     pub fn received(&self) -> u64 {
         self.0.state.lock().received
+    }
+
+    /// Says that the node's own reads have filled a narrow link. They give way, so the link is soon clear. But
+    /// a connection whose packets it has dropped stays silent until TCP next tries.
+    pub fn note_narrow_link(&self) {
+        self.0.narrow_link.note_found();
+        self.allow_for_queue(SILENCE_MAX);
+        self.0.state.lock().link_was_full = Some(Instant::now());
     }
 
     pub fn narrow_link(&self) -> &NarrowLink {
@@ -618,6 +630,20 @@ mod tests {
             for is_stall in [false, true] {
                 assert_eq!(outages.silence(|_| true).is_stall, is_stall);
                 sleep(SECOND).await;
+            }
+        });
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_that_has_just_cleared_still_explains_a_silence_from_before() {
+        let outages = Outages::default();
+        tokio::join!(request(&outages, Service::Leader(None), 9 * SECOND, Ok(())), async {
+            sleep(SECOND / 2).await;
+            outages.note_narrow_link();
+            for is_stall in [false, true] {
+                sleep(15 * TICK).await;
+                outages.note_clear_link(Instant::now());
+                assert_eq!(outages.silence(|_| true).is_stall, is_stall);
             }
         });
     }
