@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -25,6 +26,8 @@ _SUMS = "cd /odd; /busybox find . -type f -exec /busybox sha256sum {} + | /busyb
 class Store:
     def __init__(self, site: Site, random: Random) -> None:
         self._site, self._random, self._call = site, random, site.call
+        # The files of 0.1, which had no `enter`, get new inode numbers when they are first shown.
+        self._listing = partial(listing, has_numbers=site.has("enter"))
         self._states: dict[str, Listing] = {}
         """By `SESSION@POSITION`, what a mount showed when that position was the newest."""
         self._keyed: list[tuple[tuple[object, ...], Answer]] = []
@@ -79,7 +82,7 @@ class Store:
                 position = self._call("sync", top)["position"]
                 if step % 10 == 0:
                     positions.append(position)
-                    self._states[f"{session}@{position}"] = listing(top)
+                    self._states[f"{session}@{position}"] = self._listing(top)
         self._call("fork", f"{session}@{positions[0]}")
         if self._call("show", session)["oldest"] == 0:
             self._trim(session, positions[1])
@@ -145,7 +148,7 @@ class Store:
         def compare(state: str) -> None:
             [fork] = self._call("fork", state)["children"]
             mount = self._call("resume", fork, "--host", HOSTS[hash(state) % len(HOSTS)])
-            seen = listing(Path(mount["path"]))
+            seen = self._listing(Path(mount["path"]))
             self._call("pause", mount["lease"])
             self._call("delete", fork)
             _require_same(state, self._states[state], seen)
@@ -207,7 +210,7 @@ class Store:
     def _mounted(self, session: str, *, is_kept: bool = True) -> Iterator[Path]:
         mount = self._call("resume", session, "--host", self._random.choice(HOSTS))
         yield (top := Path(mount["path"]))
-        seen = listing(top) if is_kept else None
+        seen = self._listing(top) if is_kept else None
         position = self._call("pause", mount["lease"])["position"]
         if seen is not None:
             state = f"{session}@{position}"

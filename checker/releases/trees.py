@@ -9,7 +9,7 @@ from random import Random
 Listing = dict[bytes, tuple[object, ...]]
 
 
-def listing(top: Path) -> Listing:
+def listing(top: Path, *, has_numbers: bool = True) -> Listing:
     """Each name's kind and mode, owner, time, attributes, links, inode number and bytes."""
     found: Listing = {}
     root = bytes(top)
@@ -19,7 +19,7 @@ def listing(top: Path) -> Listing:
             names = sorted(os.listxattr(path, follow_symlinks=False))
             attributes = [(it, os.getxattr(path, it, follow_symlinks=False)) for it in names]
             facts: list[object] = [about.st_mode, about.st_uid, about.st_gid, about.st_mtime_ns]
-            facts += [attributes, about.st_ino]
+            facts += [attributes, about.st_ino if has_numbers else None]
             if stat.S_ISREG(about.st_mode):
                 with open(path, "rb") as file:
                     facts += [about.st_nlink, hashlib.file_digest(file, "sha256").hexdigest()]
