@@ -91,6 +91,27 @@ def test_a_stall_between_commands_is_told_to_one_call_which_does_nothing(front: 
 
 
 @pytest.mark.usefixtures("ahead_of_others")
+@pytest.mark.parametrize("step", ["fork", "snapshot", "pause", "drain"])
+def test_a_stall_is_not_forgotten_with_its_lease(front_of_two_hosts: Front, step: str) -> None:
+    front = front_of_two_hosts
+    box = front.create()
+    output(box, "true")
+    host = front.host(box)
+    with front.cluster.frozen(host):
+        time.sleep(3)
+    if step == "pause":
+        box.pause()
+        box = front.another().connect(box)
+    elif step == "drain":
+        front.cluster.call("cluster", "drain", host)
+        eventually(lambda: front.host(box) not in (host, None))
+    call = {"fork": box.fork, "snapshot": box.create_snapshot}.get(step, lambda: output(box, ":"))
+    assert_unscored(call)
+    call()
+    assert "e2b.harm" not in front.session(box)["labels"]
+
+
+@pytest.mark.usefixtures("ahead_of_others")
 @pytest.mark.parametrize(("node", "seconds"), [("host-0", 8), ("store", 20)])
 def test_a_files_transfer_does_not_outwait_an_outage(front: Front, node: str, seconds: int) -> None:
     """Neither the lease nor the front's own patience runs out within the SDK's timeout."""

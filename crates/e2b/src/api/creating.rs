@@ -259,6 +259,7 @@ pub async fn fork(
         State::Moving | State::Paused { lost: None } => {}
         state => return Err(state.refusal(parent.id)),
     }
+    front.tell_before_copy(&parent).await?;
     let info = Info { started: now_ms(), parent: Some(parent.id.session), ..parent.info.clone() };
     let identity = Batch::identify(&caller, &headers, &json!([id, request]));
     let settings = Settings::of(&parent.session, &front.secret)?;

@@ -59,6 +59,7 @@ pub async fn take(
         State::Paused { .. } if !is_full => {}
         state => return Err(state.refusal(record.id)),
     }
+    front.tell_before_copy(&record).await?;
     let key = header(&headers, "idempotency-key")
         .map_or_else(fresh_key, |it| format!("e2b snapshot {it}"));
     let name = given.map_or_else(

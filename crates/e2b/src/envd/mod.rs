@@ -23,7 +23,7 @@ use tokio::time::timeout;
 
 use self::connect::{answer_streamed, answer_unary};
 pub use self::helper::HELPER_NAME;
-pub use self::outages::{LeaseStalls, Standstills};
+pub use self::outages::Standstills;
 use crate::front::Front;
 use crate::http::{Json, header};
 use crate::refusal::{Refusal, Result};
@@ -73,7 +73,8 @@ impl Visit {
 
     /// For a command or a call on files, by whose result a trial may be scored.
     async fn enter_undisturbed(&self) -> Result<Entered> {
-        self.enter().await.and_then(|sandbox| outages::check_earlier(&sandbox).map(|()| sandbox))
+        let sandbox = self.enter().await?;
+        self.front.tell_of_stalls(&sandbox).await.map(|()| sandbox)
     }
 }
 

@@ -10,19 +10,17 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use forklog_core::{ErrorKind, LeaseId, STALL_MIN};
-use forklog_protocol::api::{ExecOutcome, ListBackground, ShowUnsaved};
+use forklog_protocol::api::{ExecOutcome, ShowUnsaved};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Visit;
 use crate::refusal::{Refusal, Result};
-use crate::sandbox::Entered;
+use crate::sandbox::{DISTURBED, Entered};
 
 /// How long before a deadline the search for outages begins, and how long before it a host must have answered.
 const PROBE_LEAD: Duration = Duration::from_secs(2);
 const VERDICT_LEAD: Duration = Duration::from_millis(300);
-/// A sandbox that was stalled for this long may have met timeouts of its own. The adapters draw the same line.
-const DISTURBED: Duration = Duration::from_secs(2);
 /// A file's transfer is not told its caller's timeout. It outwaits a server's failover, and nothing longer.
 const TRANSFER_PATIENCE: Duration = Duration::from_secs(5);
 const TICK: Duration = Duration::from_millis(200);
@@ -48,22 +46,6 @@ impl Standstills {
 
     fn latest_since(&self, moment: Instant) -> Duration {
         self.0.lock().filter(|(woke, _)| *woke > moment).map(|it| it.1).unwrap_or_default()
-    }
-}
-
-/// For how long a lease has been stalled in all, as far as this front knows.
-#[derive(Default)]
-pub struct LeaseStalls {
-    seen: Duration,
-    /// The part for which a call has been refused.
-    told: Duration,
-}
-
-impl LeaseStalls {
-    pub fn note(&mut self, seconds: Option<f64>) -> Duration {
-        let total = Duration::try_from_secs_f64(seconds.unwrap_or_default()).unwrap_or_default();
-        self.seen = self.seen.max(total);
-        self.seen
     }
 }
 
@@ -178,9 +160,8 @@ impl OutageWatch {
     async fn ask_for_stalls(&self) -> Option<Duration> {
         let Visit { front, id, .. } = &self.visit;
         let live = front.live.get(&id.session)?;
-        let call = ListBackground { lease: live.lease, pid: Some(0), outages: true };
-        let answer = front.client.call(&call).await.ok()?;
-        let total = live.stalls.lock().note(answer.lease_outage_seconds);
+        live.ask_for_stalls(&front.client).await.ok()?;
+        let total = live.stalls.lock().seen;
         let before = self.stalled_before.filter(|it| it.0 == live.lease).map(|it| it.1);
         Some(total.saturating_sub(before.unwrap_or_default()))
     }
@@ -208,23 +189,6 @@ async fn until(is_so: impl Fn() -> bool) {
     while !is_so() {
         sleep(OWN_TICK).await;
     }
-}
-
-/// Refuses one call for the stalls that a sandbox has had before it, in which a daemon may have met its own
-/// timeouts. An earlier command's end cannot stand for that, since nobody may ever read it.
-pub fn check_earlier(sandbox: &Entered) -> Result<()> {
-    let LeaseStalls { seen, told } = &mut *sandbox.stalls.lock();
-    let untold = *seen - *told;
-    if untold < DISTURBED {
-        return Ok(());
-    }
-    *told = *seen;
-    Err(Refusal::internal(format!(
-        "this call has done nothing, since outages of forklog's have held up sandbox {} for {:.1} s. \
-        Do not score it",
-        sandbox.id,
-        untold.as_secs_f64()
-    )))
 }
 
 /// Refuses an outcome that an outage may have decided.

@@ -16,7 +16,7 @@ use tokio::sync::{OwnedRwLockReadGuard, RwLock, watch};
 
 use super::life::{LOOKS_MAX, State, obstacle};
 use super::record::{Record, SETTINGS, SandboxId, Settings};
-use crate::envd::LeaseStalls;
+use super::stalls::LeaseStalls;
 use crate::front::Front;
 use crate::refusal::{Refusal, Result};
 
@@ -64,7 +64,7 @@ impl Front {
         if let Some(live) = self.live.get(&id.session).filter(|it| it.id == id) {
             self.leave_draining_host(&live).await;
             let entered = share(live, client).await;
-            match entered.ask_for_stalls().await {
+            match entered.ask_for_stalls(client).await {
                 Ok(()) => return Ok(entered),
                 Err(error) if error.is_retryable() => return Err(error.into()),
                 Err(_) => _ = self.live.remove(&id.session),
@@ -75,11 +75,8 @@ impl Front {
             match self.settle(&record, state).await? {
                 Some(State::Running) => {
                     let entered = share(self.remember(&record)?, client).await;
-                    // The request's own call meets any lasting refusal too, and explains it.
-                    return match entered.ask_for_stalls().await {
-                        Err(error) if error.is_retryable() => Err(error.into()),
-                        _ => Ok(entered),
-                    };
+                    entered.look_for_stalls(client).await?;
+                    return Ok(entered);
                 }
                 Some(State::Paused { lost: None }) if record.info.wakes => {
                     Box::pin(self.wake(&self.client, &record, WOKEN_SECONDS)).await?;
@@ -112,7 +109,9 @@ impl Front {
         }
         let host = record.session.holder.as_ref().map(|it| it.host.clone()).unwrap_or_default();
         let settings = Settings::of(&record.session, &self.secret)?;
-        Ok(self.admit(record.id, record.lease(), host, settings, record.info.private))
+        let live = self.admit(record.id, record.lease(), host, settings, record.info.private);
+        live.stalls.lock().is_labelled = record.has_untold_stall();
+        Ok(live)
     }
 
     /// For a lease that has just been granted.
@@ -150,6 +149,7 @@ impl Front {
         let Ok(_alone) = live.turn.try_write() else { return false };
         let lease = live.lease;
         let leave = async {
+            self.keep_untold_stall(live).await?;
             let commands = self
                 .client
                 .call_long(&ListBackground { lease, pid: None, outages: false })
@@ -211,13 +211,6 @@ impl Entered {
             user: Some(user.into()),
             ..Client::exec_call(self.lease, command)
         }
-    }
-
-    async fn ask_for_stalls(&self) -> forklog_core::Result<()> {
-        let call = ListBackground { lease: self.lease, pid: Some(0), outages: true };
-        let answer = self.client.call_long(&call).await?;
-        self.stalls.lock().note(answer.lease_outage_seconds);
-        Ok(())
     }
 
     pub async fn background(

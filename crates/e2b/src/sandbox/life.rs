@@ -204,6 +204,10 @@ impl Front {
         let lost =
             lost.map(|it| it[..it.floor_char_boundary(LOST_BYTES_MAX)].replace(['"', '\\'], "'"));
         let note = PauseNote { epoch: record.session.epoch, full, lost };
+        // A front with another secret cannot read the sandbox, but must still be able to pause it.
+        if let Some(Ok(live)) = record.session.holder.as_ref().map(|_| self.remember(record)) {
+            self.keep_untold_stall(&live).await?;
+        }
         set_labels(client, record.id.session, note.labels()).await?;
         self.live.remove(&record.id.session);
         client.pause(record.lease()).await.map(drop).map_err(|it| lost_lease(record, it))

@@ -3,6 +3,7 @@
 mod entering;
 mod life;
 mod record;
+mod stalls;
 mod sweeping;
 
 pub use entering::{Entered, Live};
@@ -10,4 +11,5 @@ pub use life::{State, while_starting};
 pub use record::{
     AutoPause, END, End, INFO, Info, KIND, MORE, Record, SEED, SETTINGS, SandboxId, Settings,
 };
+pub use stalls::DISTURBED;
 pub use sweeping::{Schedule, sweep};

@@ -24,9 +24,10 @@ pub const END: &str = "e2b.end";
 const PAUSE: &str = "e2b.pause";
 /// A sandbox has it if some of its metadata is in its [`Settings`], for want of room in its labels.
 pub const MORE: &str = "e2b.more";
-/// When a failure last broke off one of its downloads.
-const BREAK: &str = "e2b.break";
-const OWN_LABELS: [&str; 7] = [KIND, SEED, INFO, END, PAUSE, MORE, BREAK];
+/// What the next caller must hear of: [`STALLED`], or when a failure broke off one of its downloads.
+pub const HARM: &str = "e2b.harm";
+pub const STALLED: &str = "stalled";
+const OWN_LABELS: [&str; 7] = [KIND, SEED, INFO, END, PAUSE, MORE, HARM];
 /// An SDK asks why a download broke off as soon as it has read that far.
 const BREAK_SPAN_MS: u64 = 30_000;
 /// The variable that holds the [`Settings`].
@@ -243,12 +244,16 @@ impl Record {
         Ok(labels)
     }
 
+    pub fn has_untold_stall(&self) -> bool {
+        self.session.labels.get(HARM).is_some_and(|it| it == STALLED)
+    }
+
     pub fn break_labels() -> Labels {
-        Labels::from([(BREAK.into(), now_ms().to_string())])
+        Labels::from([(HARM.into(), now_ms().to_string())])
     }
 
     pub fn has_just_broken_off(&self) -> bool {
-        let at = self.session.labels.get(BREAK).and_then(|it| it.parse().ok());
+        let at = self.session.labels.get(HARM).and_then(|it| it.parse().ok());
         at.is_some_and(|at| now_ms().saturating_sub(at) < BREAK_SPAN_MS)
     }
 
