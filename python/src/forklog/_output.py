@@ -37,21 +37,29 @@ class Output:
     def __init__(self, limit: int) -> None:
         self._head, self._tail = bytearray(), bytearray()
         self._head_max, self._tail_max = limit // 2, limit - limit // 2
+        # A full tail is a ring, and its oldest byte is here. A buffer that lost its front and
+        # grew at its back would copy each byte about eight times.
+        self._oldest = 0
         self.dropped = 0
 
     def __len__(self) -> int:
         return len(self._head) + self.dropped + len(self._tail)
 
     def __bytes__(self) -> bytes:
-        return b"".join((self._head, gap(self.dropped), self._tail))
+        older, newer = self._tail[self._oldest :], self._tail[: self._oldest]
+        return b"".join((self._head, gap(self.dropped), older, newer))
 
     def add(self, part: bytes) -> None:
-        room = self._head_max - len(self._head)
-        self._head += part[:room]
-        self._tail += part[room:]
-        excess = max(len(self._tail) - self._tail_max, 0)
-        del self._tail[:excess]
-        self.dropped += excess
+        for kept, most in (self._head, self._head_max), (self._tail, self._tail_max):
+            room = most - len(kept)
+            kept += part[:room]
+            part = part[room:]
+        self.dropped += len(part)
+        part = part[max(len(part) - self._tail_max, 0) :]
+        while part:
+            count = min(len(part), self._tail_max - self._oldest)
+            self._tail[self._oldest : self._oldest + count] = part[:count]
+            part, self._oldest = part[count:], (self._oldest + count) % self._tail_max
 
     def skip_to(self, offset: int) -> None:
         """Counts the bytes before `offset` that never came. There is only ever one gap."""
@@ -59,6 +67,7 @@ class Output:
             self._tail_max += self._head_max - len(self._head)
             self._head_max = len(self._head)
             self._tail.clear()
+            self._oldest = 0
             self.dropped = offset - len(self._head)
 
 
