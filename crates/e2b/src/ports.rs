@@ -1,19 +1,22 @@
 //! Carries an HTTP request, or a WebSocket, to a port of a sandbox.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use axum::body::Body;
 use axum::extract::Request;
 use axum::http::header::{CONNECTION, COOKIE, HOST, UPGRADE};
 use axum::http::{HeaderMap, HeaderValue, StatusCode, Version};
 use axum::response::Response;
+use forklog_core::{Error, ErrorKind};
 use forklog_protocol::Call;
 use forklog_protocol::api::ForwardPort;
-use forklog_protocol::stream::{STREAM_PIECE_BYTES_MAX, Stream};
-use futures::{StreamExt, stream};
+use forklog_protocol::stream::{CLOSING_TIMEOUT, STREAM_PIECE_BYTES_MAX, Stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 use tokio_util::io::{ReaderStream, StreamReader};
 
 use crate::front::Front;
@@ -51,7 +54,7 @@ pub async fn carry(
         let message = format!("the sandbox's ports need its token in the header {TOKEN_HEADER}");
         return Err(Refusal::new(StatusCode::FORBIDDEN, message));
     }
-    let sandbox = front.enter(id, &front.client).await?;
+    let sandbox = Arc::new(front.enter(id, &front.client).await?);
     let closed = |cause: &dyn std::fmt::Display| {
         Refusal::new(
             StatusCode::BAD_GATEWAY,
@@ -61,20 +64,28 @@ pub async fn carry(
     let query = ForwardPort { lease: sandbox.lease, port }.query();
     let stream = match sandbox.client.open_stream(ForwardPort::NAME, &query).await {
         Ok(stream) => stream,
-        Err(error) if error.kind == forklog_core::ErrorKind::NotFound => {
+        Err(error) if error.kind == ErrorKind::NotFound => {
             return Err(closed(&error));
         }
         Err(error) => return Err(sandbox.explain(error).await),
     };
-    let handshake = hyper::client::conn::http1::handshake(TokioIo::new(socket(stream)));
-    let (mut sender, connection) = handshake.await.map_err(|it| closed(&it))?;
-    tokio::spawn(async move {
-        let _ = connection.with_upgrades().await;
-        drop(sandbox);
-    });
-
-    let callers_side = hyper::upgrade::on(&mut request);
-    let mut response = sender.send_request(as_http1(request)?).await.map_err(|it| closed(&it))?;
+    let (failure, callers_side) = (Arc::new(OnceLock::new()), hyper::upgrade::on(&mut request));
+    let request = as_http1(request)?;
+    let exchange = async {
+        let socket = TokioIo::new(socket(stream, failure.clone()));
+        let (mut sender, connection) = hyper::client::conn::http1::handshake(socket).await?;
+        let sandbox = sandbox.clone();
+        tokio::spawn(async move {
+            let _ = connection.with_upgrades().await;
+            drop(sandbox);
+        });
+        sender.send_request(request).await
+    };
+    let mut response = match (exchange.await, failure.get()) {
+        (Ok(response), _) => response,
+        (Err(_), Some(error)) => return Err(sandbox.explain(error.clone()).await),
+        (Err(cause), None) => return Err(closed(&cause)),
+    };
     if response.status() == StatusCode::SWITCHING_PROTOCOLS {
         let services_side = hyper::upgrade::on(&mut response);
         tokio::spawn(async move {
@@ -126,20 +137,33 @@ fn remove_hop_headers(headers: &mut HeaderMap) {
     }
 }
 
-/// A stream that fails gives an error, and never what looks like the end of an answer.
-fn socket(Stream { mut sender, receiver }: Stream) -> impl AsyncRead + AsyncWrite + Unpin + Send {
+/// A stream that fails gives an error, and never what looks like the end of an answer. If that is not the
+/// service's doing, `failure` gets the cause.
+fn socket(
+    Stream { mut sender, receiver }: Stream,
+    failure: Arc<OnceLock<Error>>,
+) -> impl AsyncRead + AsyncWrite + Unpin + Send {
     let (writer, written) = tokio::io::duplex(STREAM_PIECE_BYTES_MAX);
+    let (receiving, has_received) = oneshot::channel::<()>();
     tokio::spawn(async move {
         let mut pieces = ReaderStream::with_capacity(written, STREAM_PIECE_BYTES_MAX);
         while let Some(Ok(piece)) = pieces.next().await {
-            sender.send(piece).await?;
+            if sender.send(piece).await.is_err() {
+                // Only what arrives says who has broken the stream, so the writer hears of it no sooner.
+                return drop(timeout(CLOSING_TIMEOUT, has_received).await);
+            }
         }
-        sender.finish().await
+        let _ = sender.finish().await;
     });
-    let pieces = stream::try_unfold(receiver, |mut receiver| async {
-        io::Result::Ok(
-            receiver.receive().await.map_err(io::Error::other)?.map(|piece| (piece, receiver)),
-        )
+    let pieces = stream::try_unfold((receiver, receiving), |mut state| async {
+        state.0.receive().await.map(|piece| piece.map(|it| (it, state)))
+    });
+    let pieces = pieces.map_err(move |error| {
+        // This kind means that the service has reset the connection.
+        if error.kind != ErrorKind::Interrupted {
+            let _ = failure.set(error.clone());
+        }
+        io::Error::other(error)
     });
     tokio::io::join(StreamReader::new(pieces.boxed()), writer)
 }

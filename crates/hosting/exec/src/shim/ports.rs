@@ -91,6 +91,10 @@ impl Ports {
                 Ok(Some(socket)) => return Ok((socket, container.instance)),
                 Ok(None) if self.services.are_starting() => sleep(RETRY_PAUSE).await,
                 Ok(None) => {
+                    // The machine may have ended the program that listened, which is then not to blame.
+                    if let Some(loss) = self.containers.interruption().await {
+                        return Err(loss);
+                    }
                     let message = format!("nothing listens on port {port} of the container");
                     return Err(Error::not_found(message)
                         .with_hint("`forklog services` shows what its services have printed"));
