@@ -206,16 +206,18 @@ mod tests {
 
     fn sample() -> Vec<u8> {
         let end = postcard::to_extend(&(FrozenGitHook::default(), 10), vec![0; 7]).unwrap();
-        [&[4, 18, 1, 1, 0, 3][..], &[0; 30], &[1, 2, 7, 7], &[5, 1, 1, b'a'], &end].concat()
+        [&[5, 18, 1, 1, 0, 3][..], &[0; 30], &[1, 2, 7, 7], &[5, 1, 1, b'a'], &end].concat()
     }
 
     #[test]
-    fn version_4_is_read_and_a_later_one_is_refused() {
+    fn version_5_is_read_and_others_are_refused() {
         let mut frozen = Frozen::decode(&sample()).unwrap();
         assert_eq!((frozen.device, frozen.encode()), (9, sample().into()));
         assert!(frozen.lookups.remove(33, 3));
         assert_eq!(*frozen.requests[0].0, [7, 7]);
-        assert!(Frozen::decode(&[&[5], &sample()[1..]].concat()).is_err());
+        for version in [4, 6] {
+            assert!(Frozen::decode(&[&[version], &sample()[1..]].concat()).is_err());
+        }
     }
 
     #[test]
