@@ -1,6 +1,6 @@
 # Where the time goes in a step of full size
 
-It has run twice. [The later run](#the-same-step-with-cheaper-starts) has today's figures, and the first has the layout and the load.
+It has run three times. [The last run](#the-same-step-with-descriptors-divided) has today's figures, and the first has the layout and the load.
 
 ## The questions, before any machine was borrowed
 
@@ -231,9 +231,9 @@ Servers were then dropped from the cluster twelve times, each within seconds of 
 The cluster had not recovered when the turns stopped, a minute after the kill. Servers peaked at 3.0 to 5.2 GiB.
 
 What held the descriptors was not recorded. By reading, a listener takes up to three quarters of them and nothing bounds the rest, which must cover a connection to each of 3,000 hosts and up to 1,300 reads of the store at once.
-A server that cannot accept also cannot hear a peer's new connection for pings. `forklog doctor` is content with a limit of 4,096. **This is open.**
+A server that cannot accept also cannot hear a peer's new connection for pings. `forklog doctor` is content with a limit of 4,096. This [has since been fixed](bugs/servers-run-out-of-descriptors.md).
 
-**After a restart of all servers, Python's client stops going to the leaders.** It passes over for 300 s any server that failed to answer, and all had. Servers passed on 1 call in 70 before the restart, and about 9 in 10 after it, which was during the loss of hosts too. **This is open.**
+**After a restart of all servers, Python's client stops going to the leaders.** It passes over for 300 s any server that failed to answer, and all had. Servers passed on 1 call in 70 before the restart, and about 9 in 10 after it, which was during the loss of hosts too. This [has since been fixed](bugs/clients-avoid-leaders-after-a-restart.md).
 
 ## Whether a storm grows with the servers
 
@@ -274,3 +274,71 @@ Since then [a server divides its descriptors](bugs/servers-run-out-of-descriptor
 
 The first needs the same 128 machines. A twentieth of the fleet on one machine ran out of descriptors too, but it was normal again within seconds and no server was dropped, so it cannot show that the collapse is gone.
 The second needs 18 machines, as before.
+
+## What ran
+
+The layout, the load and the limit of 20,000 descriptors are the last run's, on other machines of the same kind and with a new seed. The code is `c0c487c0`. The turns of the bad day went on for 170 s in place of 130.
+**Each figure is from one run.**
+
+## The step
+
+**It took 61 s and the second 49 s, where they had taken 98 and 77. Most of that is the machines.** The hypervisor took 6% and 5% of the hosts' time, where it had taken 10%, and about a third of the last machines', where it had taken over half.
+The commands again took 20 ms of CPU at the median machine. No call failed.
+
+| | the step | the second step | the storm |
+|---|---|---|---|
+| half of the hosts done, 90% and the last, s | 32, 41, 61 | 26, 34, 49 | 11, 14, 32 |
+| fork-to-ready, p50 and p99, s | 18, 41 | 12, 27 | 9.5, 21 |
+| one call, p50, s: `spawn`, ready, search | 4.7, 13, 7.6 | 2.3, 8.3, 8.4 | 2.2, 6.1 |
+| hosts' CPU for each child until 90% were done, with the others' turns, ms | 360 | 290 | 130 |
+| the same until the last was done | 400 | 340 | 180 |
+| hosts' cores until 90% were done, %: programs, kernel, idle | 16, 61, 16 | 18, 59, 17 | 14, 65, 14 |
+| servers' cores idle, % | 51 | 48 | 59 |
+| the other sessions' turns meanwhile, p50 and p99, s | 0.24, 2.2 | 0.24, 2.2 | 0.14, 1.8 |
+
+## The bad day
+
+Every server was killed at 26 s and started again, and 1,000 hosts were killed at 70 s. The table has the range of its windows of 5 s.
+
+| turns begun at, s | p50, s | p99 | the worst | the last run's p50 and p99 |
+|---|---|---|---|---|
+| 0 to 20, in calm | 0.10 | 0.2 | 0.9 | 0.11; 0.3 to 0.4 |
+| 25 to 30 | 4.2 | 21 | 38 | 7.0; 26 |
+| 35 to 45 | 0.11 | 17 to 18 | 32 | 0.2 to 0.3; 4 to 7 |
+| 45 to 65 | 0.11 | **4.5 to 17** | 22 | 0.15; 0.3 to 0.6 |
+| 70 to 95 | 0.2 to 3.4 | 1.9 to 16 | 22 | 3 to 13; 54 to 67 |
+| 95 to 115 | 0.10 | 0.4 to 0.5 | 1.5 | 7 to 16; 28 to 48 |
+| 115 to 170 | 0.10 | 0.2 | 0.8 | |
+
+**Nothing was lost, no answer was wrong, and no server was dropped.** 39,690 sessions heard `fenced`, all on killed hosts. Each was taken over (p50 1.9 s, p99 7.6 s) and had its last confirmed turn. No other call failed, of 2.4 million.
+
+**After the loss of hosts the fleet was normal in 41 s,** by a p99 within twice calm's, and under 0.55 s from 26 s on. The last takeover ended after 26 s. A session learns of its loss only at its next turn, so 20 s of that is the load's own pace.
+Meanwhile the p99 of the sessions on live hosts was up to 9.3 s, or **42 times** calm, where the goal is 3.
+
+**The restart went worse, and was not normal for 42 s.** Six turns in seven were quick again after 8 s. But one server lost over half of its time to the hypervisor. It gave one of its two shards away after 17 s, and keeps its last by rule.
+The share of turns that took over a second then fell from 14% to 6%, which is one shard's, and stayed there for another 20 s. The slowest turn of the day, 39 s, began just before the restart.
+
+**Clients go back to the leaders.** For each 100 calls about commands, servers passed on 0.3 before the restart, 45 in the 19 s after it, 16 in the next 23 s and 43 during the takeovers. They passed on none in the last 45 s.
+Python's client still forgets a leader after any `unavailable`, which is probably most of those.
+
+### What holds the descriptors
+
+These are the most that a server held, as the range over the eight. The total is sampled twice a second and the shares every 2 s, so short peaks are missed.
+
+| | its share | in the step | on the bad day |
+|---|---|---|---|
+| callers | 9,968 | 8,151 to 8,904 | 8,927 to **9,968** |
+| callers that wait for a place | 467 | 0 | 0 to 465 |
+| connections to hosts and servers | 4,049 | 2,827 to 2,874 | 2,826 to 2,967 |
+| requests to the store | 1,246 | 49 to 111 | 127 to 797 |
+| connections to it that are being opened | 623 | 0 to 18 | **623** |
+| requests for commits | 311 | 7 to 9 | 8 to 16 |
+| in all | 20,000 | 11,277 to 12,046 | 12,155 to 13,410 |
+
+So most are the 64 trainers'. Each has at most 640 calls under way, but keeps its idle connections to every server for a minute. Seven servers filled their callers' share, and one let a peer's pings in beside it.
+No log has `Too many open files`. Servers peaked at 2.0 to 4.6 GiB.
+
+### What the servers' cores did
+
+The server processes used 9.8 cores in calm, or 1.6 for each 1,000 turns a second. They used 26 during the takeovers, which is 10 more for each 1,000 takeovers a second, and the manual had said 3 to 6. Seven of the eight machines were still 29 to 47% idle.
+Part of it is calls to dead hosts: 215,000 that a peer was asked to carry failed, and a profile of one server has the reading of `/etc/hosts` among its largest symbols, so they were being dialled again and again.
