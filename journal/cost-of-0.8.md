@@ -1,6 +1,10 @@
-# What release 0.8 costs and gains in a rollout
+# What release 0.8 costs and gains
 
-`ab8ae9a4` (release 0.7) and `f30814a3` ran in turn, three times each, on an idle machine with 32 cores of an AMD EPYC. They were release builds, with runc and the `s3` profile. Every answer was right.
+Every run here was on an idle virtual machine with 32 cores of an AMD EPYC and 128 GiB, unless it says otherwise. Each had a release build, the `s3` profile and a new seed.
+
+## A first look at the rollout
+
+`ab8ae9a4` (release 0.7) and `f30814a3` ran in turn, three times each, with runc. Every answer was right.
 
 ```sh
 scripts/rollout-tasks DIR python
@@ -21,8 +25,68 @@ Cells are in the order of the runs, for 32 children. The rival's are from the ru
 
 Over the rival of its own run, a warm overlay is ready in 0.42, 0.50 and 0.46 of the time at p99, and its episode takes 1.06, 1.01 and 1.05. On FUSE those are 0.59, 0.54 and 0.80, and 1.66, 1.61 and 1.53.
 
-Three results are worse than we expected, and none is explained yet.
+Three results were worse than we expected.
 
 - **On FUSE, which is the default, a child is ready about 80 ms later than in 0.7.** The comparison may be unfair, since the benchmark itself has changed, and FUSE's storm follows the overlay's on the same hosts. Running it first would tell.
 - **A cold overlay takes twice as long to be ready as cold FUSE did.**
 - **A child on an overlay holds 45 to 51 MB,** where [an earlier commit](overlay-speed.md#the-cases) held 24 with crun. We suspect the spare containers, which came in between.
+
+## Each kind of session alone
+
+`ab8ae9a4` and `23e172b5` ran in turn. Each kind of session had a cluster of its own, with `--case warm,warm,warm`, so a row has three rollouts from each of three runs. Every answer was right.
+The seeds were 6672, 4673 and 8998 for 0.7, 6054, 6476 and 6575 for open sessions, 4788, 7333 and 6307 for FUSE, and 4375, 9157 and 4969 for the overlay.
+
+| | ready, p50 ms | its p99 over the rival's | the episode, p50 s | over the rival's |
+|---|---|---|---|---|
+| warm, 0.7 | 346, 344, 322, 437, 396, 419, 361, 374, 366 | 0.59, 0.66, 0.48, 0.51, 0.54, 0.63, 0.53, 0.53, 0.50 | 3.6, 3.7, 3.4, 4.2, 3.7, 4.1, 3.4, 4.0, 4.4 | 1.75, 1.90, 1.57, 1.76, 1.62, 1.73, 1.58, 1.69, 1.73 |
+| warm, sealed on FUSE | 201, 241, 211, 214, 242, 294, 322, 172, 288 | 0.28, 0.40, 0.27, 0.40, 0.36, 0.50, 0.46, 0.36, 0.46 | 3.3, 3.5, 3.4, 3.3, 3.4, 3.4, 3.2, 3.1, 3.9 | 1.41, 1.47, 1.44, 1.42, 1.43, 1.68, 1.51, 1.20, 1.60 |
+| warm, open | 262, 218, 196, 198, 1041, 229, 169, 288, 226 | 0.46, 0.33, 0.30, 0.42, 1.88, 0.42, 0.38, 0.44, 0.42 | 4.2, 3.5, 3.4, 3.5, 4.8, 3.4, 3.3, 3.4, 3.2 | 1.81, 1.49, 1.35, 1.65, 1.97, 1.51, 1.55, 1.60, 1.49 |
+| warm, overlay | 282, 302, 313, 240, 286, 344, 376, 293, 329 | 0.53, 0.49, 0.44, 0.47, 0.37, 0.44, 0.47, 0.46, 0.40 | 2.3, 2.3, 2.3, 2.3, 2.3, 2.6, 2.7, 2.4, 2.4 | 1.12, 1.09, 1.09, 1.12, 0.94, 1.14, 1.11, 1.06, 1.02 |
+| cold, 0.7 | 374, 458, 397 | 0.51, 0.72, 0.56 | 3.8, 4.2, 3.9 | 1.80, 1.83, 1.74 |
+| cold, sealed on FUSE | 427, 447, 424 | 0.67, 0.64, 0.69 | 3.9, 3.7, 3.5 | 1.75, 1.53, 1.66 |
+| cold, open | 387, 448, 399 | 0.50, 0.71, 0.61 | 3.7, 3.7, 3.8 | 1.52, 1.55, 1.67 |
+| cold, overlay | 573, 700, 663 | 1.07, 0.92, 0.84 | 3.4, 3.4, 3.7 | 1.56, 1.46, 1.55 |
+
+The rival was ready after 509 to 761 ms at p50, and its episode took 1.9 to 2.6 s. A warm child took 2.9 to 3.4 CPU-s in 0.7, 2.7 to 3.3 on FUSE, 1.8 to 2.0 on an overlay, and 1.9 to 2.4 on the rival.
+
+- **FUSE is not later than in 0.7.** Alone, its median child is ready about 125 ms sooner. Hosts make [spare containers](container-starts.md) like those of their last storm, so in the first look FUSE had none. A cold storm has none either, and there 0.8 is level with 0.7, or up to 30 ms behind at the median.
+- **The two releases' "ready" differ.** In 0.7 the clock stops before the save of `git status`, and in 0.8 after it, since a turn is one call. That favours 0.7.
+- **One open rollout took 1 s to be ready.** Its `spawn` took 707 ms, where the others took 40 to 231. Its logs were not kept, so we do not know why.
+- **An overlay's episode is 1.09 times the rival's at the median,** and within 1.05 in only two rollouts of nine. The first look had been lucky.
+- **An overlay is ready later than FUSE,** by about 60 ms when warm and 240 ms when cold.
+- **The 45 to 51 MB were the benchmark's mistake, and not the spares'.** It counted the free pages on each core's own list as used. These runs still did, and gave 46 to 51 MB on an overlay, and 146 to 174 on FUSE in either release.
+
+## Turns, transfers and fsync
+
+These ran on `23e172b5` between those rollouts, three times each. Cells are in the order of the runs.
+
+| `bench turn --scale full --python PYTHON`, seeds 8081, 1382 and 2399 | p50 ms | p99 |
+|---|---|---|
+| idle, from Rust | 56, 54, 50 | 97, 87, 117 |
+| the same with no edit and no save | 29, 28, 29 | 67, 67, 82 |
+| the command line | 57, 64, 57 | 104, 96, 117 |
+| the same with a pipe as its input | 60, 64, 59 | 111, 109, 132 |
+| idle, from Python | 53, 53, 51 | 109, 108, 86 |
+| busy, from Rust | 77, 79, 76 | 156, 167, 159 |
+| busy, from Python | 79, 77, 81 | 152, 151, 157 |
+
+The trainer spent 0.95, 0.90 and 0.86 ms of CPU on a busy turn. That made 0.36 PUTs, and an idle one 2.3. A quiet machine changed nothing, as [the wait for two PUTs](cost-of-a-turn.md) foretold.
+
+| `bench transfer --scale full --python PYTHON`, MB/s, seeds 1957, 5654 and 6832 | `put` | `get` | input | output |
+|---|---|---|---|---|
+| idle, command line | 271, 258, 308 | 319, 272, 307 | 128, 116, 139 | 200, 180, 201 |
+| idle, Python | 232, 260, 345 | 258, 364, 472 | 88, 107, 131 | 200, 176, 223 |
+| busy, command line | 138, 211, 252 | 133, 202, 220 | 112, 108, 116 | 140, 146, 147 |
+| busy, Python | 141, 162, 252 | 225, 209, 270 | 83, 77, 102 | 166, 150, 166 |
+
+Only 6 of these 48 reach 300, and none on a busy shard. Thirty-two cores did no better than [twelve had](streams.md#measured), so cores are not the limit. Here the store and the hosts' caches shared one disk.
+
+The cases of [`sealed-timings.py`](experiments/sealed-timings.py) ran in a sealed fork on each file system, with 60 turns of 4 KB, 0.1 s apart. That cluster is on tmpfs, which flatters an overlay's writes. The first column ran the same programs on the machine's ext4, with no container, after an immediate stop of PostgreSQL.
+
+| ms | ext4 | FUSE | overlay |
+|---|---|---|---|
+| 100 SQLite commits | 116, 127, 182 | 177, 226, 213 | 155, 113, 149 |
+| PostgreSQL's start | 221, 221, 220 | 395, 399, 369 | 1,209, 1,331, 1,260 |
+| a turn, p50 | | 50, 56, 55 | 56, 53, 58 |
+
+`pg_ctl` looks every 100 ms, so the starts are rounded up by as much. **An overlay's start is six times the disk's.** After a crash PostgreSQL opens each of its thousand files for writing, to sync it, and so probably copies each one up. We did not profile that.
