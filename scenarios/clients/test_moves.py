@@ -199,6 +199,56 @@ def test_a_move_that_commits_after_its_timeout_loses_no_trial(scene: Scene, pair
         promise(len(workspace.moves) == 1, workspace.moves)
 
 
+def test_a_move_that_found_no_room_leaves_no_copy_to_commit_later(
+    scene: Scene, pair: Cluster
+) -> None:
+    balancer, held, has_given_up = scene.proxy(pair.url), list[Request](), threading.Event()
+
+    def hold_first_copy(request: Request) -> Reply | None:
+        if request.path == "/v1/roll-back" and not held:
+            held.append(request)
+            return Reply(503, b"")
+        if request.path == "/v1/show-lease" and held:
+            has_given_up.set()
+        return None
+
+    balancer.rule = hold_first_copy
+    with pair.client(balancer.url, token=pair.admin_token) as client:
+        workspace = mount(pair, client)
+        say(workspace, "echo one > log")
+        for host in "host-1", "host-0":
+            pair.call("cluster", "drain", host, "--deadline=1h")
+        assert has_given_up.wait(PATIENCE)
+        say(workspace, "tail -f log > /dev/null 2>&1 & until pidof tail; do :; done")
+        pair.call("cluster", "drain", "host-1", "--undo")
+        eventually(lambda: b'"queued"' not in held[0].forward().body)
+        promise(say(workspace, "pidof tail > /dev/null && cat log") == "one", workspace.moves)
+
+
+def test_a_move_that_has_committed_outlasts_a_second_timeout(scene: Scene, pair: Cluster) -> None:
+    balancer, is_mute = scene.proxy(pair.url), threading.Event()
+
+    def mute_moves(request: Request) -> Reply | None:
+        if request.path != "/v1/roll-back" or not is_mute.is_set():
+            return None
+        request.forward()
+        return Reply(503, b"")
+
+    balancer.rule = mute_moves
+    is_mute.set()
+    with pair.client(balancer.url, token=pair.admin_token) as client:
+        workspace = mount(pair, client)
+        say(workspace, "echo one > log")
+        old, client._inner._servers.timeout = workspace.lease, 2
+        pair.call("cluster", "drain", "host-0", "--deadline=1h")
+        eventually(lambda: pair.call("show", old).get("ended"))
+        with pytest.raises(forklog.Unavailable):
+            say(workspace, "echo unsent > log")
+        client._inner._servers.timeout = PATIENCE
+        is_mute.clear()
+        promise(say(workspace, "cat log") == "one" and len(workspace.moves) == 1, workspace.moves)
+
+
 def test_a_workspace_whose_path_or_lease_is_in_use_stays(pair: Cluster) -> None:
     with pair.client() as client:
         by_path, by_id, free = (mount(pair, client) for _ in range(3))

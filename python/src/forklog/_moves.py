@@ -451,20 +451,28 @@ class Mover:
         if (earlier := self._unanswered) is not None:
             # Only an answer to the same request tells what has become of its earlier copies.
             plan, move_within, is_needed = earlier.plan, earlier.move_within, False
-        self._unanswered = None
         GIVEN_UP.set(self._given_up)
+        is_own_choice = not is_needed
+
+        async def ask(seconds: float | None) -> None:
+            self._unanswered = None
+            try:
+                await move_within(seconds)
+            except Unavailable as failure:
+                if is_own_choice and failure._queued is None:
+                    self._unanswered = _Unanswered(plan, move_within, failure)
+                raise
+
         try:
             try:
-                await move_within(patience if is_needed else 0)
-            except ForklogError as failure:
-                if isinstance(failure, Unavailable) and failure._queued is None and not is_needed:
-                    self._unanswered = _Unanswered(plan, move_within, failure)
+                await ask(patience if is_needed else 0)
+            except ForklogError:
                 # The new host may have gone only after the commit that ended the old lease.
                 ended = None if is_needed else (await workspace._client.show_lease(old)).ended
                 if ended is None or ended.cause != "rolled_back":
                     raise
-                is_needed, self._unanswered = True, None
-                await move_within(patience)
+                is_needed = True
+                await ask(patience)
             self._known, self._notice, self._has_warned = self._at_mount(), None, False
             self._next_look, self._backoff, self._silence = 0.0, RETRY_FIRST, None
             move = Move(
@@ -486,7 +494,7 @@ class Mover:
         except (Exception, asyncio.CancelledError) as failure:
             if not isinstance(failure, Exception):
                 self._failure = Fenced(f"lease {old} was lost, and its move was given up")
-            elif is_needed or workspace.lease != old:
+            elif self._unanswered is None and (is_needed or workspace.lease != old):
                 self._failure = failure
             else:
                 # If the old lease has ended meanwhile, its next call finds that out.

@@ -22,7 +22,7 @@ from ._ports import AsyncForward
 from ._queue import GIVEN_UP, Wait, in_turn
 from ._servers import Series, new_series
 from ._startup import StartupOptions, start_services, startup_field
-from .errors import Fenced, ForklogError, Invalid, NotFound, Trimmed, Unavailable
+from .errors import Fenced, ForklogError, Invalid, KeyReused, NotFound, Trimmed, Unavailable
 from .models import Move, Point, ProcessInfo, Resumed, RolledBack, ServiceList
 
 if TYPE_CHECKING:
@@ -383,7 +383,12 @@ class AsyncWorkspace(Mount, _Pausing):
         call = _RollBack(self, to, None, same_session=True)
 
         async def move_within(seconds: float | None) -> None:
-            mount = await call.carry_out(Wait(timeout=seconds, for_running_trial=True))
+            try:
+                mount = await call.carry_out(Wait(timeout=seconds, for_running_trial=True))
+            except Unavailable as failure:
+                if failure._queued is not None:
+                    await call.stop_late_copies()
+                raise
             client._renewals.stop(old)
             self._resumed = mount
             client._workspaces[mount.lease] = self
@@ -426,6 +431,18 @@ class _RollBack:
             self._body |= {"lease": mount.lease, "to": str(start), "same_session": True}
             self._body["key"] = key_or_fresh(None)
         raise Unavailable("each new mount was lost too", "make the same call again")
+
+    async def stop_late_copies(self) -> None:
+        """Afterwards no copy that has been sent can commit, unless this raises `Unavailable`.
+
+        To be queued stops none, and only a refusal ends a series. So this asks for a time to live
+        that every server refuses. A series whose only copy was answered has none on its way.
+        """
+        if next(self._series)["number"] > 1:
+            with contextlib.suppress(Invalid, KeyReused):
+                body = self._body | {"ttl_ms": 0}
+                await self._client._call("roll-back", body, series=self._series)
+            self._series = new_series()
 
 
 class AsyncWorkspaces(_Pausing):
