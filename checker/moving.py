@@ -5,6 +5,7 @@ that a move has lost or repeated shows in the next one. Some trainers also leave
 save keeps, and every later turn that returns must still find it.
 """
 
+import re
 from dataclasses import dataclass
 from random import Random
 from threading import Event
@@ -15,7 +16,7 @@ import forklog
 from . import counter
 from .client import PATIENCE_SECONDS, answer_of, fresh_key
 from .containers import SHELL
-from .record import Compared
+from .record import Called, Compared
 from .sessions import Sessions
 
 EACH_TURN_ONCE = "a move loses and repeats no turn"
@@ -141,14 +142,24 @@ class Trainer:
         repeat = self._client.insist(*args, key=key)
         # The new lease's host may be lost before it answers. `fenced` is then final for that key.
         if self.weather == "anything" and first.error == "fenced":
-            self._compare(ROLLED_BACK_ONCE, ["fenced"], [repeat.error])
+            found = [repeat.error, self._has_lost_its_host(repeat), self._sync_error(lease)]
+            self._compare(ROLLED_BACK_ONCE, ["fenced", True, "fenced"], [*found])
             self._roll_back()
             return
         mount, again = answer_of(first), answer_of(repeat)
-        ended = self._client.insist("sync", lease).error
+        ended = self._sync_error(lease)
         self._compare(ROLLED_BACK_ONCE, [mount["session"], "fenced"], [again["session"], ended])
         with self._sessions.exported(f"{mount['session']}@{mount['position']}") as (path, _):
             self._compare(ROLLED_BACK, [steps], [counter.steps_in(counter.in_directory(path))])
         self._checkpoints.append((f"{mount['session']}@{mount['position']}", steps))
         self._steps = steps
         self.workspace = self._resume(mount["session"], "any")
+
+    def _sync_error(self, lease: str) -> str | None:
+        return self._client.insist("sync", lease).error
+
+    def _has_lost_its_host(self, refused: Called) -> bool:
+        """Whether the refusal names a new lease, which has ended because its host went."""
+        named = re.search(r"the new lease, (\S+), has ended", str(refused.answer))
+        ended = named and self._client.ok("show", named[1]).get("ended")
+        return ended["cause"] in ("host_lost", "drained") if ended else False
