@@ -6,7 +6,6 @@ from collections import Counter
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -14,7 +13,7 @@ from ..containers import SHELL
 from ..images import write_image
 from ..record import Answer
 from .site import HOSTS, Site
-from .trees import Listing, contents, edit, listing, write_odd_files
+from .trees import Listing, contents, edit, listing, with_large_numbers_of, write_odd_files
 
 GENERATIONS = 200
 _ADDED = (b"old-", b"new-", b"generation-")
@@ -26,8 +25,7 @@ _SUMS = "cd /odd; /busybox find . -type f -exec /busybox sha256sum {} + | /busyb
 class Store:
     def __init__(self, site: Site, random: Random) -> None:
         self._site, self._random, self._call = site, random, site.call
-        # The files of 0.1, which had no `enter`, get new inode numbers when they are first shown.
-        self._listing = partial(listing, has_numbers=site.has("enter"))
+        self._states_of_0_1: set[str] = set()
         self._states: dict[str, Listing] = {}
         """By `SESSION@POSITION`, what a mount showed when that position was the newest."""
         self._keyed: list[tuple[tuple[object, ...], Answer]] = []
@@ -37,6 +35,9 @@ class Store:
 
     def play(self) -> None:
         self._write("old")
+        # Only 0.1 had no `enter`.
+        if not self._site.has("enter"):
+            self._states_of_0_1 = set(self._states)
         self._site.upgrade()
         self._compare()
         self._repeat_keys()
@@ -82,7 +83,7 @@ class Store:
                 position = self._call("sync", top)["position"]
                 if step % 10 == 0:
                     positions.append(position)
-                    self._states[f"{session}@{position}"] = self._listing(top)
+                    self._states[f"{session}@{position}"] = listing(top)
         self._call("fork", f"{session}@{positions[0]}")
         if self._call("show", session)["oldest"] == 0:
             self._trim(session, positions[1])
@@ -148,9 +149,11 @@ class Store:
         def compare(state: str) -> None:
             [fork] = self._call("fork", state)["children"]
             mount = self._call("resume", fork, "--host", HOSTS[hash(state) % len(HOSTS)])
-            seen = self._listing(Path(mount["path"]))
+            seen = listing(Path(mount["path"]))
             self._call("pause", mount["lease"])
             self._call("delete", fork)
+            if state in self._states_of_0_1:
+                seen = with_large_numbers_of(self._states[state], seen)
             _require_same(state, self._states[state], seen)
 
         self._call("check")
@@ -210,7 +213,7 @@ class Store:
     def _mounted(self, session: str, *, is_kept: bool = True) -> Iterator[Path]:
         mount = self._call("resume", session, "--host", self._random.choice(HOSTS))
         yield (top := Path(mount["path"]))
-        seen = self._listing(top) if is_kept else None
+        seen = listing(top) if is_kept else None
         position = self._call("pause", mount["lease"])["position"]
         if seen is not None:
             state = f"{session}@{position}"

@@ -7,9 +7,11 @@ from pathlib import Path
 from random import Random
 
 Listing = dict[bytes, tuple[object, ...]]
+_NUMBER_AT = 5
+_LARGE_NUMBER = 1 << 30
 
 
-def listing(top: Path, *, has_numbers: bool = True) -> Listing:
+def listing(top: Path) -> Listing:
     """Each name's kind and mode, owner, time, attributes, links, inode number and bytes."""
     found: Listing = {}
     root = bytes(top)
@@ -19,7 +21,7 @@ def listing(top: Path, *, has_numbers: bool = True) -> Listing:
             names = sorted(os.listxattr(path, follow_symlinks=False))
             attributes = [(it, os.getxattr(path, it, follow_symlinks=False)) for it in names]
             facts: list[object] = [about.st_mode, about.st_uid, about.st_gid, about.st_mtime_ns]
-            facts += [attributes, about.st_ino if has_numbers else None]
+            facts += [attributes, about.st_ino]
             if stat.S_ISREG(about.st_mode):
                 with open(path, "rb") as file:
                     facts += [about.st_nlink, hashlib.file_digest(file, "sha256").hexdigest()]
@@ -27,6 +29,15 @@ def listing(top: Path, *, has_numbers: bool = True) -> Listing:
                 facts.append(os.readlink(path))
             found[os.path.relpath(path, root)] = tuple(facts)
     return found
+
+
+def with_large_numbers_of(old: Listing, seen: Listing) -> Listing:
+    """Undoes the one change that the manual allows: a large inode number of 0.1's is replaced."""
+    undone = dict(seen)
+    for name in old.keys() & seen.keys():
+        if isinstance(number := old[name][_NUMBER_AT], int) and number >= _LARGE_NUMBER:
+            undone[name] = (*seen[name][:_NUMBER_AT], number, *seen[name][_NUMBER_AT + 1 :])
+    return undone
 
 
 def contents(seen: Listing) -> dict[bytes, object]:
