@@ -8,7 +8,7 @@
 
 **What failed.** Our first fix added generations until any one was large. A reader refused it, since a small tree was then never questioned.
 
-**Fix.** Each generation writes a file below `kept`, for which the storm has no name, and all of those must come through each storm unchanged. The test ends only after an overlay that is the sixth generation or later has left over 50 other names, and fails if twelve generations have not. So whenever the old test passed, the new one makes the same comparisons and more.
+**Fix.** Each generation writes a file below `kept`, for which the storm has no name, and all of those must come through each storm unchanged. The test ends only after an overlay that is the sixth generation or later has left over 50 other names, and fails if eleven generations have not. So whenever the old test passed, the new one makes the same comparisons and more.
 
 **Test.** It fails if a kept file is cut short after a storm, and if no tree is large enough. It passes when made to go on for eight generations.
 

@@ -8,6 +8,8 @@ named, or else the one that last changed it. [The journal](../README.md) has the
 | `drop-behind.patch` | Giving pages back behind a scan when memory is short, with [its results](../dropping-behind-scans.md). It applies to `b2afbdc`. |
 | `first-storm-switches.patch` | Switches for each cure of an overlay's [first storm](../overlay-layers.md), which `first_storm.py` times. It applies to `8ace7945`. |
 | `e2b_record.py` | E2B's own SDK through two fronts while nodes fail, with each answer checked, for [the third record](../checking-0.8.md#what-was-recorded-1). It needs root. |
+| `adapters_record.py`, `adapters_agent.py` | Harbor and Inspect side by side while nodes fail, with each call and score checked, for [the last record](../checking-0.8-last.md). It needs root. |
+| `late_moves_record.py` | Python's workspaces under drains, while a proxy delays their moves, for the same record. It needs root. |
 | `flowing-pipes.patch` | Several reads of a command's pipe on one trip to a thread, for [its output's speed](../streams.md#what-stands-in-the-way). It applies to `cb53030e`, and has been neither compiled nor measured. |
 | `trainer_cpu.py` | What [a turn costs a Python trainer](../cost-of-a-turn.md#trimming-it), beside the floors of two HTTP libraries. It needs `httptools`. |
 | `follower-waits.patch` | Other ways for a worker to wait on its caller's core. Set `FOLLOWER_WAITS` to `poll`, `sleep` or `yield`. |
