@@ -21,7 +21,7 @@ The commit is 39 ms of that. With no store a pause took 18 to 32 ms, which inclu
 
 The release is now committed before the host knows that its save is. A heartbeat that still claims the lease has the leader revoke it, and that can overtake the answer. The host would then report lost writes. So a host that is fenced after it has sent such a record sends it once more, and believes the answer. A pause that shares its cut with a fork keeps both commits, since a fork may need a fold afterwards.
 
-**Unexplained.** A pause that follows only a `put`, with no command, takes 100 to 155 ms, and took 140 to 153 before. It is as slow with no store, so the time is the host's. It was not profiled.
+**Unexplained.** A pause that follows only a `put`, with no command, takes 100 to 155 ms, and took 140 to 153 before. It is as slow with no store, so the time is the host's. It was not profiled, and [has since gone](profiles-of-calls.md#a-pause).
 
 ## Git's index in an import
 
@@ -38,7 +38,7 @@ An archive has gone by when its index is read, so each tracked file was read bac
 | seconds with it | 16.9, 20.3, 22.2 | 15.0, 13.6, 9.5 |
 | seconds without it, just before | 11.1, 13.3, 10.9 | 15.2, 12.5, 11.7 |
 
-So the index added 6 to 11 s, and now adds about one or less. The goal of 3.5 s was set for an image of half the size, which took 3 s without its index on a quieter machine. It was not checked there.
+So the index added 6 to 11 s, and now adds about one or less. The goal of 3.5 s was set for an image of half the size, which took 3 s without its index on a quieter machine. [Python misses it there](profiles-of-calls.md#importing-and-exporting-an-image).
 
 ## Python's export
 

@@ -43,7 +43,7 @@ The earlier 14 MB/s was measured on another machine. A busy shard no longer matt
 
 ## What stands in the way
 
-None of these is profiled yet. They are from the code, in the order in which I would try them.
+These are from the code, in the order in which I would try them. [A later entry](profiles-of-calls.md#transfers) profiles them.
 
 - **Input and output** cross a pipe of 64 KiB, with a trip to another thread for each read or write, since [a pipe can be locked](bugs/splice-freezes-shim.md). 195 MB/s is 340 µs for each. The input's `cat` also writes to the mount in small pieces, so that row is partly the mount's.
 - **The command line's `get`** writes the file to `TMPDIR`, copies it, and syncs it. Python writes once, and is 30 to 60% quicker.

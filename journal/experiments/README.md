@@ -11,6 +11,8 @@ named, or else the one that last changed it. [The journal](../README.md) has the
 | `adapters_record.py`, `adapters_agent.py` | Harbor and Inspect side by side while nodes fail, with each call and score checked, for [the last record](../checking-0.8-last.md). It needs root. |
 | `late_moves_record.py` | Python's workspaces under drains, while a proxy delays their moves, for the same record. It needs root. |
 | `flowing-pipes.patch` | Several reads of a command's pipe on one trip to a thread, for [its output's speed](../streams.md#what-stands-in-the-way). It applies to `cb53030e`, and has been neither compiled nor measured. |
+| `cold-overlay-switches.patch` | A trace of a lower's requests, and switches for its fill and its followers, for [a cold overlay's time to ready](../three-regressions.md). It applies to `23e172b5`, and `ready_parts.py` times it. |
+| `wide-pipes.patch` | Larger pipes for a command's streams, and a client that hands on several messages at once, with [their gains](../profiles-of-calls.md#what-was-tried). It applies to `23e172b5`, and `transfer_threads.py` times it. |
 | `trainer_cpu.py` | What [a turn costs a Python trainer](../cost-of-a-turn.md#trimming-it), beside the floors of two HTTP libraries. It needs `httptools`. |
 | `follower-waits.patch` | Other ways for a worker to wait on its caller's core. Set `FOLLOWER_WAITS` to `poll`, `sleep` or `yield`. |
 | `hybrid-overlay.patch` | A lease's mount as the computed upper layer of an overlay on its shared base, with [its results and the kernel's fault that stops it](../overlay-data-path.md#the-hybrid-with-a-computed-upper-layer). It applies to `d48f8a2f`. Give hosts `--overlay-images`, and run `scenarios/mounts/test_overlay.py`. |
