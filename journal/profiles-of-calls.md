@@ -28,7 +28,7 @@ All is from a release build of `23e172b5`, with runc, the `s3` profile, no TLS, 
 
 **The rooflines.** No stream can beat its slowest single thread. Relaying takes the server 1.2 to 1.5 s, which allows 700 to 800 MB/s, and a forwarded port reaches that. A `put` needs 16 s of CPU in all, so 8 cores allow 500.
 
-- **`put`** is bound by CPU. In the host, `perf` gives 1.9 s to the MD5 that [each upload carries](damaged-and-unsafe-stores.md), 0.9 to copies, 0.7 to its SHA-256, 0.4 to finding chunks and 0.3 to BLAKE3. Another 2.2 s is in waking threads. That profile is of an input, whose bytes take the same way through the host.
+- **`put`** keeps five cores busy, and [32 make it no faster](cost-of-0.8.md#turns-transfers-and-fsync). We have not found which stage bounds it. The host is half of its CPU. There `perf` gives 1.9 s to the MD5 that [each upload carries](damaged-and-unsafe-stores.md), 0.9 to copies, 0.7 to its SHA-256, 0.4 to finding chunks and 0.3 to BLAKE3. Another 2.2 s is in waking threads. That profile is of an input, whose bytes take the same way through the host.
 - **`get`** is bound by its caller. On the command line the largest item is 1.0 s for new pages, since it writes the file twice.
 - **Output** is bound by its caller too, which hands each 64 KiB to another thread and waits for the write. A third of all samples are in waking and switching threads, and no function of ours reaches 2%.
 - **Input** reaches 197 to 280 MB/s into `/dev/null`. Into a file, `cat` makes a round trip to the mount for each 64 KiB that the pipe gives it, so the mount's thread takes three times what it does in a `put`. Meanwhile the full pipe holds up all the rest.
