@@ -47,7 +47,7 @@ These lost by reasoning.
 | pace an upload's body | the kernel has up to 4 MB of it before anything is known |
 | start each command's output with small answers | every command that prints over 32 KB would pay up to four more round trips, on any link |
 
-## What cannot be prevented
+## What remains
 
 A link can narrow without notice, to a rate *r* with a queue of over 3 s. The bytes *b* that the host has already asked for then hold every packet up for *b*/*r*, and the host learns of *r* only from those bytes. In the case that all nodes share, the queue held 325 KB at our first look and had dropped 1,836 packets. To keep *b* under 3 s of 1 Mbit/s at all times, a healthy host could read 12 MB/s from S3, and 0.8 MB/s for 64 kbit/s. It needs a hundred times that. To judge the silence otherwise, a server would have to wait *b*/*r* for a dead host, and no bound on *r* is known.
 
@@ -55,4 +55,16 @@ So that case ends with no score, and never with a wrong one. It stays a known is
 
 The shared case lasts longer than it needs to. The reads' bytes were gone after 9 s, but by then the two servers' retries, on some 200 connections, kept 1 Mbit/s full by themselves.
 
-Not tried: reads from peers, and a container's own network. Neither is paced, and the host cannot hold back an outside sender that ignores loss.
+### That is no proof
+
+It was checked again, by a reader who had not written it, so that the case could move to the manual's limits. It holds only for a link that narrows *while* a burst is on its way. The known issue, and its test, have a link that narrows while the host is idle, and three steps fail there.
+
+1. **Bytes need not be few at all times,** but only until the link has just shown that it is wide. A host could begin each burst that follows a rest with small pieces, and double them at each round trip, as TCP does. From 24 KB to 16 MB that is ten round trips, or 0.3 s at S3's 30 ms, and no cap on its rate. That is a real price for every cold start, but it is a trade and no impossibility. `test_a_host_that_knows_its_link_is_narrow_fills_no_queue_however_long` shows that a host which begins with pieces survives 64 kbit/s behind 30 s.
+2. **A server need not wait to judge.** That is needed only to keep the lease. If the lease survives, the score is lost to the caller's `outage_seconds`, and the host could afterwards say that its own load explains them, as it does for [a cut](bugs/a-short-cut-before-a-host-is-scored.md).
+3. **Part of the outage is the servers' own retries,** by the measurement above, and those can be bounded.
+
+So the case stays a known issue, and no longer claims a proof. None of the three remedies was built.
+
+## Other traffic
+
+[Reads from peers](bugs/reads-from-a-peer-fill-a-narrow-link.md) filled the link too, and now give way. [A container's own network](bugs/containers-traffic-fills-a-narrow-link.md) still can.

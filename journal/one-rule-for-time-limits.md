@@ -74,5 +74,5 @@ It is where the rule's two halves meet. A container with a network can send a bu
 ## What is next
 
 1. Count a cut from 1 s on a host that has no container with a network and no transfer under way, where the argument above does not hold. That needs a server to probe sooner than after 0.8 s.
-2. Pace reads from peers and containers' own traffic, as [the host's is](narrow-links.md).
+2. Pace [containers' own traffic](bugs/containers-traffic-fills-a-narrow-link.md), as [the host's is](narrow-links.md).
 3. Let somebody who wrote none of it try to fake [a cut before a host](bugs/a-short-cut-before-a-host-is-scored.md), with bursts into a long queue.

@@ -8,6 +8,6 @@
 
 **Rejected.** Sending it again only when a later call is `fenced`. A late copy of the request may commit in the middle of that call's command, whose half would then be saved.
 
-**Left.** If a move times out with no answer and its copy commits later still, the trial is lost with that same error. It is never scored.
+**Left then.** [A move that timed out, and committed later,](late-move-loses-its-trial.md) lost its trial with that same error.
 
 **Test.** `test_a_move_whose_new_host_goes_during_its_commit_waits_for_another` drains the new host while the store holds the commit.

@@ -20,4 +20,6 @@
 
 Instead each of root's hosts rewrites a small locked file in `/run/forklog-hosts` ten times a second, which says whether a stall is holding a `syncfs` of its own. A file that is stale but locked is a frozen host's. Only while a neighbour is silent in either way does a command's clock look for a descendant in `sync`, and the host then counts that lease as stalled. No program can silence a neighbour, so this buys no time, which the sampling of threads did. The test now also demands that the command exits 0, and that a sleeper beside it gains nothing.
 
-About the first second of the wait still counts, as any does. So does a `sync` while no command is running, or by a daemon that an earlier `enter` left. Hosts in containers see each other only if they share that directory.
+**The third fix.** A `sync` while no command was running, or by a daemon that an earlier `enter` had left, was still no stall, since no clock had it for a descendant. So the search has moved to the host. Each lease's shim and sandboxes greet with a pidfd, and each has a `/proc` of just its own processes, which a thread of the host's reads while a neighbour is silent. That thread takes a twentieth of a core at most. To read the machine's whole `/proc` would have cost every host the processes of all the others. `test_a_daemons_sync_that_waits_for_another_host_is_a_stall` has both daemons, and failed before.
+
+About the first second of the wait still counts, as any does, and more on a host with hundreds of leases, which was not measured. Hosts in containers see each other only if they share that directory.

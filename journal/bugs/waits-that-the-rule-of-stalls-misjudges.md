@@ -51,6 +51,6 @@ So the line is at a round trip of about 3 s, after which nodes give a connection
 1. To judge it otherwise, a server would have to wait *b*/*r* seconds before it fails a call or ends a lease. No bound on *r* is known, so a dead host would hold its sessions for ever. Once the lease is lost there is no result to score, whoever is blamed.
 2. To prevent it, *b* must stay under 3 s of *r* at all times, since the host learns of *r* only from the bytes that it has already asked for. For 64 kbit/s that is 24 KB in flight, which at S3's 30 ms caps a healthy host at 0.8 MB/s.
 
-That proves it only for a link that narrows without notice, as the tests' do. On one that is always narrow, a host could remember its rate, and never ask for more than a second of it. That would also spare a queue of a few packets. It was not built: today a host forgets its limit after a few seconds of rest, and cannot ask for less than one connection brings. Uploads and a container's own network do not give way at all.
+That proves it only for a link that narrows [in the middle of a burst](../narrow-links.md#that-is-no-proof). On one that is always narrow, a host could remember its rate, and never ask for more than a second of it. That would also spare a queue of a few packets. It was not built: today a host forgets its limit after a few seconds of rest, and cannot ask for less than one connection brings. Uploads and a container's own network do not give way at all.
 
 It has [since been built](../narrow-links.md), for saves and output too, and the queue of four packets is in the tests again.
