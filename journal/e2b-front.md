@@ -16,7 +16,7 @@ A sandbox is a session. A few labels have its template, deadline and pause, and 
 | A parser of its own for forms | `multer` | It refused sound uploads now and then, and buffers without bound. No new crate was needed. |
 | A listener of its own | the nodes' | Theirs drops a reply that is not being read, as an SDK's background handle may do. |
 
-Four bugs have their own pages: [a paused sandbox killed](bugs/e2b-paused-sandbox-is-killed.md), [a false loss](bugs/e2b-mounting-lease-passes-for-lost.md), [outages that were scored](bugs/e2b-outage-passes-for-a-timeout.md) and [dropped input](bugs/e2b-early-head-drops-input.md).
+Four bugs have their own pages: [a paused sandbox killed](bugs/e2b-paused-sandbox-is-killed.md), [a false loss](bugs/e2b-mounting-lease-passes-for-lost.md), [outages that were scored](bugs/e2b-outage-passes-for-a-timeout.md) and [dropped input](bugs/e2b-early-head-drops-input.md). [Timeouts](timeouts-through-e2b.md) have theirs too. The SDKs' own tests below were run before that work, and not again.
 
 ## The SDKs' own tests
 
@@ -42,6 +42,20 @@ Release build, `cluster up --runtime runc --e2b`, no TLS, on 32 shared Xeon core
 | the same, slowest | 25–43 | 170–**240** | 200 |
 | `create`, p50 | 7–10 | 125–191 | |
 
-A bare HTTP request took as long as the SDK with `s3`, so those 10 ms are not the SDK's. Their cause was not found. One suspect is that the front waits only 25 ms for a command's end before it announces its start and asks again, which may wait for the store a second time.
+A bare HTTP request took as long as the SDK with `s3`, so those 10 ms were not the SDK's.
+
+### The 10 ms
+
+We had suspected the 25 ms for which a host waits for a command's end, but this command ends well within those. The cause was the front's first question to the lease. Its answer needs no confirmation, yet the leader began one for every call that it passed on. Confirmations take turns, so the command's own waited for the rest of that read of the store. The leader now begins none for such a call. We found that by reading, and did not time it apart from the front's other changes.
+
+These are p50 in ms, by the same method with `s3`, from three runs of each build in turn under a load of 35 to 60.
+
+| | before | after |
+|---|---|---|
+| `exec` | 30.9, 29.4, 28.5 | 29.8, 31.6, 30.8 |
+| `commands.run` | 41.6, 40.6, 41.1 | 34.6, 34.8, 31.2 |
+| the difference | 10.7, 11.2, 12.6 | 4.8, 3.2, 0.4 |
+| `fork(count=16)` | 134, 148, 158 | 165, 159, 132 |
+| the same, slowest | 152, 196, 170 | 187, 181, **210** |
 
 Large files, long outputs and many sandboxes at once were not timed.

@@ -34,7 +34,7 @@ Under a timeout of less than 1 s, a host that takes half of it to answer anythin
 
 ## What no front can tell
 
-1. **A silence that begins within 2 s of the deadline.** The front sees only that a question has had no answer for less than 2 s. A program's burst into a queue gives the same, [as a host's own rule concedes](one-rule-for-time-limits.md#cuts-of-one-to-two-seconds). To refuse would let that program void its zero. `exec` can wait for the silence to prove itself, and the front cannot, since the SDK's timer ends the call. The first question of a short timeout is the one exception that we chose.
+1. **A host's silence that begins within 2 s of the deadline.** The front sees only that a question has had no answer for less than 2 s. A program's burst into a queue gives the same, [as a host's own rule concedes](one-rule-for-time-limits.md#cuts-of-one-to-two-seconds). To refuse would let that program void its zero. `exec` can wait for the silence to prove itself, and the front cannot, since the SDK's timer ends the call. The first question of a short timeout is the one exception that we chose.
 2. **A failure in a transfer whose timeout is near.** Two requests with timeouts of 1 s and of 1,000 s are the same on the wire. A front that gives up after *t* seconds of trouble is too late for a timeout with less than *t* to spare, and one that gives up at once fails every transfer that meets a slow request. So some *t* must be chosen. It is 2 to 5 s, and a [host timeout](../docs/spot-machines.md#host-timeout) if the host falls silent while the transfer's own bytes may be filling its link.
 3. **A front that sends nothing.** Whatever the SDK raises then is its own choice. If the connection breaks, the class is `SandboxUnreachableException`, which a trainer can tell apart. If the front is frozen or cut off, it is a plain timeout.
 

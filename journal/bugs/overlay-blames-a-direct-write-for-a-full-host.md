@@ -21,7 +21,7 @@ That was not exact: the host's disk can fail with room to spare, as a thin volum
 | Have ext4 buffer direct writes | It does so only with `data=journal`, encryption or inline data, and reads would remain. |
 | Reserve the disk's room | The whole quota for each lease. |
 
-**A skipped run** still happens if another tool's BPF has the core. From Linux 6.7 on, as we recall its source, the kernel counts those, and one ends every overlay's lease on the host. That was not provoked. An older kernel leaves no trace of it, which `limits.md` says.
+**A skipped run** still happens if another tool's BPF has the core. From Linux 6.7 on, as we recall its source, the kernel counts those, and one ends every overlay's lease on the host. That was not provoked. An older kernel leaves no trace of it, so that remains a known issue. A second count of all failures, from a raw tracepoint, could show it there too.
 
 **No program of ours could cause a failure,** which would void its zero. We tried buffers at offsets of 1, 4, 512 and 1,024 bytes, vectors of 512 bytes, `RWF_NOWAIT` and `FALLOC_FL_ZERO_RANGE`, with the host's disk on ext4, on ext4 with sectors of 4 KiB, and on tmpfs, all on Linux 7.3. A request that the host's file system does not support is no failure.
 

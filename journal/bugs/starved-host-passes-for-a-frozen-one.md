@@ -19,4 +19,4 @@ The host now logs `leases are stalled` and `a stall has ended`, with the cause: 
 
 **Still so.** A machine that is out of memory stops the thread in page faults, for up to 3.4 s in one accident, and that is a stall. So is a server or a store that is starved.
 
-Neither is a wrong answer in itself. For those seconds forklog really served nobody, a starved server sends what a frozen one does, and a limit that ran on would blame the command. It would be one if a program could cause it. So `test_a_program_that_thrashes_at_its_limits_causes_no_stall` reads 128 MiB in loops with 48 MiB of memory and one core, beside four loops of saves, and meets no stall. A lease has one save under way at a time, so it cannot starve a server either. Containers whose limits add up to more than the machine can, together, and so can a program in a sandbox with no limits. The manual has that among its limits. We did not make a whole machine thrash.
+Neither is a wrong answer in itself. For those seconds forklog really served nobody, a starved server sends what a frozen one does, and a limit that ran on would blame the command. It would be one if a program could cause it. So `test_a_program_that_thrashes_at_its_limits_causes_no_stall` reads 128 MiB in loops with 48 MiB of memory and one core, beside four loops of saves, and meets no stall. A lease has one save under way at a time, so it cannot starve a server either. Containers whose limits add up to more than the machine can, together, and so can a program in a sandbox with no limits. The default `capacity` allows that, and a cap on the cgroup that all of a host's containers share could prevent it, so it is a known issue. It has no expected failure, since we did not make a whole machine thrash.
