@@ -61,6 +61,8 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Fork storms
 
+- [rollouts-on-separate-machines](rollouts-on-separate-machines.md): the rollout on 16 hosts, where one machine's figures did not hold
+- [three-regressions](three-regressions.md): two errors of the benchmark, and why a cold overlay is late
 - [container-starts](container-starts.md): what a container's start costs, and each change's gain
 - [storm](storm.md): the storm from fork to ready, and what made it faster
 - [full-size-step](full-size-step.md): where the time goes with 3,000 real hosts and 120,000 containers
@@ -135,7 +137,7 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Commands
 
-- [narrow-links](narrow-links.md): keeping a host from filling its own link, and the case that no rule can tell apart
+- [narrow-links](narrow-links.md): keeping a host from filling its own link, and the cases that are left
 - [output-gates](output-gates.md): why a sealed `fsync` returns at once, what holds outputs back, and `exec --sync`
 - [one-rule-for-time-limits](one-rule-for-time-limits.md): the wall clock less stalls, and why no exact rule exists
 - [whose-doing-an-end-was](whose-doing-an-end-was.md): the host records who ended a service, and a session its process 1
@@ -170,6 +172,8 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Interfaces
 
+- [timeouts-through-e2b](timeouts-through-e2b.md): which failures the SDK's own timer takes for timeouts, and which no front can prevent
+- [profiles-of-calls](profiles-of-calls.md): where the time of each call that misses its goal goes
 - [e2b-front](e2b-front.md): serving E2B's API with no state, and what its SDK's timers cost
 - [pauses-imports-and-exports](pauses-imports-and-exports.md): the calls that were furthest from their rooflines
 - [shortening-the-manual](shortening-the-manual.md): what was cut, and where it went; [corner-cases/](corner-cases) has the details
@@ -185,6 +189,9 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Testing
 
+- [checking-0.8-last](checking-0.8-last.md): the last record of clients' calls under faults
+- [testing-the-gate](testing-the-gate.md): an hour's search for an ungated way out, a faked stall or an overlay's wrong byte
+- [upgrading-to-0.8](upgrading-to-0.8.md): stores of all seven releases, a loaded upgrade, and the code for old programs that went
 - [checker-scenes](checker-scenes.md): what the checkers play
 - [figures-until-0.7](figures-until-0.7.md): the earlier releases' figures, with their methods
 - [parallel-tests](parallel-tests.md): one build, and steps side by side
