@@ -140,9 +140,11 @@ class Trainer:
             self._roll_back()
             return
         repeat = self._client.insist(*args, key=key)
-        # The new lease's host may be lost before it answers. `fenced` is then final for that key.
-        if self.weather == "anything" and first.error == "fenced":
-            found = [repeat.error, self._has_lost_its_host(repeat), self._sync_error(lease)]
+        # The new lease's host may be lost before either answer. `fenced` is then final.
+        has_ended = first.error in (None, "fenced") and repeat.error == "fenced"
+        if self.weather == "anything" and has_ended:
+            last = self._client.insist(*args, key=key)
+            found = [last.error, self._has_lost_its_host(last), self._sync_error(lease)]
             self._compare(ROLLED_BACK_ONCE, ["fenced", True, "fenced"], [*found])
             self._roll_back()
             return
