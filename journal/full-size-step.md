@@ -342,3 +342,29 @@ No log has `Too many open files`. Servers peaked at 2.0 to 4.6 GiB.
 
 The server processes used 9.8 cores in calm, or 1.6 for each 1,000 turns a second. They used 26 during the takeovers, which is 10 more for each 1,000 takeovers a second, and the manual had said 3 to 6. Seven of the eight machines were still 29 to 47% idle.
 Part of it is calls to dead hosts: 215,000 that a peer was asked to carry failed, and a profile of one server has the reading of `/etc/hosts` among its largest symbols, so they were being dialled again and again.
+
+## The storm, twice more for each number of servers
+
+The method is the last run's, on 18 other machines. The order was 8, 4, 2 and 1 servers, and then the same again. Every storm had all its 80,000 resumes, and passed its checks.
+
+| servers | served after, s | the last run's | the most that a server lost to the hypervisor, % | saves' p99 over calm, at the worst machine |
+|---|---|---|---|---|
+| 1 | 4.80, 5.12 | 4.46 | 3, 3 | 2.3, 4.2 |
+| 2 | 2.38, 2.36 | 2.44, for 70,000 | 3, 6 | 1.9, 1.8 |
+| 4 | **4.90**, 1.50 | 0.91 | **54**, 8 | 3.4, 2.0 |
+| 8 | **2.05**, 0.86 | 8.36, 0.92 | **54**, 13 | 2.5, 2.4 |
+
+**The storm grows with the servers only while none of them is slow.** Over the first run with one, each of two servers did as much, and in the better runs each of four did 0.80 of it and each of eight 0.70. The goal is 0.8.
+So it does grow from four to eight, and the last run's 0.91 s with four was not repeated. With eight the busiest server was 56% busy and the busiest machine of the load 79%, so the load is probably the limit there.
+
+A storm ends with its slowest shard. One server that lost half of its time made eight no quicker than two, and two such made four as slow as one. Giving a shard away takes 8 s, which is longer than a storm.
+
+**Two live servers were dropped, with no fault injected,** a minute before the first storm with four. They were losing 30 to 70% of their time to the hypervisor, and no server had over 6,600 descriptors. Both came back.
+We suppose that their membership threads had no core for 1.5 s, and did not measure that.
+
+## What to do next, in order
+
+1. Let a server that is behind give its last shard to a peer that has time. One slow server is now the whole tail of a restart.
+2. Stop dialling a dead host for each call, and asking peers to.
+3. Bound the idle connections of Python's client, which are half of a server's descriptors.
+4. Place the last children as the first become ready.
