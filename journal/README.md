@@ -173,6 +173,7 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 ## Interfaces
 
 - [timeouts-through-e2b](timeouts-through-e2b.md): which failures the SDK's own timer takes for timeouts, and which no front can prevent
+- [a-newcomers-trial](a-newcomers-trial.md): where a reader of the manual alone got stuck
 - [profiles-of-calls](profiles-of-calls.md): where the time of each call that misses its goal goes
 - [e2b-front](e2b-front.md): serving E2B's API with no state, and what its SDK's timers cost
 - [pauses-imports-and-exports](pauses-imports-and-exports.md): the calls that were furthest from their rooflines
