@@ -16,18 +16,20 @@ A sandbox is a session. A few labels have its template, deadline and pause, and 
 | A parser of its own for forms | `multer` | It refused sound uploads now and then, and buffers without bound. No new crate was needed. |
 | A listener of its own | the nodes' | Theirs drops a reply that is not being read, as an SDK's background handle may do. |
 
-Four bugs have their own pages: [a paused sandbox killed](bugs/e2b-paused-sandbox-is-killed.md), [a false loss](bugs/e2b-mounting-lease-passes-for-lost.md), [outages that were scored](bugs/e2b-outage-passes-for-a-timeout.md) and [dropped input](bugs/e2b-early-head-drops-input.md). [Timeouts](timeouts-through-e2b.md) have theirs too. The SDKs' own tests below were run before that work, and not again.
+Four bugs have their own pages: [a paused sandbox killed](bugs/e2b-paused-sandbox-is-killed.md), [a false loss](bugs/e2b-mounting-lease-passes-for-lost.md), [outages that were scored](bugs/e2b-outage-passes-for-a-timeout.md) and [dropped input](bugs/e2b-early-head-drops-input.md). [Timeouts](timeouts-through-e2b.md) have theirs too.
 
 ## The SDKs' own tests
 
-These are a selection from version 2.68, run through `E2B_DOMAIN` with TLS in a namespace that has only loopback. The goal was 95%.
+These are a selection from version 2.68, run through `E2B_DOMAIN` with TLS in a namespace that has only loopback. The goal was 95%. They ran once before the work on timeouts, stalls and ports, and once after it, on a release build of `f0905606` with Python's SDK 2.68.1 and JavaScript's 2.68.0. Both runs gave these counts, for the same causes.
 
 | | passed | the others need |
 |---|---|---|
-| Python | 383 of 396 | a `boot_id` of the sandbox's own (6), metrics (4), processes that outlive a pause (2), one message's wording (1) |
-| JavaScript | 230 of 237 | processes that outlive a pause (3), `boot_id` (2), metrics (2) |
+| Python | 383 of 396 (96.7%) | a `boot_id` of the sandbox's own (6), metrics (4), processes that outlive a pause (2), one message's wording (1) |
+| JavaScript | 230 of 237 (97.0%) | processes that outlive a pause (3), `boot_id` (2), metrics (2) |
 
-Harbor 0.26's E2B provider solved 16 of 16 trials with its oracle, from a Dockerfile. The sandbox code of slime, uni-agent and NeMo Gym ran unchanged, and each got a `SandboxException` when its host was killed. slime needs `--template-key=image`. None of these runs in CI, which drives the Python SDK on `scenarios/e2b/`.
+Python's two tests of processes that outlive a pause end with status 500, which looks like the new answer for a port that forklog has failed. The same request by hand showed that it is the refusal to wake a sandbox without its processes.
+
+The frameworks ran on both builds too. Harbor 0.26's E2B provider solved 16 of 16 trials with its oracle, from a Dockerfile. The sandbox code of slime, uni-agent and NeMo Gym ran unchanged, and each got a `SandboxException` when its host was killed. In the second run, each wrote a file, ran a command and read the file back, and after the kill both the running command and the next one said "Do not score it". NeMo Gym used SDK 2.50. slime needs `--template-key=image`. None of these runs in CI, which drives the Python SDK on `scenarios/e2b/`.
 
 ## Speed
 
