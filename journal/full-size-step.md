@@ -359,8 +359,9 @@ So it does grow from four to eight, and the last run's 0.91 s with four was not 
 
 A storm ends with its slowest shard. One server that lost half of its time made eight no quicker than two, and two such made four as slow as one. Giving a shard away takes 8 s, which is longer than a storm.
 
-**Two live servers were dropped, with no fault injected,** a minute before the first storm with four. They were losing 30 to 70% of their time to the hypervisor, and no server had over 6,600 descriptors. Both came back.
-We suppose that their membership threads had no core for 1.5 s, and did not measure that.
+**Two live servers were dropped, with no fault injected,** a minute before the first storm with four, and came back after 18 s. They were losing 20 to 70% of their time to the hypervisor, and our first guess was that their pings were late.
+But their metrics show what the last run's five had: some reads of the store timed out after 5 s, for about 15 s, while the stores were mostly idle and the other two servers had no failure. One had 362 connections to the store stuck in opening.
+No share of descriptors was full. The cause is still not known, and we still suspect the tunnels.
 
 ## What to do next, in order
 

@@ -31,4 +31,6 @@ While it is full, each HTTP/1 reply closes its connection, which races no reques
 The store's share is bounded loosely, since a place cannot be tied to a socket there. Requests, idle connections and connections that are being opened each have a bound, so two and a half descriptors are set aside for each request.
 Connections to registries are in no share. They come out of the twentieth that is left for files.
 
-**Cost.** Callers get half of the limit, where they got three quarters. A server refuses to start under 512.
+**Cost.** Callers get half of the limit, where they got three quarters. A server refuses to start under 512. At `--share 10` under a limit of 2,000, with no further connections, two runs of each build in turn took the sessions over in 0.90 and 0.68 s before, and in 0.67 and 0.64 s after.
+
+[The next run at full size](../full-size-step.md#the-same-step-with-descriptors-divided) dropped no server.
