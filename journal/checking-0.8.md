@@ -2,6 +2,8 @@
 
 Somebody who had written none of this release recorded what clients sent and got back while nodes failed, and checked the record against [the promises](../docs/promises.md). The recorder shares no code with [the project's checker](history-checker.md). It ran a debug build of fd522e59, which is from before the new rule for time limits, on one machine whose load was 80 to 330 on 32 cores.
 
+[The last check](checking-0.8-last.md) of this release has an entry of its own.
+
 ## The record
 
 Six runs of 100 to 130 s made 64,617 calls and 16,927 file operations, and delivered 1,061 copies of requests late. Two runs began on 0.7.0 and were upgraded under load, one cleanly and one after a crash, and the first new server was killed three times as it started. Each run ended by wiping every node, collecting, reading what was left and running `check`.
