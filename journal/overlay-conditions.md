@@ -54,6 +54,32 @@ Its first run found one difference. Asking an inherited file for an extended att
 
 Both comparisons with a plain directory first failed on 6.1. Its overlayfs has no `O_TMPFILE`, under Docker too, so they now leave that out before 6.10. `test_twin.py` then passed only with its plain directory moved to ext4, since tmpfs has no `user.` attributes there. That change is not in the test.
 
+### With the program on `block_rq_error`
+
+Every lease later came to depend on [a BPF program](bugs/overlay-blames-a-direct-write-for-a-full-host.md) that had run only on 7.3. So a release build of f0905606 went to the same two kernels. Thirteen tests passed on each at the first try, and none failed.
+
+| file | tests that passed on both |
+|---|---|
+| `test_faults.py` | the failed read and the failed direct write on a roomy host, which need the program; both cases of a full host; a lost write; the quota; a host that dies in a cut; a killed shim |
+| `test_cuts.py` | files through both kinds of fork, under runc and crun; a lease that changes nothing; a cut beside a busy writer |
+| `test_sync_calls.py` | its one test |
+
+We stopped `test_differences.py` for lack of time, after three passes on 6.1 and four on 6.12. The other tests and the checker were not run again.
+
+The packaged unit runs a host as root with no filter of calls or capabilities, and the manifest's host is privileged, so both allow the program. We read that, and ran neither. We had guessed that the kernel's lockdown would forbid it. On 6.12 it did not, at `integrity` or at `confidentiality`. Both were set after the boot, and a kernel that boots locked down was not tried.
+
+**A host that cannot attach the program still offers overlays.** On 7.3 we had `strace` fail `perf_event_open` in one of two hosts.
+
+| call | result |
+|---|---|
+| `resume --host` there | `unavailable` once its timeout has passed, with `cannot trace the kernel's block_rq_error: Operation not permitted`. The host logs that too, but said nothing as it started |
+| `fork --resume` of four | all end up on the other host, two at the second try |
+| a sealed session on FUSE there | mounts |
+| `doctor` | finds nothing wrong |
+| `resume --takeover --host` there | **ends the healthy lease, and then fails** |
+
+A takeover is rehearsed so that it gives up no lease for a mount that cannot be made, but `Host::rehearse` reserves only the FUSE mount. By the code, a host without `mkfs.ext4` has the same gap. It is not fixed. The rehearsal should make the disk too, and a host should try one as it starts and tell placement the result.
+
 ## Real tools
 
 | comparison | result |
