@@ -113,10 +113,62 @@ The seeds were 7411 to 7413 for `dense`, 7421 for `install` and 7431 for the res
 
 - **`dense` ran to its end for the first time,** five times of five. Its hosts are not idle: 200 children need 500 CPU-s of the 800 that an episode lasts, and most want them at the same time. On FUSE they need more than there is.
   In the overlay's worst run the `spawn` took 7.7 s at p50, while the hypervisor was taking half of the hosts' time.
-- **In `dense` the edit has a tail that we cannot explain:** 12 to 19 s at p99 on an overlay and 5 to 12 on FUSE, against the rival's 0.5. Listings of a host's processes showed the edit's own shell alive for 10 to 12 s, so it is not the save.
-  It follows the tests, while the cores are full. We suspect how the kernel shares cores among cgroups, which the rival does not use. A time limit would count that wait.
+- **In `dense` the edit has a long tail:** 12 to 19 s at p99 on an overlay and 5 to 12 on FUSE, against the rival's 0.5. Listings of a host's processes showed the edit's own shell alive for 10 to 12 s, so it is not the save.
+  We guessed that a container which had just run its tests was paying the kernel back for them. That was wrong: [it waits for the host](#the-cause-of-the-edits-tail).
 - **`install` was flattered by disks in memory,** where it took 0.99. On a real disk, unpacking 10,000 files and saving them took 14 s on both file systems, against the rival's 5 to 6. A host's disk had 5 GB left of 24, with both sides' files on it.
 
 ## Not measured
 
 Open sessions, the rival under a runtime, a frozen or drained host, a server that is cut off, `database` and `searched`.
+
+# The same, with a host that has its share of the cores
+
+## The cause of the edit's tail
+
+On one machine, with 64 children on 4 cores, nearly every edit that had lasted 2 s was in the `cat` of git's hook, which waited for the host's answer. Its own processes had waited under 0.1 s each for a core.
+The host's worker threads had waited 19 s for a core for each second that they ran. Each container has a cgroup, and the host, which works for them all, had the weight of one.
+The packaged unit asks for that of 27, but [that does not reach crun's cgroups](overlay-cuts.md), and the benchmark's hosts have no unit.
+
+So we put a host in a cgroup of its own (`cpu.shares`, in version 1), and changed the weight in turn. Forty containers spun on 2 cores, and eight more each appended to a file and ran `git diff --stat`, on overlays of the Go image.
+
+| the slowest of the eight, s | the weight of one container | of 27 |
+|---|---|---|
+| with git's hook | 13.9, 6.1, 6.1 | 1.4, 1.5, 1.5 |
+| without it | 9.8, 5.8, 5.6 | 2.8, 2.9, 2.5 |
+
+Turning the hook off is no remedy. An earlier pair of cold rollouts, side by side on a busy machine, had shown nothing clear: the edit's p99 was 3.0 s and 2.0.
+
+## The question, before any machine was borrowed
+
+The hosts above had the weight of one container, where the packaged unit asks for that of 27. How much of the gap to the rival is that, and does it cause the edit's tail in `dense`?
+The same 21 machines answer the first by changing the weight between rollouts, and three more the second. Both run the code of `1ba4181c`, whose reads from peers and from the store have changed.
+
+## What the weight gains
+
+The machines were new ones of the same kind. The median host lost 5% to the hypervisor, the worst 38%, and the store 38%. Every answer was right. The seeds were 7405, and 7414 for `dense`.
+
+**The weight cures the tail in `dense`.** In two rollouts on an overlay, the edit's p99 was 1.6 and 0.6 s, against the rival's 1.0 and 0.1. The commands took 0.86 and 1.16 of the rival's time, which meets the goal,
+and ready took 2.8 s at p99 both times, against 4.4 and 4.3. These machines also lost less time than the earlier ones, 4 and 9%, and the code is later, so only the table above isolates the weight.
+
+**With 27 children to a host it does not close the gap to the rival.** The weight went 27, 1, 27, 1, with a warm rollout of 432 children on each file system at each. Cells are in that order.
+
+| | overlay, 27 | overlay, 1 | FUSE, 27 | FUSE, 1 |
+|---|---|---|---|---|
+| ready, p50, s (the rival: 0.52 to 0.57) | 0.41, 0.51 | 0.58, 0.55 | 0.60, 0.42 | 0.48, 0.46 |
+| ready, p99, s | 3.40, 1.04 | 2.59, 1.16 | 1.37, 1.44 | 1.78, 1.30 |
+| that over the rival's | 2.12, 0.82 | 1.52, 1.07 | 0.78, 0.81 | 1.51, 0.71 |
+| the episode over the rival's, p50 | 1.22, 1.28 | 1.26, 1.24 | 2.02, 1.69 | 1.74, 1.83 |
+| the same, p99 | 2.01, 1.11 | 1.32, 1.12 | 2.01, 1.87 | 1.78, 1.72 |
+| CPU over the rival's | 1.14, 1.13 | 1.12, 1.08 | 1.89, 1.67 | 1.72, 1.76 |
+| the edit with its save, p50, s | 0.25, 0.26 | 0.34, 0.35 | 0.23, 0.24 | 0.25, 0.28 |
+| MB a child (the rival: 7 to 12) | 7, 13 | 11, 13 | 192, 194 | 196, 194 |
+
+Only the edit differs by more than the noise. So the first table stands, and the later code gives much the same. This build counts the cores' free pages as free, so its MB are the better ones.
+
+The run began with a cold rollout on an overlay, at the weight of 27. It was ready in 2.6 s at p50 and **3.0 s at p99**, where the earlier two took 7.4 and 8.8, and its episode took 1.78 of the rival's. No host logged a stall.
+That is one run, and the code, the weight and the machines all differ, so we cannot say which helped.
+
+## What to do next
+
+1. Give the host its weight with crun too. `Slice=-.slice` should put the packaged unit beside crun's cgroups, and has not been tried. A host that made one parent for all its containers' cgroups would need no setting.
+2. Find the overlay's remaining quarter, which is in the search and the tests. Time each image alone first.
