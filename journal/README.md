@@ -191,6 +191,7 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 ## Testing
 
 - [checking-0.8-last](checking-0.8-last.md): the last record of clients' calls under faults
+- [regression-scripts-on-0.8](regression-scripts-on-0.8.md): 523 scripts of earlier releases, and why six stopped
 - [testing-the-gate](testing-the-gate.md): an hour's search for an ungated way out, a faked stall or an overlay's wrong byte
 - [upgrading-to-0.8](upgrading-to-0.8.md): stores of all seven releases, a loaded upgrade, and the code for old programs that went
 - [checker-scenes](checker-scenes.md): what the checkers play
