@@ -109,6 +109,7 @@ fn run(Cli { command, context }: Cli) -> Result<Report> {
     if matches!(command, Command::Node(_)) {
         // Each thread's heap is sparse, and huge pages would make all of it resident.
         let _ = rustix::thread::disable_transparent_huge_pages(true);
+        forklog_core::start_work_threads();
     }
     // Starting a thread for each core would be most of the cost of a command that makes one call.
     let mut runtime = if command.is_light() {

@@ -221,7 +221,9 @@ impl HostArgs {
         let name = self.name();
         let same_store = SameStore::of_host(&name, store.clone());
         let net = forklog_net::connect_node(&same_store, &credentials, &throttle);
-        let cache = HostCache::new(store.clone(), net.clone(), address.clone(), self.cache.open());
+        let caching = self.cache.open();
+        let cache_disk = caching.disk.clone();
+        let cache = HostCache::new(store.clone(), net.clone(), address.clone(), caching);
         let runtime = self.containers.open()?;
         // An upgrade has had its trial, before the old program let go.
         runtime.as_ref().filter(|_| host_state.is_none()).map(|it| it.check()).transpose()?;
@@ -239,7 +241,7 @@ impl HostArgs {
         let disk_dir = self.cache.cache_dir.clone().unwrap_or_else(|| DEFAULT_DISK_DIR.into());
         let _disks = LayerDisks::serve(&mount_dir, &disk_dir, quota)?;
         let must_hear_syncfs = !self.allow_unheard_syncfs;
-        let mounts = MountArgs { must_hear_syncfs, disk_dir, ..self.mounts };
+        let mounts = MountArgs { must_hear_syncfs, disk_dir, cache_disk, ..self.mounts };
         let fuse = Arc::new(Fuse::inherit(self.mount_dir, mounts, &inherited)?);
         match check_syncfs(fuse.saves_on_syncfs(), self.allow_unheard_syncfs) {
             // Stopping after an upgrade would break every program in the inherited mounts.

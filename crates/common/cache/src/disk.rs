@@ -114,6 +114,13 @@ impl Disk {
         runtime.spawn_blocking(move || disk.make_room(0));
     }
 
+    /// Drops the oldest blocks until the file system has `bytes` free, or none is left. Blocks.
+    pub fn leave_free(&self, bytes: u64) {
+        if let Ok(space) = statvfs(&self.0.dir) {
+            self.0.evict(bytes.saturating_sub(space.f_bfree * space.f_frsize));
+        }
+    }
+
     pub(crate) async fn ready(&self) {
         while self.0.writes.available_permits() < WRITES_PENDING_MAX * 3 / 4 {
             tokio::time::sleep(Duration::from_millis(2)).await;

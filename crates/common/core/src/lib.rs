@@ -43,4 +43,4 @@ pub use store::{
     is_read_back, read_back,
 };
 pub use store_packs::{StorePacks, overdue_after, thin_key};
-pub use work::{Reservation, WorkBudget, offload};
+pub use work::{Reservation, WorkBudget, offload, start_work_threads};

@@ -21,7 +21,7 @@ use crate::overlay::{OverlayMount, Overlays};
 /// More would only take the threads for blocking calls, which every save needs too.
 const UNMOUNTS_AT_ONCE: usize = 32;
 
-#[derive(Clone, Debug, Default, clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 pub struct MountArgs {
     /// Hear `syncfs` as on a kernel before 6.18, so that any kernel can test that way
     #[arg(long, hide = true)]
@@ -35,6 +35,9 @@ pub struct MountArgs {
     /// Where the disks of overlays are kept.
     #[arg(skip)]
     pub disk_dir: PathBuf,
+    /// The cache that lies there too, and gives way to them.
+    #[arg(skip)]
+    pub cache_disk: Option<forklog_cache::Disk>,
 }
 
 /// Mounts workspaces through FUSE.
@@ -68,7 +71,7 @@ impl Fuse {
         let turns = Arc::new(Turns { withdrawing, unmounting });
         let (blanks, lowers) = (Blanks::new(context.clone()), Lowers::new(context.clone()));
         let shared_lowers = SharedLowers::new(context.clone());
-        let overlays = Overlays::new(&context, shared_lowers.clone(), args.disk_dir);
+        let overlays = Overlays::new(&context, shared_lowers.clone(), args);
         Ok(Self { blanks, lowers, shared_lowers, overlays, context, turns })
     }
 

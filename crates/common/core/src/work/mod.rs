@@ -246,6 +246,11 @@ static WORK_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
     builder.build().expect("threads can be started")
 });
 
+/// A node calls this as it starts. Later on it might find no room for them, and would panic.
+pub fn start_work_threads() {
+    LazyLock::force(&WORK_THREADS);
+}
+
 thread_local! {
     static IS_WORK_THREAD: Cell<bool> = const { Cell::new(false) };
 }

@@ -4,9 +4,9 @@
 //! on any file system of the host's, and frees the space when the disk is unmounted, even after a crash.
 //! `mkfs.ext4` runs once, and each disk starts as a copy of the few blocks that it wrote.
 
-use std::fs::File;
+use std::fs::{DirBuilder, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::Path;
 use std::process::Command;
 
@@ -69,10 +69,16 @@ impl DiskImage {
 
     /// A new disk's file. `tag` becomes part of the name that its loop device shows. Blocks.
     pub fn copy_to(&self, dir: &Path, tag: &str) -> io::Result<File> {
-        let prefix = format!("{DISK_FILE_PREFIX}{tag}");
-        let file = tempfile::Builder::new().prefix(&prefix).tempfile_in(dir)?.into_file();
+        let file = unnamed_file(dir, &format!("{DISK_FILE_PREFIX}{tag}"))?;
         file.set_len(self.bytes)?;
         self.blocks.iter().try_for_each(|(offset, block)| file.write_all_at(block, *offset))?;
         Ok(file)
     }
+}
+
+/// A file whose name began with `prefix`. `dir` is made if need be, since it is the cache's, which may be
+/// deleted at any time. Blocks.
+pub fn unnamed_file(dir: &Path, prefix: &str) -> io::Result<File> {
+    DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+    Ok(tempfile::Builder::new().prefix(prefix).tempfile_in(dir)?.into_file())
 }

@@ -13,7 +13,7 @@ mod tombstones;
 
 pub use batches::{Batches, place_of};
 pub use clearing::{clear_dead_mounts, clear_mounts};
-pub use disk_image::{BLOCK_BYTES, DISK_FILE_PREFIX, DiskImage};
+pub use disk_image::{BLOCK_BYTES, DISK_FILE_PREFIX, DiskImage, unnamed_file};
 pub use doorbell::{Doorbell, FrozenDoorbell};
 pub use lease_dir::{LeaseDir, MOUNT_POINT, mount_dir_of};
 pub use loop_device::LoopDevice;

@@ -77,21 +77,19 @@ impl Cutter {
     /// Whether there is anything to cut, and if so, whether that would probably need a freeze. Blocks.
     pub fn look(&self) -> Outlook {
         let is_calm = |it: &Processes| !it.seem_busy() && it.stamp_every_change();
-        let look = || {
-            Ok(match self.upper.has_changed() {
-                false => Outlook::Unchanged,
-                true if self.holds_soon(is_calm) => Outlook::Calm,
-                true => Outlook::Busy,
-            })
+        let look = || match self.upper.has_changed() {
+            false => Outlook::Unchanged,
+            true if self.holds_soon(is_calm) => Outlook::Calm,
+            true => Outlook::Busy,
         };
         self.apart(look).unwrap_or(Outlook::Busy)
     }
 
     /// What has changed since the last cut, if anything has. No writer is stopped while it waits for the
-    /// store. Blocks.
-    pub fn cut(&mut self) -> io::Result<Option<Changes>> {
-        self.syncs.report_in_cut()?;
-        let (changes, stall) = self.apart(|| {
+    /// store. It is `None`, and has done nothing, if the host can start no thread just now. Blocks.
+    pub fn cut(&mut self) -> Option<io::Result<Option<Changes>>> {
+        let cut = self.apart(|| {
+            self.syncs.report_in_cut()?;
             if !self.upper.has_changed() {
                 return Ok((None, Duration::ZERO));
             } else if let Some(changes) = self.read_unfrozen() {
@@ -99,8 +97,10 @@ impl Cutter {
             }
             self.read_frozen().map(|(changes, stall)| (Some(changes), stall))
         })?;
-        self.next_freeze = self.next_freeze.max(Instant::now() + stall.min(TURN_MAX));
-        self.syncs.check().map(|()| changes)
+        Some(cut.and_then(|(changes, stall)| {
+            self.next_freeze = self.next_freeze.max(Instant::now() + stall.min(TURN_MAX));
+            self.syncs.check().map(|()| changes)
+        }))
     }
 
     fn read_unfrozen(&self) -> Option<Changes> {
@@ -141,11 +141,12 @@ impl Cutter {
         })
     }
 
-    fn apart<T: Send>(&self, work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
+    /// It is `None` if the host has no room for the thread or its table, which is no fault of the disk's.
+    fn apart<T: Send>(&self, work: impl FnOnce() -> T + Send) -> Option<T> {
         let mut kept = self.upper.descriptors().to_vec();
         kept.extend(self.disk.descriptors());
         kept.extend(self.assembly.as_ref().map(|(it, _)| it.proc.as_fd()));
-        with_own_descriptors(&kept, work)
+        with_own_descriptors(&kept, || Ok(work())).ok()
     }
 }
 

@@ -8,8 +8,12 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
-use rustix::fs::{Mode, OFlags, openat};
+use forklog_workspace::Upper;
+use rustix::fs::{AtFlags, FlockOperation, Mode, OFlags, fgetxattr, flock, openat, statat};
+use rustix::io::Errno;
 use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_flag,
     fsconfig_set_string, fsmount, fsopen,
@@ -38,6 +42,10 @@ pub struct Disk {
     pub failures: DeviceFailures,
     device: LoopDevice,
     statistics: File,
+    /// Another opening of the top directory, whose lock tells other hosts that this one is alive. No cut
+    /// has it, so it goes with the host even if a cut's thread is stuck.
+    _claim: OwnedFd,
+    is_abandoned: AtomicBool,
 }
 
 impl Disk {
@@ -47,14 +55,20 @@ impl Disk {
         let device = LoopDevice::claim_uncached(file.as_fd())?;
         let failures = DeviceFailures::watch(&device.open)?;
         let statistics = File::open(device.path.replace("/dev/", "/sys/block/") + "/stat")?;
-        let before = written_sectors(&statistics)?;
-        let top = open_top(&mount(&device.path)?)?;
+        let (before, settings) =
+            (written_sectors(&statistics)?, device.path.replace("/dev/", "/sys/fs/ext4/"));
+        // A starting host mounts the disks that it suspects of being left behind.
+        let was_mounted = fs::exists(&settings)?;
+        let mounted = mount(&device.path)?;
+        let (top, claim) = (open_top(&mounted)?, open_top(&mounted)?);
+        flock(&claim, FlockOperation::NonBlockingLockExclusive)?;
         // Ext4 would otherwise build the bitmaps of 64 groups for each top directory, to hide the seeks of
         // a real disk. That takes more time and memory than all the rest of a new disk.
-        let _ = fs::write(device.path.replace("/dev/", "/sys/fs/ext4/") + "/mb_prefetch", "1");
-        let disk = Self { top, failures, device, statistics };
+        let _ = fs::write(settings + "/mb_prefetch", "1");
+        let disk =
+            Self { top, failures, device, statistics, _claim: claim, is_abandoned: false.into() };
         // Mounting writes the superblock.
-        if disk.written_sectors()? == before {
+        if !was_mounted && disk.written_sectors()? == before {
             return Err(io::Error::other("the kernel keeps no statistics for loop devices"));
         }
         Ok(disk)
@@ -82,6 +96,22 @@ impl Disk {
         checked(unsafe { libc::sync_file_range(fd, 1 << 60, 1, flags) })
     }
 
+    /// Fails if anybody else has shut it down. Programs then get errors with no request having failed.
+    pub fn check_running(&self) -> io::Result<()> {
+        match fgetxattr(&self.top, "user.absent", &mut [0; 0]) {
+            Err(Errno::IO) if !self.is_abandoned.load(SeqCst) => {
+                Err(io::Error::other("it has been shut down"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// See [`abandon_disk`]. Blocks.
+    pub fn abandon(&self) {
+        self.is_abandoned.store(true, SeqCst);
+        abandon_disk(self.top.as_fd());
+    }
+
     /// Ends the calls that are changing it, holds back all later ones, and write-protects mapped pages.
     /// Blocks.
     pub fn freeze(&self) -> io::Result<()> {
@@ -102,8 +132,8 @@ pub fn abandon_disk(top: BorrowedFd<'_>) {
     let _ = control(top, SHUT_DOWN, WITHOUT_FLUSHING);
 }
 
-/// Abandons each disk whose tag `is_left`. A host and a shim that are killed together leave nobody to
-/// do that. Blocks.
+/// Abandons each disk whose tag `is_left`, unless a live host has it. A host and a shim that are killed
+/// together leave nobody to do that. Blocks.
 pub fn abandon_disks(is_left: impl Fn(&str) -> bool) {
     for entry in fs::read_dir("/sys/block").into_iter().flatten().flatten() {
         let is_wanted = || {
@@ -116,6 +146,9 @@ pub fn abandon_disks(is_left: impl Fn(&str) -> bool) {
             && let Ok(_open) = File::open(&path)
             && is_wanted()
             && let Ok(top) = mount(&path).and_then(|it| open_top(&it))
+            // A host locks a disk before it makes this directory, and until then nothing can freeze it.
+            && statat(&top, Upper::UPPER_DIR, AtFlags::empty()).is_ok()
+            && flock(&top, FlockOperation::NonBlockingLockExclusive).is_ok()
         {
             abandon_disk(top.as_fd());
         }

@@ -31,7 +31,8 @@ pub struct Disks {
 }
 
 impl Disks {
-    /// It starts to free the disks that the host's earlier runs have left frozen.
+    /// It starts to free the disks that the host's earlier runs have left frozen. Hosts in other containers
+    /// may have the same path for their mounts, so the tag only narrows the search.
     pub fn new(context: &MountContext, dir: PathBuf) -> Arc<Self> {
         let mut hasher = DefaultHasher::new();
         context.batches.mounts.hash(&mut hasher);

@@ -13,9 +13,10 @@ use tokio::sync::{Mutex, OwnedMappedMutexGuard, OwnedMutexGuard, SetOnce};
 use tokio::time::{Instant, sleep};
 
 use super::cuts::{Assembly, Cutter, Outlook};
-use super::disk::{Disk, abandon_disk};
+use super::disk::Disk;
 use super::room::HostRoom;
 use super::syncs::SyncWatch;
+use crate::attach::unnamed_file;
 use crate::connection::Connection;
 use crate::git_hook::OverlayHook;
 use crate::layers::{Layers, SharedLowers};
@@ -27,6 +28,8 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 const LOOK_SHARE: u32 = 100;
 /// For how long such changes wait for the programs to come to rest, before they are frozen instead.
 const BUSY_INTERVAL: Duration = Duration::from_secs(7);
+/// A cut for which no thread could be started is tried again after this, for as long as its lease lasts.
+const THREAD_PAUSE: Duration = Duration::from_millis(100);
 
 /// What a shim needs to mount the overlay.
 pub struct Parts {
@@ -136,7 +139,7 @@ impl Overlay {
                 .with_hint("fork it with --file-system fuse")
         })?);
         let (top, below) = (self.disk.top.try_clone().map_err(failed)?, layers.clone());
-        let spool = blocking(move || tempfile::tempfile_in(dir)).await.map_err(failed)?;
+        let spool = blocking(move || unnamed_file(&dir, "spool-")).await.map_err(failed)?;
         let origins = Arc::new(move |node| below.ino_of_node(node));
         let upper = Upper::create(top, spool, origins, &self.files).await.map_err(failed)?;
         let git_hook = OverlayHook::new(&control, layers.clone(), self.disk.top.as_fd());
@@ -201,6 +204,11 @@ impl Overlay {
             let mending = git_hook.prepare_cut().await;
             let (cut, mut cutter) = blocking(move || ((cutter.cut(), mending).0, cutter)).await;
             *self.last_cut.lock() = Instant::now();
+            let Some(cut) = cut else {
+                drop(cutter);
+                sleep(THREAD_PAUSE).await;
+                continue;
+            };
             let Some(changes) = cut.map_err(|cause| self.give_up(&cause))? else { return Ok(()) };
             let applied = cutter.upper.apply(changes, &self.files).await;
             if applied.map_err(|cause| self.give_up(&cause))? == Applied::Whole {
@@ -222,7 +230,7 @@ impl Overlay {
         let (cutter, disk) = (self.cutter.clone(), self.disk.clone());
         tokio::spawn(async move {
             let cutter = cutter.lock().await.take();
-            blocking(move || (abandon_disk(disk.top.as_fd()), drop(cutter), drop(disk))).await;
+            blocking(move || (disk.abandon(), drop(cutter), drop(disk))).await;
         });
     }
 }

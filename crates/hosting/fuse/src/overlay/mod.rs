@@ -30,7 +30,6 @@ mod room;
 mod syncs;
 
 use std::collections::HashMap;
-use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
 use forklog_core::{Error, LeaseId, Result};
@@ -47,11 +46,13 @@ use self::room::HostRoom;
 use crate::connection::Connection;
 use crate::context::MountContext;
 use crate::layers::SharedLowers;
+use crate::mounter::MountArgs;
 
 /// The overlays of one host.
 pub struct Overlays {
     lowers: Arc<SharedLowers>,
     pub(crate) disks: Arc<Disks>,
+    cache: Option<forklog_cache::Disk>,
     room: Mutex<Weak<HostRoom>>,
     leases: Mutex<HashMap<LeaseId, Weak<Overlay>>>,
 }
@@ -60,10 +61,10 @@ impl Overlays {
     pub(crate) fn new(
         context: &MountContext,
         lowers: Arc<SharedLowers>,
-        dir: PathBuf,
+        MountArgs { disk_dir, cache_disk: cache, .. }: MountArgs,
     ) -> Arc<Self> {
-        let disks = Disks::new(context, dir);
-        Arc::new(Self { lowers, disks, room: Mutex::default(), leases: Mutex::default() })
+        let disks = Disks::new(context, disk_dir);
+        Arc::new(Self { lowers, disks, cache, room: Mutex::default(), leases: Mutex::default() })
     }
 
     pub fn of(&self, lease: LeaseId) -> Result<Arc<Overlay>> {
@@ -79,7 +80,7 @@ impl Overlays {
         disk: Disk,
         control: Arc<Connection>,
     ) -> Arc<Overlay> {
-        let room = HostRoom::share(&mut self.room.lock(), self.disks.dir.clone());
+        let room = HostRoom::share(&mut self.room.lock(), &self.disks.dir, self.cache.as_ref());
         let overlay = Overlay::start(
             lease,
             files,

@@ -56,6 +56,7 @@ impl SyncWatch {
     /// succeeds afterwards.
     pub fn check(&self) -> io::Result<()> {
         self.disk.failures.check()?;
+        self.disk.check_running()?;
         self.error_probe.get().map(rustix::fs::fsync).transpose()?;
         self.disk.check_metadata().and_then(|()| self.check_room())
     }
