@@ -110,7 +110,7 @@ fn run_server(objects: Objects, writes: i64, seed: u64) -> (Objects, Option<Valu
 fn check_order(original: &Objects, now: &Objects) {
     let is_new = |(key, bytes): &(&String, &Bytes)| original.get(*key) != Some(*bytes);
     for (key, _) in now.iter().filter(is_new).filter(|(key, _)| !key.starts_with("cluster/")) {
-        assert!(now["cluster/roster"].starts_with(b"FLcl\x06"), "{key} came before the roster");
+        assert!(now["cluster/roster"].starts_with(b"FLcl\x07"), "{key} came before the roster");
         let slots = format!("log/{}/slots/", key.split('/').nth(1).unwrap());
         let first = now.iter().filter(is_new).find(|(key, _)| key.starts_with(&slots));
         let is_fenced = first.is_some_and(|(_, it)| it.len() == 46 && it.starts_with(b"FLsl\x02"));

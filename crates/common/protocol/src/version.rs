@@ -10,7 +10,7 @@ use forklog_core::{Error, ErrorCode};
 pub const API_VERSION: u8 = 1;
 /// The version of the calls between nodes. Raise it with any change to one of them, or to a stored
 /// format that hosts write.
-pub const NODE_VERSION: u8 = 9;
+pub const NODE_VERSION: u8 = 10;
 /// The hint of every refusal between nodes of two versions, which never work together.
 pub const UPGRADE_STEPS: &str = "upgrade the whole cluster: run `forklog cluster drain HOST --pause` \
     for each host under the earlier servers, stop the hosts and then all servers, install the new \

@@ -23,7 +23,7 @@ use crate::lease::Lease;
 use crate::table::{Ending, Uploads};
 
 /// Raise it with any change to the bytes of a [`HostState`], so that an upgrade across it is refused.
-pub const HOST_STATE_FORMAT: u8 = 7;
+pub const HOST_STATE_FORMAT: u8 = 8;
 /// A mount whose save takes longer than this is frozen before the others, which then do not wait
 /// for it.
 const SLOW_SAVE: Duration = Duration::from_millis(500);

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub const KEY: &str = "cluster/roster";
 /// Every server reads this first, so its version stands for the format of the whole store.
-pub(super) const ENVELOPE: Envelope = Envelope { noun: "cluster", magic: *b"FLcl", version: 6 };
+pub(super) const ENVELOPE: Envelope = Envelope { noun: "cluster", magic: *b"FLcl", version: 7 };
 /// A starting server raises the roster to this version before it writes to any shard.
 pub const VERSION: u8 = ENVELOPE.version;
 
@@ -189,26 +189,26 @@ mod tests {
     }
 
     #[test]
-    fn version_6_is_frozen_and_a_newer_one_refused() {
+    fn version_7_is_frozen_and_a_newer_one_refused() {
         let mut roster = Roster::new(2).unwrap();
         roster.members.extend([member("a")]);
         roster.share_out();
         roster.started.insert(ShardId(1));
-        let frozen = b"FLcl\x06\x00\x02\x01\x01a\x01u\x07\x02\x01\x01a\x01\x01a\x00\x00\x01\x01";
+        let frozen = b"FLcl\x07\x00\x02\x01\x01a\x01u\x07\x02\x01\x01a\x01\x01a\x00\x00\x01\x01";
         assert_eq!(roster.encode()[..frozen.len()], *frozen);
         assert_eq!(Roster::decode(&roster.encode()).as_ref(), Ok(&roster));
 
-        let error = Roster::decode(&Envelope { version: 7, ..ENVELOPE }.seal(&roster)).unwrap_err();
+        let error = Roster::decode(&Envelope { version: 8, ..ENVELOPE }.seal(&roster)).unwrap_err();
         assert_eq!(
             error.message,
-            "the stored cluster has format version 7, but this forklog reads up to 6"
+            "the stored cluster has format version 8, but this forklog reads up to 7"
         );
     }
 
     #[test]
-    fn versions_2_to_5_keep_their_shards_and_lose_their_members() {
+    fn versions_2_to_6_keep_their_shards_and_lose_their_members() {
         let body = *b"\x00\x02\x01\x01a\x01u\x07\x02\x01\x01a\x01\x01a\x00\x00\x01\x01";
-        for version in [2, 3, 4, 5] {
+        for version in [2, 3, 4, 5, 6] {
             let started = BTreeSet::from([ShardId(1)]);
             let expected = Roster { version, started, ..Roster::new(2).unwrap() };
             assert_eq!(Roster::decode(&Envelope { version, ..ENVELOPE }.seal(&body)), Ok(expected));

@@ -47,7 +47,7 @@ async fn a_newer_roster_is_unavailable_to_callers_and_stops_a_start_at_once() {
 #[tokio::test(start_paused = true)]
 async fn a_new_store_shuts_older_releases_out() {
     let rig = Rig::start().await;
-    assert_eq!(rig.store.get("cluster/roster").await.unwrap().unwrap().bytes[4], 6);
+    assert_eq!(rig.store.get("cluster/roster").await.unwrap().unwrap().bytes[4], 7);
 }
 
 struct EarlierServer {
