@@ -7,7 +7,7 @@ use axum::extract::{Query, Request};
 use axum::response::Response;
 use axum::routing::get;
 use forklog_core::Error;
-use forklog_exec::{LeaseMount, Output, OutputGate};
+use forklog_exec::{LeaseMount, Output, OutputGate, Ungated};
 use forklog_host::Host;
 use forklog_net::{Credentials, Refusal, StreamRequest, authorize, tcp_stream};
 use forklog_protocol::Access;
@@ -40,11 +40,12 @@ pub fn routes(host: Host, mount_dir: PathBuf, credentials: Credentials) -> axum:
         let asked = StreamRequest::of(&mut request)?;
         let mount = LeaseMount { lease, mount_dir };
         let gate = OutputGate::of(&host, lease).await?;
-        let connected = mount.connect_to_port(port).await.and_then(|(socket, container)| {
-            let lives = async move { mount.confirm_container(&container).await };
+        let connect = |behind| async move {
+            let (socket, container) = mount.connect_to_port(behind, port).await?;
+            let lives = async move { mount.confirm_container(behind, &container).await };
             Ok(tcp_stream(socket)?.ending_only_if(lives))
-        });
-        let port = gate.pass_stream(Output::Traffic, connected).await?;
+        };
+        let port = gate.pass_stream(Output::Traffic, Ungated::read(connect).await).await?;
         Ok(asked.accept(async move |server| _ = server.splice(port).await))
     };
     axum::Router::new()

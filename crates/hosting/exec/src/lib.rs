@@ -47,7 +47,7 @@ pub use sandbox::{Sandbox, to_cover, try_out};
 pub use secrets::Secrets;
 pub use sharing::Sharing;
 pub use shim::metrics::ContainerMetrics;
-pub use shim::output_gate::OutputGate;
+pub use shim::output_gate::{OutputGate, Ungated};
 pub use shim::relay::Relay;
 pub use shim::zygote::serve_if_shim;
 pub use supervisor::Ending;

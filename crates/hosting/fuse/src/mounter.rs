@@ -211,9 +211,14 @@ impl Mounted for Leased {
         self.mount()?.flush_mapped_pages().await
     }
 
-    /// The workspace answers each of them itself.
+    /// The workspace answers each of them itself, for as long as the kernel passes them on.
     async fn report_syncs(&self) -> Result<()> {
-        Ok(())
+        match self.mount() {
+            Ok(mount) if mount.connection.device.is_aborted() => {
+                Err(Error::fenced(format!("the mount of {} was aborted", self.lease)))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn may_have_stores(&self) -> bool {

@@ -26,8 +26,8 @@ use rustix::process::geteuid;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 
 use super::MTU;
-use crate::OutputGate;
 use crate::registry::{ACCEPT_PAUSE, address, bind_patiently, is_listed, listen_async};
+use crate::{OutputGate, Ungated};
 
 const SOCKET: &str = "frames";
 const PASS: u8 = 1;
@@ -66,7 +66,7 @@ async fn answer(host: Host, shim: tokio::net::UnixStream) -> io::Result<()> {
     loop {
         shim.read_u8().await?;
         outages.note_busy_link();
-        let passed = gate.pass(Output::Traffic, Ok(PASS)).await;
+        let passed = gate.pass(Output::Traffic, Ungated::of(Ok(PASS))).await;
         shim.write_u8(passed.unwrap_or(NEVER)).await?;
     }
 }

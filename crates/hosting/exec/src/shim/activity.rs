@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::metrics::{Usage, usage_of};
 use super::relay::ask_running_shim;
-use crate::{LeaseMount, OutputGate};
+use crate::{LeaseMount, OutputGate, Ungated};
 
 const WINDOW: Duration = Duration::from_millis(500);
 /// A shim that has not answered by then shows as having no container.
@@ -48,15 +48,17 @@ impl Activity {
     }
 
     async fn commands(self, call: ListCommands) -> Result<Vec<CommandInfo>> {
-        let body = ListCommands::WIRE.encode(&call);
-        let commands =
-            match ask_running_shim(&self.mount(call.lease), ListCommands::NAME, &body).await {
+        let (mount, body) = (self.mount(call.lease), ListCommands::WIRE.encode(&call));
+        let list = |behind| async move {
+            match ask_running_shim(behind, &mount, ListCommands::NAME, &body).await {
                 Ok(reply) => reply.and_then(|it| ListCommands::WIRE.decode(&it)),
-                Err(cause) if cause.kind() == NotFound => return Ok(Vec::new()),
+                Err(cause) if cause.kind() == NotFound => Ok(Vec::new()),
                 Err(cause) => {
                     Err(Error::unavailable(format!("cannot reach the lease's shim: {cause}")))
                 }
-            };
+            }
+        };
+        let commands = Ungated::read(list).await;
         OutputGate::of(&self.host, call.lease).await?.pass(Output::Buffered, commands).await
     }
 

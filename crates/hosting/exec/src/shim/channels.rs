@@ -16,6 +16,7 @@ use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::time::timeout;
 
+use super::output_gate::Ungated;
 use super::relay;
 use crate::LeaseMount;
 
@@ -26,11 +27,14 @@ const HEADER_BYTES: usize = 5;
 
 impl LeaseMount {
     /// The host's side. The call that the stream belongs to has started the shim.
-    pub async fn open_channel(&self, call: &OpenChannel) -> Result<Stream> {
-        let mut socket = relay::connect(self).await.map_err(cut_off)?;
+    pub async fn open_channel(&self, call: &OpenChannel) -> Ungated<Stream> {
         let lines = [Channel::TO_HOST.as_bytes(), b"\n", &Wire::Json.encode(call), b"\n"].concat();
-        socket.write_all(&lines).await.map_err(cut_off)?;
-        Ok(framed(socket, &[]))
+        let open = |behind| async move {
+            let mut socket = relay::connect(behind, self).await.map_err(cut_off)?;
+            socket.write_all(&lines).await.map_err(cut_off)?;
+            Ok(framed(socket, &[]))
+        };
+        Ungated::read(open).await
     }
 }
 

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use forklog_core::Error;
 use forklog_protocol::api::ExecOutcome;
 use forklog_protocol::{Call, call};
 use futures::StreamExt;
@@ -20,6 +21,7 @@ use rustix::net::{SendFlags, SocketAddrUnix, sendto};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::output_gate::Ungated;
 use super::relay::ask_running_shim;
 use crate::LeaseMount;
 use crate::registry::{address, bind_patiently, registry_of};
@@ -72,8 +74,12 @@ pub struct Usage {
 
 /// `None` if the lease has no shim.
 pub async fn usage_of(mount: &LeaseMount) -> Option<Usage> {
-    let reply = ask_running_shim(mount, ShowUsage::NAME, b"{}").await.ok()?.ok()?;
-    ShowUsage::WIRE.decode(&reply).ok()
+    let show = |behind| async move {
+        let reply = ask_running_shim(behind, mount, ShowUsage::NAME, b"{}").await;
+        ShowUsage::WIRE.decode(&reply.map_err(|cause| Error::unavailable(cause.to_string()))??)
+    };
+    // Operators need these figures most while a store is down, and they hold nothing that a program wrote.
+    Ungated::read(show).await.exempt().ok()
 }
 
 /// Counted since this program started.

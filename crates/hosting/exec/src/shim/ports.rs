@@ -19,6 +19,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream, UnixStream};
 use tokio::time::{sleep, timeout};
 
+use super::output_gate::BehindGate;
 use super::services::Services;
 use super::{WAIT_MAX, relay};
 use crate::container::lifecycle::Containers;
@@ -141,10 +142,14 @@ async fn connect_within(
 
 impl LeaseMount {
     /// The host's side. The call `forward` must have come first, since that starts the shim.
-    pub async fn connect_to_port(&self, port: u16) -> Result<(TcpStream, ConfirmContainer)> {
+    pub async fn connect_to_port(
+        &self,
+        behind: BehindGate,
+        port: u16,
+    ) -> Result<(TcpStream, ConfirmContainer)> {
         let call = ForwardPort::WIRE.encode(&ForwardPort { lease: self.lease, port });
         let ask = async {
-            let mut shim = relay::call_shim(self, ForwardPort::TO_HOST, &call).await?;
+            let mut shim = relay::call_shim(behind, self, ForwardPort::TO_HOST, &call).await?;
             if shim.read_u8().await? == u8::from(false) {
                 let mut error = Vec::new();
                 shim.read_to_end(&mut error).await?;
@@ -160,9 +165,13 @@ impl LeaseMount {
 
     /// The kernel closes a killed process's connections in the ordinary way, so an end counts only
     /// if this succeeds after it.
-    pub async fn confirm_container(&self, call: &ConfirmContainer) -> Result<()> {
+    pub async fn confirm_container(
+        &self,
+        behind: BehindGate,
+        call: &ConfirmContainer,
+    ) -> Result<()> {
         let body = ConfirmContainer::WIRE.encode(call);
-        let answer = relay::ask_running_shim(self, ConfirmContainer::NAME, &body).await;
+        let answer = relay::ask_running_shim(behind, self, ConfirmContainer::NAME, &body).await;
         answer.map_err(|_| container_died())?.map(drop)
     }
 }

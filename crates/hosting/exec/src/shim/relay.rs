@@ -27,7 +27,7 @@ use tokio::time::{sleep, timeout};
 use super::activity::Activity;
 use super::long_saves::AskAgain;
 use super::metrics::ContainerMetrics;
-use super::output_gate::OutputGate;
+use super::output_gate::{BehindGate, OutputGate, Ungated};
 use super::process as shim;
 use super::spares::Spares;
 use super::zygote::Zygote;
@@ -128,18 +128,22 @@ impl Relay {
         let is_ungated = matches!(&call.call, ShimCall::ListBackground(list)
             if list.decode().is_ok_and(|it| it.pid == Some(0)));
         let gated = async {
-            let mut answer = self.ask(call).await;
-            if is_ungated && answer.is_ok() {
-                return answer;
+            let mut answer = Ungated::read(|behind| self.ask(behind, call)).await;
+            if is_ungated {
+                match answer.exempt() {
+                    Ok(stalls) => return Ok(stalls),
+                    failed => answer = Ungated::of(failed),
+                }
             }
             ask_again.note_at_gate();
-            let bytes = answer.as_ref().map_or(0, ShimReply::bytes);
+            let bytes = answer.bytes(ShimReply::bytes);
             // A command whose output comes in large pieces is probably waiting for room in its pipe.
             let is_buffered = ask_again.is_look() && bytes < PIECE_BYTES_MAX / 2;
             let counted = if is_sealed && bytes as u64 > SMALL_REPLY_BYTES { bytes } else { 0 };
             let room = GATED_BYTES.try_acquire_many(counted as u32);
             if room.is_err() {
-                answer = Err(Error::unavailable("this host holds all the output that it can"));
+                let is_full = Error::unavailable("this host holds all the output that it can");
+                answer = Ungated::of(Err(is_full));
             }
             let kind = if is_buffered { Output::Buffered } else { Output::Piece };
             while_wanted(gate.pass(kind, answer)).await
@@ -153,17 +157,17 @@ impl Relay {
         self.host.live_workspace(lease).await.and(answer)
     }
 
-    async fn ask(self: &Arc<Self>, call: ToShim) -> Result<ShimReply> {
+    async fn ask(self: &Arc<Self>, behind: BehindGate, call: ToShim) -> Result<ShimReply> {
         let ToShim { lease, call, image, limits, start } = call;
         let terms = Terms { limits, start };
         let tree = self.host.live_workspace(lease).await?.tree();
         let reply = while_wanted(async {
             if let (ShimCall::Exec(exec), Some(image)) = (&call, &image)
-                && !self.bring_image(exec.decode()?, &tree, &terms, image).await?
+                && !self.bring_image(behind, exec.decode()?, &tree, &terms, image).await?
             {
                 return Ok(ExecProgress::default().into());
             }
-            match self.send(lease, &tree, &terms, call.name(), call.body()).await {
+            match self.send(behind, lease, &tree, &terms, call.name(), call.body()).await {
                 Err(error) if image.is_some() && error == unknown_image() => {
                     Err(Error::unavailable("another command has just brought another image"))
                 }
@@ -205,12 +209,15 @@ impl Relay {
                 return Ok(());
             }
         }
-        self.send(lease, &tree, &terms, StartContainer::NAME, b"{}").await.map(drop)
+        let start = |behind| self.send(behind, lease, &tree, &terms, StartContainer::NAME, b"{}");
+        drop(Ungated::read(start).await);
+        Ok(())
     }
 
     /// Returns false if the image's settings have not yet arrived.
     async fn bring_image(
         self: &Arc<Self>,
+        behind: BehindGate,
         Attempted { call: Exec { lease, image: name, time_limit, .. }, .. }: Attempted<Exec>,
         workspace: &Tree,
         terms: &Terms,
@@ -245,13 +252,15 @@ impl Relay {
         let ImageSettings { config, extras, .. } = settings?.unwrap_or_default();
         let call = UseImage { name: name.unwrap_or_default(), config, volumes: extras.volumes };
         let (workspace, terms) = (workspace.clone(), terms.clone());
-        to_the_end(self.clone().give_image(lease, workspace, terms, image.root, call)).await?;
+        to_the_end(self.clone().give_image(behind, lease, workspace, terms, image.root, call))
+            .await?;
         Ok(true)
     }
 
     /// The host and the shim must agree on the image, so a lease's calls take turns here.
     async fn give_image(
         self: Arc<Self>,
+        behind: BehindGate,
         lease: LeaseId,
         workspace: Tree,
         terms: Terms,
@@ -268,9 +277,13 @@ impl Relay {
                 tokio::task::spawn_blocking(move || lowers.give(lease, &files, &chunks, root));
             if given.await.map_err(|panic| Error::internal(panic.to_string()))?? {
                 let call = UseImage::WIRE.encode(&call);
-                return self.send(lease, &workspace, &terms, UseImage::NAME, &call).await.map(drop);
+                return self
+                    .send(behind, lease, &workspace, &terms, UseImage::NAME, &call)
+                    .await
+                    .map(drop);
             }
-            let is_dropped = self.send(lease, &workspace, &terms, DropImage::NAME, b"{}").await?;
+            let is_dropped =
+                self.send(behind, lease, &workspace, &terms, DropImage::NAME, b"{}").await?;
             if !DropImage::WIRE.decode::<bool>(&is_dropped)? {
                 return Err(Error::invalid("the lease's container has another image")
                     .with_hint("a lease's first command fixes it; pause and resume to change it"));
@@ -281,6 +294,7 @@ impl Relay {
 
     async fn send(
         &self,
+        behind: BehindGate,
         lease: LeaseId,
         tree: &Tree,
         terms: &Terms,
@@ -288,12 +302,12 @@ impl Relay {
         body: &[u8],
     ) -> Result<Bytes> {
         let mount = LeaseMount { lease, mount_dir: self.mount_dir.clone() };
-        let answer = match ask_running_shim(&mount, name, body).await {
+        let answer = match ask_running_shim(behind, &mount, name, body).await {
             Err(cause) if matches!(cause.kind(), NotFound | ConnectionRefused) => {
                 let is_slow = |_| Error::unavailable(format!("{lease} has no shim yet"));
                 let start = timeout(WAIT_MAX, self.start_shim_once(&mount, tree, terms));
                 start.await.map_err(is_slow)??;
-                ask_running_shim(&mount, name, body).await
+                ask_running_shim(behind, &mount, name, body).await
             }
             answer => answer,
         };
@@ -353,11 +367,12 @@ fn shared_entry<T: Default>(table: &Mutex<HashMap<LeaseId, Arc<T>>>, lease: Leas
 
 /// Fails with `NotFound` if the lease has no shim.
 pub async fn ask_running_shim(
+    behind: BehindGate,
     mount: &LeaseMount,
     name: &str,
     body: &[u8],
 ) -> io::Result<Result<Bytes>> {
-    let (mut socket, mut reply) = (call_shim(mount, name, body).await?, Vec::new());
+    let (mut socket, mut reply) = (call_shim(behind, mount, name, body).await?, Vec::new());
     // Most replies are small, and need no turn.
     if (&mut socket).take(SMALL_REPLY_BYTES).read_to_end(&mut reply).await? as u64
         == SMALL_REPLY_BYTES
@@ -369,13 +384,18 @@ pub async fn ask_running_shim(
 }
 
 /// Sends a call, and gives the socket on which its answer will come.
-pub async fn call_shim(mount: &LeaseMount, name: &str, body: &[u8]) -> io::Result<UnixStream> {
-    let mut socket = connect(mount).await?;
+pub async fn call_shim(
+    behind: BehindGate,
+    mount: &LeaseMount,
+    name: &str,
+    body: &[u8],
+) -> io::Result<UnixStream> {
+    let mut socket = connect(behind, mount).await?;
     socket.write_all(&[name.as_bytes(), b"\n", body].concat()).await?;
     socket.shutdown().await.map(|()| socket)
 }
 
-pub(super) async fn connect(mount: &LeaseMount) -> io::Result<UnixStream> {
+pub(super) async fn connect(_: BehindGate, mount: &LeaseMount) -> io::Result<UnixStream> {
     let registration = File::open(mount.registration())?;
     let socket = UnixStream::connect(address(&registration, shim::SOCKET)).await?;
     if socket.peer_cred()?.uid() != geteuid().as_raw() {

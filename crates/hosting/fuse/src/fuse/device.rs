@@ -145,6 +145,12 @@ impl Device {
         poll(&mut [PollFd::new(self, PollFlags::IN)], timeout.as_ref()).is_ok_and(|ready| ready > 0)
     }
 
+    /// Whether the kernel has ended the connection, and so fails every call by itself.
+    pub fn is_aborted(&self) -> bool {
+        let mut polled = [PollFd::new(self, PollFlags::empty())];
+        poll(&mut polled, Some(&Timespec::default())) == Ok(1)
+    }
+
     /// `AGAIN` if no request waits, and `NODEV` once the mount is gone.
     pub fn receive<'a>(&self, buffer: &'a mut [u8]) -> Result<(InHeader, Args<'a>), Errno> {
         let len = rustix::io::retry_on_intr(|| rustix::io::read(self, &mut *buffer))?;

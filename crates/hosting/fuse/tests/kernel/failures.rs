@@ -216,3 +216,16 @@ fn a_frozen_mount_changes_nothing_and_fails_nobody() {
     });
     assert_eq!(fs::metadata(path).unwrap().len(), 20_000);
 }
+
+/// The kernel then fails sync calls by itself, so a sealed lease's gate could not count them.
+#[test]
+fn a_mount_that_was_aborted_vouches_for_no_sync() {
+    let rig = Rig::new(&[]);
+    let session = rig.mount_base();
+    let file = File::create(session.path.join("file")).unwrap();
+    rig.runtime.block_on(session.mounted.report_syncs()).unwrap();
+    // This aborts the connection, although the open file keeps the mount from going.
+    rustix::mount::unmount(&session.path, rustix::mount::UnmountFlags::FORCE).unwrap_err();
+    file.sync_all().unwrap_err();
+    rig.runtime.block_on(session.mounted.report_syncs()).unwrap_err();
+}

@@ -93,6 +93,8 @@ pub struct Saver {
     /// Whether mapped pages have come too late for the last cut of all.
     lost_mmap_writes: AtomicBool,
     is_closing: AtomicBool,
+    /// Whether the last cut of all is committed.
+    is_last_save_made: AtomicBool,
     phase: watch::Sender<Phase>,
     /// Held by each flush that is not for a cut. None of those could end while frozen.
     query_flushing: Arc<tokio::sync::Mutex<()>>,
@@ -169,6 +171,7 @@ impl Saver {
             saw_mmap_writes: AtomicBool::default(),
             lost_mmap_writes: AtomicBool::default(),
             is_closing: AtomicBool::default(),
+            is_last_save_made: AtomicBool::default(),
             phase: watch::Sender::new(Phase::Running),
             query_flushing: Arc::default(),
             query_flushes_begun: AtomicU64::default(),
@@ -258,9 +261,14 @@ impl Saver {
         };
         tokio::select! {
             biased;
-            released = hold => released,
-            cause = self.shared.failure.wait() => Err(cause.clone()),
+            released = hold => released.inspect_err(|it| _ = self.shared.failure.set(it.clone()))?,
+            cause = self.shared.failure.wait() => return Err(cause.clone()),
         }
+        // Once a workspace has failed, the kernel fails sync calls that the gate never hears of. So
+        // nothing leaves it, unless its last save was made and has every store.
+        let is_all_saved =
+            self.is_last_save_made.load(SeqCst) && !self.lost_mmap_writes.load(SeqCst);
+        self.shared.failure.get().filter(|_| !is_all_saved).cloned().map_or(Ok(()), Err)
     }
 
     pub fn note_sync(self: &Arc<Self>) {
@@ -550,6 +558,7 @@ impl Saver {
         }
         self.charge_metadata();
         self.agenda.lock().position = log.position;
+        self.is_last_save_made.store(is_for(Purpose::Close), SeqCst);
         if let Some((gate, count)) = syncs.take_if(|_| log.position != before) {
             gate.note_saved(count);
         }
