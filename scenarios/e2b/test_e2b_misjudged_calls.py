@@ -1,0 +1,122 @@
+"""Calls through E2B whose answers put a failure down to the wrong side."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import httpx
+
+from e2b import BuildException, CommandExitException, Sandbox, SandboxException, Template
+from harness import PATIENCE, TRIGGER, eventually, known_issue, promise, sh
+from harness.fronts import Front, output
+
+
+@known_issue(
+    harm="wrong answer",
+    text="With E2B's SDK for JavaScript, which sends no timeout, an outage makes `files.exists`,"
+    " `list`, `rename` and the like end as timeouts.",
+)
+def test_a_file_call_with_no_stated_timeout_hears_of_an_outage(front: Front) -> None:
+    box, url = front.create(), f"{front.url}/filesystem.Filesystem/Stat"
+    box.files.write("note", "kept")
+    headers = {"e2b-sandbox-id": box.sandbox_id, "x-access-token": box._envd_access_token}
+    if not TRIGGER:
+        headers["connect-timeout-ms"] = "20000"
+    with front.cluster.frozen("store"), httpx.Client(trust_env=False, timeout=20) as plain:
+        try:
+            said = plain.post(url, json={"path": "note"}, headers=headers).text
+        except httpx.TimeoutException as error:
+            said = repr(error)
+    promise("Do not score it" in said, said)
+
+
+@known_issue(
+    harm="wrong answer",
+    text='Through E2B, a request to a service that hangs with a full backlog gets "Do not score'
+    ' it", so a program can void its own score.',
+)
+def test_a_hung_service_is_no_failure_of_forklogs(front: Front) -> None:
+    other, box = front.another("--timeout=8"), front.create()
+    output(box, "httpd -f -p 8000 -h / > /dev/null 2>&1 & echo $! > pid")
+    output(box, "until netstat -ltn | grep -q :8000; do sleep 0.1; done")
+    output(box, f"kill -{'STOP' if TRIGGER else 'KILL'} $(cat pid)")
+    output(box, "for it in $(seq 20); do nc -w 1 127.0.0.1 8000 -e true & done; wait")
+    headers = {"e2b-sandbox-id": box.sandbox_id, "e2b-sandbox-port": "8000"}
+    answer = httpx.get(f"{other.url}/etc/group", headers=headers, timeout=PATIENCE)
+    promise("Do not score it" not in answer.text, answer.text)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="Of two callers that wake an E2B sandbox, the second does not wait for the template's"
+    " ready command.",
+)
+def test_a_second_caller_waits_until_a_woken_sandbox_is_ready(front: Front) -> None:
+    start, ready = "sleep 5; touch /dev/shm/up; exec sleep 1000", "test -e /dev/shm/up"
+    template = Template().from_template("base").set_start_cmd(start, ready)
+    Template.build(template, "slow", **front.options)
+    box = front.create("slow", lifecycle={"on_timeout": "pause", "auto_resume": True})
+    box.pause(mode="filesystem")
+    with ThreadPoolExecutor() as pool:
+        if TRIGGER:
+            pool.submit(front.connect, box)
+            eventually(lambda: front.host(box))
+        try:
+            output(front.connect(box), ready)
+        except CommandExitException as error:
+            promise(False, error)
+
+
+@known_issue(
+    harm="security",
+    text="Through E2B, a read-only key that asks for a fork or a snapshot uses up the one refusal"
+    " that tells a sandbox's owner of a stall, so the trial is scored.",
+)
+def test_a_read_only_key_leaves_word_of_a_stall_for_the_owner(front: Front) -> None:
+    box = front.create()
+    output(box, "true")
+    with front.cluster.frozen("host-0"):
+        time.sleep(3)
+    reader = front.options | {"api_key": front.cluster.token("--scope=read-only")}
+    said = []
+    call = Sandbox.fork if TRIGGER else Sandbox.get_info
+    for attempt in (lambda: call(box.sandbox_id, **reader), lambda: output(box, "true")):
+        try:
+            said.append(str(attempt()))
+        except Exception as error:
+            said.append(str(error))
+    promise("Do not score it" in said[1], said)
+
+
+@known_issue(
+    harm="other",
+    text="A drain's deadline or a pause drops an E2B sandbox's polled watcher and its unread"
+    " events. The next poll raises a plain `NotFoundException`.",
+)
+def test_a_drain_drops_no_watcher_silently(front_of_two_hosts: Front) -> None:
+    front = front_of_two_hosts
+    box = front.create()
+    watcher, host = box.files.watch_dir("/home/user"), front.host(box)
+    box.files.write("result", "1")
+    if TRIGGER:
+        front.cluster.run("cluster", "drain", host, "--deadline=2s", "--wait")
+        eventually(lambda: front.host(box) != host)
+    try:
+        eventually(lambda: "result" in [it.name for it in watcher.get_new_events()])
+    except SandboxException as error:
+        promise("Do not score it" in str(error), error)
+
+
+@known_issue(
+    harm="other",
+    text="An E2B template cannot copy a symlink by its name. The build says that it is missing.",
+)
+def test_a_template_copies_a_symlink(front: Front) -> None:
+    sh("mkdir context; echo 1 > context/real; ln -s real context/link", Path())
+    template = Template(file_context_path="context").from_template("base")
+    try:
+        sources = ["real", "link"] if TRIGGER else "."
+        Template.build(template.copy(sources, "/app/"), "app", **front.options)
+    except BuildException as error:
+        promise(False, error)
+    assert output(front.create("app"), "readlink /app/link") == "real\n"

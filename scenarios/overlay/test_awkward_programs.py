@@ -1,0 +1,107 @@
+"""Programs and accidents after which an overlay must go on working, and within its quota."""
+
+import re
+import shutil
+from pathlib import Path
+
+from harness import TRIGGER, Cluster, Scene, known_issue, promise
+from harness.labs import with_programs
+from harness.processes import kill_and_await, listening_shim
+
+from .leases import ON_OVERLAY, compiled, out, resume, start
+
+SETS_ATTRIBUTES = compiled("""
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/random.h>
+#include <sys/xattr.h>
+/* program FILES NAMES BYTES STEP stops at the first refusal. A STEP of 0 repeats one value. */
+int main(int count, char **words) {
+    static long value[8192];
+    char name[32];
+    getrandom(value, sizeof value, 0);
+    for (int file = 0; file < atoi(words[1]); file++) {
+        sprintf(name, "file-%d", file);
+        int made = open(name, O_CREAT | O_RDWR, 0644);
+        for (int at = 0; at < atoi(words[2]); at++, *value += atoi(words[4])) {
+            sprintf(name, "user.a%03d", at);
+            if (fsetxattr(made, name, value, atoi(words[3]), 0)) return 0;
+        }
+    }
+}""")
+
+
+@known_issue(
+    harm="security",
+    text="On an overlay, a program that gives many files the same large attributes makes its"
+    " session grow far past its quota, and can fill its host's disk.",
+)
+def test_repeated_attributes_count_against_the_quota(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runc", "--host-arg=--quota-mib=16")
+    mount = start(cluster, SETS_ATTRIBUTES)
+    before = cluster.call("gc")["bytes_live"]
+    cluster.exec(mount, f"/program 60 16 60000 {0 if TRIGGER else 1}")
+    cluster.run("pause", mount.lease)
+    grown = cluster.call("gc")["bytes_live"] - before
+    promise(grown < 32 << 20, grown)
+
+
+@known_issue(
+    harm="crash or hang",
+    text="Once a file has as many attributes as an overlay takes, no later overlay of that session"
+    " or of its forks can run a command.",
+)
+def test_a_file_full_of_attributes_stops_no_later_overlay(cluster: Cluster) -> None:
+    mount = start(cluster, SETS_ATTRIBUTES)
+    out(cluster, mount, f"/program 1 {999 if TRIGGER else 5} 8 1")
+    cluster.call("pause", mount.lease)
+    done = cluster.run("--json", "resume", mount.session, "--host=host-0")
+    if done.code == 0:
+        patience = f"--timeout={8 if TRIGGER else 120}"
+        done = cluster.run("--json", patience, "exec", done.json["lease"], "--", "true")
+    promise(done.code == 0 or (done.kind == "invalid" and "attribute" in done.out), done)
+
+
+@known_issue(
+    harm="crash or hang",
+    text="If the shim of an overlay that has used up its quota is killed, every later command is"
+    " `unavailable` until the session is paused and resumed.",
+)
+def test_a_full_overlay_gets_a_new_shim(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runc", "--host-arg=--quota-mib=16")
+    mount = start(cluster)
+    out(cluster, mount, f"dd if=/dev/zero of=fill bs=4k count={99999 if TRIGGER else 9} || true")
+    cluster.call("sync", mount.lease)
+    kill_and_await(listening_shim(mount))
+    words = ["--json", "--timeout=10", "exec", mount.lease, "--", "rm", "fill"]
+    if (done := cluster.run(*words)).kind == "interrupted":
+        done = cluster.run(*words)
+    promise(done.kind in ("ok", "fenced"), done)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="On an overlay, `O_DIRECT` in units of 512 bytes gives `EINVAL` for every new or changed"
+    " file, although it works on FUSE and under Docker.",
+)
+def test_an_overlay_takes_direct_writes_of_one_sector(cluster: Cluster) -> None:
+    mount, size = start(cluster, with_programs("dd")), 512 if TRIGGER else 4096
+    done = cluster.exec(mount, f"/bin/dd if=/dev/zero of=data bs={size} count=8 oflag=direct")
+    promise(done.code == 0, done)
+
+
+@known_issue(
+    harm="crash or hang",
+    text="Once a host's cache directory is deleted, it mounts no overlay until it starts again, and"
+    " is still given such sessions.",
+)
+def test_an_overlay_is_mounted_after_the_cache_was_deleted(cluster: Cluster) -> None:
+    words = Path(f"/proc/{cluster.pid('host-0')}/cmdline").read_text()
+    (cache,) = re.findall("--cache-dir[=\0]([^\0]+)", words)
+    session = cluster.create(cluster.image(), *ON_OVERLAY)
+    cluster.call("pause", resume(cluster, session).lease)
+    if TRIGGER:
+        shutil.rmtree(cache)
+    done = cluster.run("--timeout=10", "resume", session, "--host=host-0")
+    promise(done.code == 0, done)
