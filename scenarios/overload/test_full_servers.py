@@ -31,12 +31,12 @@ def cramped(scene: Scene) -> Cluster:
 def test_a_full_server_expires_no_lease_that_is_being_renewed(scene: Scene) -> None:
     cluster, is_over = cramped(scene), threading.Event()
     lease = cluster.resume(None, "--ttl=5s").lease
-    headers = {"authorization": f"Bearer {cluster.admin_token}"}
+    url, headers = f"{cluster.url}/v1/renew", {"authorization": f"Bearer {cluster.admin_token}"}
 
     def renew() -> None:
         while not is_over.wait(0.2):
             with suppress(httpx.TransportError), httpx.Client(trust_env=False, timeout=1) as new:
-                new.post(f"{cluster.url}/v1/renew", json={"lease": lease}, headers=headers)
+                new.post(url, json={"lease": lease}, headers=headers)
 
     threading.Thread(target=renew, daemon=True).start()
     scene.cleanup.callback(is_over.set)
