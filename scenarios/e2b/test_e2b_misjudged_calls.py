@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import httpx
+import pytest
 
 from e2b import BuildException, CommandExitException, Sandbox, SandboxException, Template
 from harness import PATIENCE, TRIGGER, eventually, known_issue, promise, sh
@@ -51,8 +52,9 @@ def test_a_hung_service_is_no_failure_of_forklogs(front: Front) -> None:
     text="Of two callers that wake an E2B sandbox, the second does not wait for the template's"
     " ready command.",
 )
+@pytest.mark.usefixtures("ahead_of_others")
 def test_a_second_caller_waits_until_a_woken_sandbox_is_ready(front: Front) -> None:
-    start, ready = "sleep 5; touch /dev/shm/up; exec sleep 1000", "test -e /dev/shm/up"
+    start, ready = "sleep 8; touch /dev/shm/up; exec sleep 1000", "test -e /dev/shm/up"
     template = Template().from_template("base").set_start_cmd(start, ready)
     Template.build(template, "slow", **front.options)
     box = front.create("slow", lifecycle={"on_timeout": "pause", "auto_resume": True})

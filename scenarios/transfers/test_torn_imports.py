@@ -1,0 +1,32 @@
+"""An import gives files that were in its directory at one time."""
+
+import subprocess
+from pathlib import Path
+
+from harness import BINARY, PATIENCE, TRIGGER, Cluster, Result, eventually, known_issue, promise, sh
+
+
+@known_issue(
+    harm="wrong answer",
+    text="An import or a build's context can have files that never were together, if a program"
+    " fills an empty file meanwhile, or writes two files through mappings.",
+)
+def test_an_import_notices_that_an_empty_file_was_filled(cluster: Cluster) -> None:
+    top, trace = Path("tree").absolute(), Path("trace")
+    sh("mkdir -p tree/a/b; touch trace tree/data; echo old > tree/a/b/done", Path())
+    if not TRIGGER:
+        (top / "data").write_text("old")
+    # The scan has passed `data` when it lists the deepest directory.
+    words = ["strace", "--follow-forks", f"--output={trace}", f"--trace-path={top}/a/b"]
+    words += ["--trace=getdents64", f"--inject=getdents64:delay_enter={PATIENCE}s:when=1"]
+    words += [BINARY, "--json", "import", top]
+    tracer = cluster.scene.spawn(*words, env=cluster.environment, stdout=subprocess.PIPE)
+    eventually(lambda: "getdents64(" in trace.read_text())
+    sh("echo new > data; echo new > a/b/done", top)
+    # The import goes on without it.
+    tracer.kill()
+    if (done := Result.of(tracer)).kind != "ok":
+        assert "changed" in done.out, done
+        return
+    data, mark = (cluster.cli("cat", done.json["base"], it) for it in ("data", "a/b/done"))
+    promise(data == "new" or mark == "old", (data, mark))
