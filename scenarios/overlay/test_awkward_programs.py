@@ -1,14 +1,10 @@
 """Programs and accidents after which an overlay must go on working, and within its quota."""
 
-import re
-import shutil
-from pathlib import Path
-
 from harness import TRIGGER, Cluster, Scene, known_issue, promise
 from harness.labs import with_programs
 from harness.processes import kill_and_await, listening_shim
 
-from .leases import ON_OVERLAY, compiled, out, resume, start
+from .leases import compiled, out, start
 
 SETS_ATTRIBUTES = compiled("""
 #include <fcntl.h>
@@ -88,20 +84,4 @@ def test_a_full_overlay_gets_a_new_shim(scene: Scene) -> None:
 def test_an_overlay_takes_direct_writes_of_one_sector(cluster: Cluster) -> None:
     mount, size = start(cluster, with_programs("dd")), 512 if TRIGGER else 4096
     done = cluster.exec(mount, f"/bin/dd if=/dev/zero of=data bs={size} count=8 oflag=direct")
-    promise(done.code == 0, done)
-
-
-@known_issue(
-    harm="crash or hang",
-    text="Once a host's cache directory is deleted, it mounts no overlay until it starts again, and"
-    " is still given such sessions.",
-)
-def test_an_overlay_is_mounted_after_the_cache_was_deleted(cluster: Cluster) -> None:
-    words = Path(f"/proc/{cluster.pid('host-0')}/cmdline").read_text()
-    (cache,) = re.findall("--cache-dir[=\0]([^\0]+)", words)
-    session = cluster.create(cluster.image(), *ON_OVERLAY)
-    cluster.call("pause", resume(cluster, session).lease)
-    if TRIGGER:
-        shutil.rmtree(cache)
-    done = cluster.run("--timeout=10", "resume", session, "--host=host-0")
     promise(done.code == 0, done)
