@@ -2,7 +2,8 @@
 
 import pytest
 
-from forklog._move_rule import Known, Plan, Refusal, after_loss
+from forklog._history import Known
+from forklog._move_rule import Plan, Refusal, after_loss
 from forklog.models import LeaseEnd, LeaseInfo, LeftBehind, Point
 
 CHECKPOINT = Point(session="s-0-1-1", position=3)

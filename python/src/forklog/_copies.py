@@ -26,8 +26,8 @@ from . import _archives, _files
 from ._chores import do_chore
 from ._disposable import DisposableSession
 from ._disturbance import SMALL_BYTES
-from ._exec import ExecOptions, Stream
-from ._output import CompletedCommand
+from ._exec import ExecOptions
+from ._output import CompletedCommand, OutputFile
 from ._transfers import Write
 from .client import READ_BYTES_MAX
 from .errors import Invalid, NotFound
@@ -351,11 +351,7 @@ async def download_excluding(
     session: DisposableSession, source: str, archive: IO[bytes], exclude: Sequence[str], room: Room
 ) -> CompletedCommand:
     """The image's `tar` decides what a pattern means, as under Docker, but needs no room."""
-
-    def keep(stream: Stream, data: bytes) -> None:
-        if stream == "stdout" and archive.tell() <= room.size:
-            archive.write(data)
-
+    keep = OutputFile(archive, room.size)
     words = ["tar", "czf", "-", *(f"--exclude={it}" for it in exclude), "-C", source, "."]
     options = ExecOptions(user=0, cwd="/", on_output=keep, output_limit=TAR_MESSAGES_BYTES_MAX)
     options["time_limit"] = TAR_TIME_LIMIT

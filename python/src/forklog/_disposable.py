@@ -29,7 +29,7 @@ from . import _recipes, _shared_client
 from ._config import is_switched_on, key_or_fresh
 from ._disturbance import Disturbance, EntrypointEnded
 from ._exec import ExecOptions
-from ._moves import Kind
+from ._history import Kind
 from ._output import CompletedCommand
 from ._queue import GIVEN_UP, trial_wait
 from ._stalls import ON_DELAY
@@ -45,6 +45,7 @@ from .errors import (
     TimedOut,
     Unavailable,
     Usage,
+    afresh,
 )
 from .models import BaseInfo, Healthcheck, ImageInfo, Move, Point, ProcessInfo, Service, ServiceList
 from .workspace import AsyncWorkspace, Fsync
@@ -70,6 +71,7 @@ ENTRYPOINT_WAIT, COMMAND_WAIT = 10.0, 1.0
 NO_HEALTHCHECK = {"test": ["NONE"]}
 HEALTH_POLL_INTERVAL = 0.5
 MESSAGE_BYTES_MAX = 4096
+HOSTS = "/etc/hosts"
 HOSTS_BYTES_MAX = 1 << 20
 # The agent may have replaced the programs that read and write `/etc/hosts`.
 HOSTS_TIME_LIMIT = 30.0
@@ -132,6 +134,14 @@ class Container:
         return ExecOptions(env=self.env, user=self.user, cwd=self.workdir)
 
 
+@dataclasses.dataclass(frozen=True)
+class Probe:
+    """A health check, and how its command runs."""
+
+    check: Healthcheck
+    options: ExecOptions
+
+
 class DisposableSession:
     def __init__(
         self,
@@ -151,15 +161,20 @@ class DisposableSession:
         self._main: asyncio.Task[None] | None = None
         self._wanted, self._entrypoint = wanted, _entrypoint(wanted, image)
         self.has_entrypoint = self._entrypoint is not None
+        inherited = image.healthcheck or Healthcheck(test=[])
+        self.probes = [Probe(inherited.model_copy(update=wanted.healthcheck), wanted.options)]
+        """Each lease whose services start passes these before its first turn."""
+        # A fork is given its `/etc/hosts`, and an entrypoint that runs again writes its own places.
+        self._places_at_start = {HOSTS}
         self.has_ended, self._is_over = False, asyncio.Event()
         self._is_running = False
-        self._is_fork = False
+        self._is_fork = self._is_settling = self._has_restarted = False
         self._is_scored = True
         self._entrypoints_end: EntrypointEnded | None = None
         self.on_move: Callable[[Move], object] | None = None
         """It is told of each move of this session, and of its later forks."""
         self._patiences: dict[asyncio.Timeout, float] = {}
-        workspace._mover.on_move = self._go_on
+        workspace._mover.on_move, workspace._mover.on_leaving = self._go_on, self.hear_of_stalls
         workspace._mover.activate()
 
     @classmethod
@@ -246,7 +261,7 @@ class DisposableSession:
             for child in await self.client.spawn(at, count, wait=wait, **terms, **changes):
                 client = _shared_client.acquire()
                 fork = DisposableSession(client, child, self.image, self._wanted, self.disturbance)
-                fork.on_move = self.on_move
+                fork.on_move, fork.probes = self.on_move, self.probes
                 forks.append(fork)
 
         async def undo(mounting: asyncio.Task[None], boots: list[asyncio.Task[None]]) -> None:
@@ -277,17 +292,22 @@ class DisposableSession:
         if self._entrypoints_end is not None:
             self._record(self._entrypoints_end)
 
-    async def list_processes(self) -> list[ProcessInfo]:
+    async def survey(self) -> tuple[list[ProcessInfo], tuple[str, ...]]:
+        """Its processes, and the unsaved places that it has written to since it started."""
         with self.watching():
-            return await self.workspace.processes()
+            found = await self.get(self.client._list_processes)
+        places = (it for it in found.left_behind.files if it not in self._places_at_start)
+        return found.processes, tuple(places)
+
+    async def note_places_at_start(self) -> None:
+        if self.has_entrypoint:
+            self._places_at_start.update((await self.survey())[1])
 
     async def read_hosts(self) -> bytes | None:
         """Agents add names to `/etc/hosts`, which belongs to the container and so is not saved."""
         with contextlib.suppress(Invalid, TimedOut):
             options = ExecOptions(user=0, cwd="/", time_limit=HOSTS_TIME_LIMIT)
-            done = await self.exec(
-                "cat", "/etc/hosts", **options | {"output_limit": HOSTS_BYTES_MAX}
-            )
+            done = await self.exec("cat", HOSTS, **options | {"output_limit": HOSTS_BYTES_MAX})
             if done.returncode == 0 and not done.truncated:
                 return done.stdout
         return None
@@ -298,7 +318,7 @@ class DisposableSession:
             await self._is_over.wait()
             return
         self._is_running, self.has_ended = False, True
-        self.disturbance.forks.discard(self._hear_of_fork)
+        self.disturbance.forks.discard(self.hear_of_fork)
 
         async def finish() -> None:
             self.workspace._mover.on_move = None
@@ -394,6 +414,7 @@ class DisposableSession:
 
     async def _go_on(self, move: Move) -> None:
         """Starts in a new lease what the old one had, before any waiting call goes on."""
+        await self._stop_tasks()
         if self.on_move is not None:
             self.on_move(move)
         self._stalled, self._stalled_before = (
@@ -404,19 +425,28 @@ class DisposableSession:
             if not limit.expired():
                 limit.reschedule(None)
         try:
-            if self._main is not None and self._entrypoint is not None:
-                await self._stop_tasks()
-                if move.restarted_services:
-                    await self._start_services(self._wanted)
-                else:
-                    await self._start_main(self._entrypoint, awaits_readiness=False)
-        except Exception as failure:
-            self._record(failure)
-            raise
+            if self._main is not None:
+                with self.disturbance.clock.stopped():
+                    await self._restart(move)
         finally:
             for limit, seconds in self._patiences.items():
                 if not limit.expired():
                     limit.reschedule(asyncio.get_running_loop().time() + seconds)
+
+    async def _restart(self, move: Move) -> None:
+        """It only raises, since the mover answers the loss of this lease with another."""
+        self._is_settling = True
+        self._has_restarted |= bool(move.restarted_services)
+        try:
+            # Without `carry_on`, only an entrypoint that idles has been allowed to move.
+            await self._start_services(waits=self.workspace._mover.carry_on)
+            self._note_services(await self.workspace.services(defer=True))
+            self.disturbance.check()
+        except CannotStart as failure:
+            self._record(failure)
+            raise
+        finally:
+            self._is_settling = False
 
     async def require(self, *words: str, **options: Unpack[ExecOptions]) -> bytes:
         """Runs a command without which the task cannot start, and returns its output."""
@@ -442,13 +472,13 @@ class DisposableSession:
     async def catch_up_with_main(self) -> None:
         """Call it before a score is final, since any result can overtake the news of an end."""
         if self._is_scored:
-            await asyncio.gather(*(it() for it in self.disturbance.forks - {self._hear_of_fork}))
+            await asyncio.gather(*(it() for it in self.disturbance.forks - {self.hear_of_fork}))
         if self._main is not None and self.disturbance.failure is None:
             self._note_services(await self.workspace.services(defer=True))
         elif self.disturbance.failure is None:
             await self.hear_of_stalls()
 
-    async def _hear_of_fork(self) -> None:
+    async def hear_of_fork(self) -> None:
         """A fork that is lost might have been the winner, although nobody has called it since."""
         try:
             await self.hear_of_stalls()
@@ -458,7 +488,7 @@ class DisposableSession:
     def _check_entrypoint(self) -> None:
         """Under Docker its end is the container's, so nothing more can run here."""
         if self._entrypoints_end is not None:
-            raise self._entrypoints_end
+            raise afresh(self._entrypoints_end)
 
     def _record(self, failure: Exception) -> None:
         if not self.has_ended:
@@ -538,79 +568,90 @@ class DisposableSession:
             await self.require("mkdir", "-p", "--", wanted.workdir, **as_root)
         await self.require("/bin/sh", "-c", ":", **options)
         self._stalled_before = self._stalled
-        await self._start_services(wanted)
+        await self._start_services()
+        await self.note_places_at_start()
         self.disturbance.check()
 
     async def _boot_fork(self, entrypoint: bool, hosts: bytes | None) -> None:
         """The agent has had these files, so a service that now fails is no reason not to score."""
         self._is_fork, self._is_running, self._is_scored = True, True, False
         self._stalled_before = 0
-        self.disturbance.forks.add(self._hear_of_fork)
+        self.disturbance.forks.add(self.hear_of_fork)
         if hosts is not None:
             # The agent may have written this shell. A process that it left could kill process 1.
             options = ExecOptions(user=0, cwd="/", time_limit=HOSTS_TIME_LIMIT, stdin=hosts)
             options |= {"no_services": True, "kills_daemons": True}
             with contextlib.suppress(Invalid, TimedOut):
-                await self.exec("/bin/sh", "-c", "cat > /etc/hosts", **options)
+                await self.exec("/bin/sh", "-c", f"cat > {HOSTS}", **options)
         if not entrypoint:
             return
         with contextlib.suppress(CannotStart, EntrypointEnded, Invalid):
-            await self._start_services(self._wanted)
+            await self._start_services()
             await self.catch_up_with_main()
+            await self.note_places_at_start()
         if self._entrypoints_end is not None:
             raise Invalid(
                 f"the task's entrypoint has ended at once in a fork: {self._entrypoints_end}",
                 "give `entrypoint=False` to go without it",
             )
 
-    async def _start_services(self, wanted: Container) -> None:
+    async def _start_services(self, *, waits: bool = True) -> None:
+        """Every lease of a trial starts so: its first, a fork's, and one after a move."""
         if self._entrypoint is not None:
-            await self._start_main(self._entrypoint)
-        inherited = self.image.healthcheck or Healthcheck(test=[])
-        check = inherited.model_copy(update=wanted.healthcheck)
-        await self._wait_until_healthy(check, wanted.options)
+            ready = await self._start_main(self._entrypoint)
+            patience = ENTRYPOINT_WAIT if READY in self._entrypoint.command[-1] else COMMAND_WAIT
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(ready.wait(), patience if waits else 0)
+        for probe in self.probes if waits else ():
+            await self._wait_until_healthy(probe)
 
-    async def _start_main(self, service: Service, *, awaits_readiness: bool = True) -> None:
-        begun, ready = asyncio.Event(), asyncio.Event()
-        self._main = asyncio.create_task(self._run_main(service, begun, ready))
-        self._main.add_done_callback(lambda _: begun.set())
-        self._main.add_done_callback(lambda _: ready.set())
-        await begun.wait()
-        if not awaits_readiness:
-            return
-        is_idle = READY in service.command[-1]
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(ENTRYPOINT_WAIT if is_idle else COMMAND_WAIT):
-                await ready.wait()
-
-    async def _run_main(self, service: Service, begun: asyncio.Event, ready: asyncio.Event) -> None:
-        """Starts the entrypoint, and follows it until it has ended."""
-        wanted, servers, mover = self._wanted, self.client._servers, self.workspace._mover
-        lease = self.workspace.lease
+    async def _start_main(self, service: Service) -> asyncio.Event:
+        """The event is set once the entrypoint has finished, or there is no more to wait for."""
+        wanted, servers, ready = self._wanted, self.client._servers, asyncio.Event()
         # These add what the session does not record.
         whole = StartupOptions(env=wanted.env, user=wanted.user, services={ENTRYPOINT: service})
         whole["first"] = None if wanted.has_init else ENTRYPOINT
+
+        async def send(lease: str) -> None:
+            found = await start_services(servers, lease, None, whole)
+            await self._stop_tasks()
+            self._note_services(found)
+            self._main = asyncio.create_task(self._follow_main(lease, whole, found, ready))
+            self._main.add_done_callback(lambda _: ready.set())
+
         try:
-            found = await mover.call(
-                Kind.COMMAND, lambda it: start_services(servers, it, None, whole)
-            )
-            lease = self.workspace.lease
-            while True:
-                self._note_services(found)
-                begun.set()
+            await self.workspace._mover.call(Kind.COMMAND, send)
+        except Exception as failure:
+            if self._is_settling:
+                raise
+            self._note_mains_failure(failure)
+            ready.set()
+        return ready
+
+    async def _follow_main(
+        self, lease: str, whole: StartupOptions, found: ServiceList, ready: asyncio.Event
+    ) -> None:
+        try:
+            while self._entrypoints_end is None and self.disturbance.failure is None:
                 # A script that traces its commands prints the word too, but no line break.
                 if any(f"{READY}\n" in it.output.replace("\r", "") for it in found.services):
                     ready.set()
-                if self._entrypoints_end is not None or self.disturbance.failure is not None:
-                    return
-                found = await start_services(servers, lease, found.revision, whole)
+                found = await start_services(self.client._servers, lease, found.revision, whole)
+                if lease == self.workspace.lease:
+                    self._note_services(found)
         except Exception as failure:
+            # A move may be waiting for the start, and this is about to wait for that move.
+            ready.set()
+            mover = self.workspace._mover
             if isinstance(failure, Fenced | Unavailable) and await mover.outlasts(lease, failure):
                 return
-            if self._is_fork and isinstance(failure, Invalid):
-                self._note_entrypoints_end(f"it cannot start: {failure}")
-            else:
-                self._record(failure)
+            self._note_mains_failure(failure)
+
+    def _note_mains_failure(self, failure: Exception) -> None:
+        if self._is_fork and isinstance(failure, Invalid):
+            self._note_entrypoints_end(f"it cannot start: {failure}")
+        else:
+            self._record(failure)
 
     def _note_services(self, found: ServiceList) -> None:
         """The host says whose doing an end was, and says the same to every call."""
@@ -627,7 +668,10 @@ class DisposableSession:
     def _note_entrypoints_end(self, message: str) -> None:
         """Only the session that is to be scored takes the trial's score with it."""
         self._entrypoints_end = self._entrypoints_end or EntrypointEnded(message)
-        if self._is_scored:
+        if self._is_settling or self._has_restarted:
+            # Under Docker it would not have run twice, and no agent can bring a move about.
+            self._record(CannotStart(f"after a move, {message}"))
+        elif self._is_scored:
             self._record(self._entrypoints_end if self._is_running else CannotStart(message))
 
     async def _stop_tasks(self) -> None:
@@ -635,8 +679,10 @@ class DisposableSession:
             self._main.cancel()
             await asyncio.gather(self._main, return_exceptions=True)
 
-    async def _wait_until_healthy(self, check: Healthcheck, options: ExecOptions) -> None:
+    async def _wait_until_healthy(self, probe: Probe) -> None:
         """It asks more often than Docker does, and gives up no sooner."""
+        # After a move the turns may all be taken by commands that wait for this.
+        check, run = probe.check, self.workspace.exec if self._is_settling else self.exec
         match check.test:
             case ["CMD", *words]:
                 pass
@@ -644,12 +690,13 @@ class DisposableSession:
                 words = ["/bin/sh", "-c", *script]
             case _:
                 return
-        options = options | {"time_limit": check.timeout, "output_limit": MESSAGE_BYTES_MAX}
+        options = probe.options | {"time_limit": check.timeout, "output_limit": MESSAGE_BYTES_MAX}
         began, tries, longest = time.monotonic(), 0, 0.0
         while True:
             asked = time.monotonic()
+            self.disturbance.check()
             try:
-                done = await self.exec(*words, **options)
+                done = await run(*words, **options)
                 if done.returncode == 0:
                     return
                 outcome = _describe(done)

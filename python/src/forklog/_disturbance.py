@@ -11,7 +11,7 @@ from collections.abc import Awaitable, Callable, Iterator
 
 from ._clock import Clock
 from ._stalls import STALL_MIN, Delay, Stalls
-from .errors import ForklogError, Interrupted, Invalid
+from .errors import ForklogError, Interrupted, Invalid, afresh
 
 # A task's own timeouts run on through stalls, so after this many seconds no result is sound.
 STALLED_MAX = 2.0
@@ -49,14 +49,14 @@ class Disturbance:
     def record(self, failure: Exception) -> None:
         """The first is kept, unless it is an entrypoint's end, which a disturbance may explain."""
         if self.failure is None or isinstance(self.failure, EntrypointEnded):
-            self.failure = failure
+            self.failure = afresh(failure)
         if self.on_failure is not None:
-            self.on_failure(self.failure)
+            self.on_failure(afresh(self.failure))
 
     def check(self) -> None:
         self._judge_stalls()
         if self.failure is not None:
-            raise self.failure
+            raise afresh(self.failure)
 
     def note_delay(self, seconds: float, delay: Delay) -> None:
         """It is judged once the call has ended, whose own error would say more."""

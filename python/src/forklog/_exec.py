@@ -99,7 +99,7 @@ class AsyncProcess:
         self._polling: asyncio.Task[Any] | None = None
         self._reading, self._writing = asyncio.Lock(), asyncio.Lock()
         self._unsent, self._sent = bytearray(), 0
-        self._is_closed = self._has_killed = False
+        self._is_closed = self._has_killed = self._is_left = False
         # A repeated `exec` sends its input again, so only a handle counts its own bytes apart.
         self._writer: dict[str, object] = {}
         # A handle's read outlasts a caller who gives up, and then tells nobody of a loss.
@@ -118,6 +118,11 @@ class AsyncProcess:
     def ended(self) -> bool:
         """Whether all of its output has been read, so that `wait` returns at once."""
         return self._outcome is not None
+
+    @property
+    def _is_open(self) -> bool:
+        """Whether its caller may still want something that only this lease's host has."""
+        return not self.ended and not self._is_left
 
     async def read(self, timeout: float | None = None) -> Printed:
         """Waits for output. There is none if it has `ended`, or after `timeout` seconds."""
@@ -204,6 +209,7 @@ class AsyncProcess:
         try:
             if not self.ended:
                 await self._servers.finish(self._kill_for_good())
+            self._is_left = True
         except Unavailable as failure:
             if error is None:
                 raise

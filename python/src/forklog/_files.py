@@ -237,6 +237,15 @@ async def get_archive(
     await get(servers, lease, path, limit, write_within_limit, first)
 
 
+def is_stream(name: Path) -> bool:
+    """Whether it is a FIFO, a device or a descriptor, whose bytes pass only once."""
+    try:
+        mode = name.stat().st_mode
+    except OSError:
+        return False
+    return not (stat.S_ISREG(mode) or stat.S_ISDIR(mode)) or _is_descriptor(name)
+
+
 @contextlib.contextmanager
 def replacing(destination: Path) -> Iterator[IO[bytes]]:
     """A file that takes the place of `destination` only once it is whole."""

@@ -18,6 +18,7 @@ from harbor.trial.trial import Trial
 from . import _harbor_jobs
 from ._disturbance import Disturbance, EntrypointEnded
 from ._recipes import BuildFailed
+from .errors import afresh
 
 Method = Callable[..., Any]
 NO_REWARD = ErrorPolicyOverride(should_retry=False, should_grade=False, has_valid_reward=False)
@@ -36,7 +37,7 @@ class SandboxBuildFailedError(ValueError):
 def raise_if_void(disturbance: Disturbance) -> None:
     cause = disturbance.failure
     if isinstance(cause, EntrypointEnded | SandboxBuildFailedError):
-        raise cause
+        raise afresh(cause)
     if isinstance(cause, BuildFailed):
         raise SandboxBuildFailedError(str(cause)) from cause
     if cause is not None:

@@ -1,26 +1,12 @@
 """Whether a session may go on under a new lease, and from where. It does no I/O.
 
-A session moves by itself only if nothing that its task could notice is lost. So whatever is not
-known forbids a move, and a call that changes a workspace makes all unknown unless it reports
-otherwise.
+A session moves by itself only if nothing that its task could notice is lost.
 """
 
 import dataclasses
 
+from ._history import Known
 from .models import LeaseInfo, LeftBehind, Point
-
-
-@dataclasses.dataclass(frozen=True)
-class Known:
-    """What a client knows of its lease, as of the last of its calls that has returned."""
-
-    checkpoint: Point | None = None
-    """It has every command and `put` that has returned."""
-    left_behind: LeftBehind | None = None
-
-    def surveyed(self, found: LeftBehind) -> "Known":
-        """A process that has ended since the checkpoint may have written after it."""
-        return Known(self.checkpoint if found == self.left_behind else None, found)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -73,7 +59,10 @@ def after_loss(
     if isinstance(plan, Refusal) and at_pause and before is None:
         # The client knows nothing, and the host can name what was running.
         return Refusal(obstacle(at_pause, carry_on=carry_on) or plan.reason)
-    if isinstance(plan, Refusal) or has_commands or has_puts or plan.left_behind.services:
+    if isinstance(plan, Refusal) or plan.left_behind.services:
+        return plan
+    # Only a call that may have been cut short can account for what was saved since the checkpoint.
+    if carry_on and (has_commands or has_puts) and (at_pause is None or at_pause.processes):
         return plan
     if plan.checkpoint and lease.position != plan.checkpoint.position:
         return Refusal("another caller has written to it since its checkpoint")

@@ -11,24 +11,25 @@ import asyncio
 import contextlib
 import contextvars
 import dataclasses
-import enum
+import itertools
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from . import _move_rule
-from ._move_rule import Known, Plan, Refusal
+from ._exec import AsyncProcess
+from ._history import History, Kind, Known, Send
+from ._move_rule import Plan, Refusal
 from ._notices import Notice
 from ._queue import GIVEN_UP
 from ._servers import Silence
 from ._stalls import ON_DELAY, Delay, Stalls
-from .errors import Fenced, ForklogError, Interrupted, Invalid, TimedOut, Unavailable, Usage
+from .errors import Fenced, ForklogError, Interrupted, Invalid, TimedOut, Unavailable, Usage, afresh
 from .models import LeftBehind, Move, Point
 
 if TYPE_CHECKING:
-    from ._exec import AsyncProcess
     from .workspace import AsyncWorkspace
 
 T = TypeVar("T")
@@ -49,19 +50,10 @@ _SETTLING = contextvars.ContextVar("_SETTLING", default=False)
 _log = logging.getLogger("forklog")
 
 
-class Kind(enum.Enum):
-    READ = "it changes nothing"
-    PUT = "it changes only files, and does the same again if it is repeated"
-    COMMAND = "it may do anything"
-    PAUSE = "it ends the lease, and with it every other call"
-
-
 @dataclasses.dataclass(eq=False)
 class _Call:
     kind: Kind
     repeats: int = 0
-    is_alone: bool = True
-    """Whether no other change has overlapped it."""
     is_abandoned: bool = False
     """A move is replacing its lease, so whatever it now returns is void."""
     scope: asyncio.Timeout | None = None
@@ -69,13 +61,16 @@ class _Call:
     """That of a `put` with `carry_on`."""
 
 
-@dataclasses.dataclass(frozen=True)
-class _Unanswered:
-    """A move that got no answer. It may yet commit, in the middle of whatever came next."""
+@dataclasses.dataclass
+class _Undertaking:
+    """A move that has begun. One that got no answer may yet commit, so it is taken up again."""
 
     plan: Plan
     move_within: Callable[[float | None], Awaitable[None]]
-    failure: Unavailable
+    repeated: int
+    is_needed: bool
+    """Whether the old lease is past using."""
+    failure: Unavailable | None = None
 
 
 class Mover:
@@ -85,21 +80,21 @@ class Mover:
         self.moves: list[Move] = []
         self.on_move: Callable[[Move], Awaitable[None]] | None = None
         """Readies a new lease, before any waiting call goes on."""
+        self.on_leaving: Callable[[], Awaitable[object]] | None = None
+        """Has the last word with a healthy lease, while calls wait."""
         self._handles: list[tuple[str, AsyncProcess]] = []
         self._workspace = workspace
-        self._known = self._at_mount() if is_new else Known()
+        self._history = History(workspace.lease, self._at_mount() if is_new else Known())
         self._calls: set[_Call] = set()
-        self._calls_begun = 0
-        # The commands whose callers may come back for their outcomes, and the leases of those that
-        # ended.
-        self._open_keys, self._used_keys = set[str](), dict[str, str]()
+        # The commands whose callers may come back for their outcomes.
+        self._open_keys: set[str] = set()
         self._pinned: str | None = None
         self._notice: Notice | None = None
         self._silence: Silence | None = None
         self._looking: asyncio.Task[None] | None = None
         self._moving: asyncio.Task[None] | None = None
         self._failure: Exception | None = None
-        self._unanswered: _Unanswered | None = None
+        self._unanswered: _Undertaking | None = None
         self._is_active = self._has_warned = self._is_pausing = self._is_stopped = False
         self._next_look = self._next_try = 0.0
         self._backoff = RETRY_FIRST
@@ -172,9 +167,6 @@ class Mover:
         """Gives `send` the lease to use, and again if a move has voided its first try."""
         if _SETTLING.get():
             return await send(self._workspace.lease)
-        lease = self._used_keys.get(key or "", self._workspace.lease)
-        if lease != self._workspace.lease:
-            raise Fenced(f"the key {key!r} was used under {lease}, and the session has moved since")
         try:
             result = await self._send_until_it_counts(_Call(kind), send, key)
         except (Invalid, TimedOut):
@@ -200,9 +192,9 @@ class Mover:
     ) -> T:
         tries = 0
         while True:
-            await self._await_turn(call.kind)
+            await self._await_turn(call.kind, key)
             tries += 1
-            with self._entering(call, key), self._excusing_delays(call):
+            with self._entering(call, key) as sent, self._excusing_delays(call):
                 try:
                     result = await self._try(call, send)
                 except _Abandoned:
@@ -211,7 +203,7 @@ class Mover:
                     if not await self._recover(call, failure, may_retry=tries < TRIES_MAX):
                         raise
                 else:
-                    self._note_return(call, key, result)
+                    self._note_return(call, sent, result)
                     return result
 
     async def _finish_turn(self, kind: Kind) -> None:
@@ -221,28 +213,22 @@ class Mover:
                 self._next_look = 0.0
                 self.hear(self._notice)
 
-    async def _await_turn(self, kind: Kind) -> None:
+    async def _await_turn(self, kind: Kind, key: str | None) -> None:
         """A command that starts on a draining host may be cut short, so the move comes first."""
         await self._await_move()
-        await self._settle()
-        if kind is not Kind.COMMAND or self._calls:
-            return
-        if self._notice and not self._has_obstacle() and time.monotonic() >= self._next_try:
-            await self._look(trusts_known=True)
-        await self._keep_checkpoint()
-        await self._await_move()
-        self._check_settled()
-
-    async def _settle(self) -> None:
-        """Asks again about a move that got no answer. No call is sent until it has one."""
-        if self._unanswered is not None and not self._is_stopped and not self._moving:
-            self._start(self._unanswered.plan, 0, is_needed=False)
-        await self._await_move()
-        self._check_settled()
-
-    def _check_settled(self) -> None:
         if self._unanswered is not None and not self._is_stopped:
-            raise self._unanswered.failure
+            self._start(self._unanswered)
+            await self._await_move()
+        if kind is Kind.COMMAND and not self._calls and self._unanswered is None:
+            if self._notice and not self._has_obstacle() and time.monotonic() >= self._next_try:
+                await self._look(trusts_known=True)
+            await self._keep_checkpoint()
+            await self._await_move()
+        # No call is sent while a move that got no answer may commit under it.
+        if self._unanswered and self._unanswered.failure and not self._is_stopped:
+            failure = afresh(self._unanswered.failure)
+            failure.key = key
+            raise failure
 
     async def _await_move(self) -> None:
         while (moving := self._moving) is not None:
@@ -252,38 +238,36 @@ class Mover:
             finally:
                 _note_delay(time.monotonic() - began, Delay.QUEUED)
         if self._failure is not None:
-            raise self._failure
+            raise afresh(self._failure)
 
     @contextlib.contextmanager
-    def _entering(self, call: _Call, key: str | None) -> Iterator[None]:
-        call.is_abandoned = False
-        call.is_alone = all(it.kind is Kind.READ for it in self._calls)
-        if call.kind is not Kind.READ:
-            for other in self._calls:
-                other.is_alone = False
+    def _entering(self, call: _Call, key: str | None) -> Iterator[Send]:
+        sent, call.is_abandoned = self._history.begin(call.kind, key), False
         self._calls.add(call)
-        self._calls_begun += call.kind is not Kind.READ
         try:
-            yield
+            yield sent
         except BaseException as failure:
             # A move that has voided the call also undoes whatever it did.
             if not call.is_abandoned:
-                self._note_return(call, key, failure)
+                self._note_return(call, sent, failure)
             raise
         finally:
             self._calls.discard(call)
 
     @contextlib.contextmanager
     def _excusing_delays(self, call: _Call) -> Iterator[None]:
-        """No process of the task has felt the failures of a try that a move then voids."""
+        """A try that a move voids counts as a wait for room, and no process felt its failures."""
         outer, held, is_over = ON_DELAY.get(), Stalls(), False
-        may_move = call.kind is not Kind.COMMAND or self.carry_on
-        if outer is None or not may_move or not self._is_active:
+        if outer is None or not self._is_active:
             yield
             return
+        began, queued = time.monotonic(), 0.0
+        may_move = call.kind is not Kind.COMMAND or self.carry_on
 
         def note(seconds: float, delay: Delay) -> None:
-            if delay is Delay.QUEUED or (is_over and not call.is_abandoned):
+            nonlocal queued
+            if delay is Delay.QUEUED or not may_move or (is_over and not call.is_abandoned):
+                queued += seconds
                 outer(seconds, delay)
             elif not is_over:
                 held.add(seconds)
@@ -294,8 +278,10 @@ class Mover:
         finally:
             ON_DELAY.reset(token)
             is_over = True
-            if held.seconds:
-                outer(held.seconds, Delay.QUEUED if call.is_abandoned else Delay.FAILING)
+            if call.is_abandoned:
+                outer(max(time.monotonic() - began - queued, 0), Delay.QUEUED)
+            elif held.seconds:
+                outer(held.seconds, Delay.FAILING)
 
     async def _try(self, call: _Call, send: Callable[[str], Awaitable[T]]) -> T:
         try:
@@ -315,47 +301,44 @@ class Mover:
             call.scope = None
         raise _Abandoned
 
-    def _note_return(self, call: _Call, key: str | None, result: object) -> None:
-        known = self._known
-        if call.kind in (Kind.READ, Kind.PAUSE):
-            if isinstance(result, Point) and call.is_alone:
-                self._known = dataclasses.replace(known, checkpoint=result)
-        elif call.kind is Kind.PUT:
-            self._known = Known(call.checkpoint, known.left_behind) if call.is_alone else Known()
-        elif isinstance(result, Usage) and call.is_alone:
-            self._known = Known(result.checkpoint, result.left_behind)
-        else:
-            self._known = Known()
-        if isinstance(result, Usage) and result.draining:
-            self._notice = Notice.DRAINING
-        if call.kind is Kind.COMMAND and isinstance(result, Unavailable) and result.key:
-            self._open_keys.add(result.key)
-        elif key is not None and isinstance(result, Usage):
-            self._open_keys.discard(key)
-            self._used_keys[key] = self._workspace.lease
+    def _note_return(self, call: _Call, sent: Send, result: object) -> None:
+        answer = Known(result if isinstance(result, Point) else call.checkpoint)
+        if isinstance(result, Usage):
+            answer = Known(result.checkpoint, result.left_behind)
+            self._notice = Notice.DRAINING if result.draining else self._notice
+        key = result.key if isinstance(result, Unavailable | AsyncProcess) else None
+        self._history.end(sent, answer, key)
+        if call.kind is Kind.COMMAND and isinstance(result, Unavailable) and key:
+            self._open_keys.add(key)
+        elif sent.key and isinstance(result, Usage | AsyncProcess | Interrupted):
+            self._open_keys.discard(sent.key)
 
     async def _keep_checkpoint(self) -> None:
         """With `carry_on`, makes one if a change has left none. The next call meets any failure."""
-        workspace, known, begun = self._workspace, self._known, self._calls_begun
+        workspace, known, lease = self._workspace, self._known, self._workspace.lease
         is_whole = known.checkpoint is not None and known.left_behind is not None
         is_busy = self._moving or self._has(Kind.COMMAND) or self._has(Kind.PUT)
         if is_whole or is_busy or not self.carry_on or self._why_pinned():
             return
-        with contextlib.suppress(ForklogError):
-            left = known.left_behind or await workspace._client._survey(workspace.lease)
-            checkpoint = await workspace._client.sync(workspace.lease)
-            if self._calls_begun == begun and self._known is known:
-                self._known = Known(checkpoint, left)
+        sent, answer = self._history.begin(Kind.READ), Known()
+        try:
+            with contextlib.suppress(ForklogError):
+                left = known.left_behind or await workspace._client._survey(lease)
+                checkpoint = await workspace._client.sync(lease)
+                answer = Known(checkpoint, left) if self._known is known else answer
+        finally:
+            self._history.end(sent, answer)
 
     # Deciding to move.
 
     async def _look(self, *, trusts_known: bool = False) -> None:
         """Acts on a notice. Calls go ahead meanwhile, unless it decides to move."""
-        workspace, begun = self._workspace, self._calls_begun
+        workspace, begun = self._workspace, self._history.changes
         lease, left = workspace.lease, self._known.left_behind if trusts_known else None
         with contextlib.suppress(ForklogError):
             if self._unanswered is not None:
-                self._begin(self._unanswered.plan, is_needed=False)
+                if not self._moving:
+                    self._start(self._unanswered)
             elif self._notice is Notice.UNHEARD:
                 is_awaited = trusts_known or bool(self._calls)
                 if await self._replace_lost(lease, only_if_silent=not is_awaited) is not None:
@@ -369,11 +352,11 @@ class Mover:
                         await self._replace_lost(lease)
                     self._next_look = math.inf
                     return
-                if self._calls_begun == begun and workspace.lease == lease and not self._calls:
+                if self._history.changes == begun and workspace.lease == lease and not self._calls:
                     self._leave(left)
 
     def _leave(self, left: LeftBehind) -> None:
-        self._known = self._known.surveyed(left)
+        self._history.known = self._known.surveyed(left)
         if reason := self._why_pinned() or _move_rule.obstacle(left, carry_on=self.carry_on):
             if not self._has_warned:
                 _log.warning(
@@ -426,7 +409,8 @@ class Mover:
         """From here until the move has ended, no call starts and none returns."""
         if isinstance(plan, Refusal):
             return plan.reason and (self._why_pinned() or plan.reason)
-        if self._moving or self._failure or self._is_stopped or not self._is_active:
+        is_taken = self._moving or self._unanswered or self._failure
+        if is_taken or self._is_stopped or not self._is_active:
             return None
         cut = [it for it in self._calls if it.kind is Kind.COMMAND and plan.repeats]
         if any(it.repeats >= REPEATS_MAX for it in cut):
@@ -435,77 +419,124 @@ class Mover:
             return reason
         for call in self._calls:
             call.is_abandoned, call.repeats = True, call.repeats + (call in cut)
-        self._start(plan, len(cut), is_needed=is_needed)
+        self._history.void()
+        move_within = self._workspace._new_move(plan.checkpoint or self._workspace.lease)
+        self._start(_Undertaking(plan, move_within, len(cut), is_needed))
         return None
 
-    def _start(self, plan: Plan, repeated: int, *, is_needed: bool) -> None:
-        self._given_up = asyncio.Event()
-        self._moving = self._in_background(self._move(plan, repeated, is_needed=is_needed))
+    # Carrying a move out.
 
-    async def _move(self, plan: Plan, repeated: int, *, is_needed: bool) -> None:
-        workspace, began = self._workspace, time.monotonic()
-        old, host = workspace.lease, workspace.host
-        # A session that has nowhere to go is better off where it is.
-        patience = workspace._client._servers.timeout if self._is_pausing else None
-        move_within = workspace._new_move(plan.checkpoint or old)
-        if (earlier := self._unanswered) is not None:
-            # Only an answer to the same request tells what has become of its earlier copies.
-            plan, move_within, is_needed = earlier.plan, earlier.move_within, False
+    def _start(self, undertaking: _Undertaking) -> None:
+        self._given_up, self._unanswered = asyncio.Event(), None
+        self._moving = self._in_background(self._move(undertaking))
+
+    async def _move(self, undertaking: _Undertaking) -> None:
+        workspace, old = self._workspace, self._workspace.lease
         GIVEN_UP.set(self._given_up)
-        is_own_choice = not is_needed
-
-        async def ask(seconds: float | None) -> None:
-            self._unanswered = None
-            try:
-                await move_within(seconds)
-            except Unavailable as failure:
-                if is_own_choice and failure._queued is None:
-                    self._unanswered = _Unanswered(plan, move_within, failure)
-                raise
-
+        _SETTLING.set(True)
         try:
-            try:
-                await ask(patience if is_needed else 0)
-            except ForklogError:
-                # The new host may have gone only after the commit that ended the old lease.
-                ended = None if is_needed else (await workspace._client.show_lease(old)).ended
-                if ended is None or ended.cause != "rolled_back":
-                    raise
-                is_needed = True
-                await ask(patience)
-            self._known, self._notice, self._has_warned = self._at_mount(), None, False
-            self._next_look, self._backoff, self._silence = 0.0, RETRY_FIRST, None
-            move = Move(
-                cause=plan.cause,
-                from_host=host,
-                to_host=workspace.host,
-                lease=workspace.lease,
-                checkpoint=Point(session=workspace.session, position=workspace.position),
-                repeated_commands=repeated,
-                restarted_services=plan.left_behind.services,
-                seconds=round(time.monotonic() - began, 3),
-            )
-            self.moves.append(move)
-            _log.log(logging.WARNING if repeated else logging.INFO, "%s has moved: %s", old, move)
-            _SETTLING.set(True)
-            await workspace._give_service_changes()
-            if self.on_move is not None:
-                await self.on_move(move)
-        except (Exception, asyncio.CancelledError) as failure:
-            if not isinstance(failure, Exception):
-                self._failure = Fenced(f"lease {old} was lost, and its move was given up")
-            elif self._unanswered is None and (is_needed or workspace.lease != old):
-                self._failure = failure
-            else:
+            for tries in itertools.count():
+                if await self._ready(
+                    await self._commit(undertaking), may_retry=tries < REPEATS_MAX
+                ):
+                    break
+                # No call has had that lease, so the same files go to another host.
+                plan = dataclasses.replace(undertaking.plan, cause="host_lost")
+                move_within = workspace._new_move(self.moves[-1].checkpoint)
+                undertaking = _Undertaking(plan, move_within, repeated=0, is_needed=True)
+        except asyncio.CancelledError:
+            self._failure = Fenced(f"lease {old} was lost, and its move was given up")
+        except Exception as failure:
+            if undertaking.failure is not None:
+                self._unanswered = undertaking
+            elif not undertaking.is_needed:
                 # If the old lease has ended meanwhile, its next call finds that out.
                 self._next_try = time.monotonic() + self._backoff
                 self._backoff = min(2 * self._backoff, RETRY_MAX)
+            elif isinstance(failure, ForklogError):
+                # Any other kind would pass for a fault in the next call's own arguments.
+                self._failure = Fenced(f"lease {old} has ended, and its move failed: {failure}")
+                self._failure.__cause__ = failure
+            else:
+                self._failure = failure
         finally:
             self._moving = None
             # A frozen host would keep these waiting for ever.
             for call in self._calls:
                 if call.is_abandoned and call.scope is not None and not call.scope.expired():
                     call.scope.reschedule(0)
+
+    async def _commit(self, undertaking: _Undertaking) -> Move:
+        workspace, plan, began = self._workspace, undertaking.plan, time.monotonic()
+        old, host = workspace.lease, workspace.host
+        # A session that has nowhere to go is better off where it is.
+        patience = workspace._client._servers.timeout if self._is_pausing else None
+
+        async def ask(seconds: float | None) -> None:
+            undertaking.failure = None
+            try:
+                await undertaking.move_within(seconds)
+            except Unavailable as failure:
+                undertaking.failure = failure if failure._queued is None else None
+                raise
+
+        if not undertaking.is_needed and undertaking.failure is None and self.on_leaving:
+            await self.on_leaving()
+        try:
+            await ask(patience if undertaking.is_needed else 0)
+        except ForklogError:
+            # The new host may have gone only after the commit that ended the old lease.
+            found = None if undertaking.is_needed else await workspace._client.show_lease(old)
+            if not (found and found.ended and found.ended.cause in ("rolled_back", "drained")):
+                raise
+            undertaking.is_needed = True
+            await ask(patience)
+        undertaking.is_needed = True
+        self._history.go_on(workspace.lease, self._at_mount(plan.left_behind.services))
+        self._notice, self._has_warned = None, False
+        self._next_look, self._backoff, self._silence = 0.0, RETRY_FIRST, None
+        move = Move(
+            cause=plan.cause,
+            from_host=host,
+            to_host=workspace.host,
+            lease=workspace.lease,
+            checkpoint=Point(session=workspace.session, position=workspace.position),
+            repeated_commands=undertaking.repeated,
+            restarted_services=plan.left_behind.services,
+            seconds=round(time.monotonic() - began, 3),
+        )
+        self.moves.append(move)
+        level = logging.WARNING if undertaking.repeated else logging.INFO
+        _log.log(level, "%s has moved: %s", old, move)
+        return move
+
+    async def _ready(self, move: Move, *, may_retry: bool) -> bool:
+        """Starts what the new lease needs, or returns `False` if its host is lost meanwhile."""
+
+        async def start() -> None:
+            await self._workspace._give_service_changes()
+            if self.on_move is not None:
+                await self.on_move(move)
+
+        async def has_lost_host() -> bool:
+            with contextlib.suppress(Unavailable):
+                found = await self._workspace._client.show_lease(move.lease)
+                cause = found.ended and found.ended.cause
+                return may_retry and (found.silent or cause in ("drained", "host_lost"))
+            return False
+
+        starting = asyncio.create_task(start())
+        try:
+            while not (await asyncio.wait([starting], timeout=LOOK_AGAIN_AFTER))[0]:
+                if self._notice is Notice.UNHEARD and await has_lost_host():
+                    return False
+            if starting.exception() and await has_lost_host():
+                return False
+            starting.result()
+            return True
+        finally:
+            starting.cancel()
+            await asyncio.gather(starting, return_exceptions=True)
 
     # Small parts.
 
@@ -518,9 +549,13 @@ class Mover:
             self._silence = Silence(time.monotonic() + workspace.host_timeout + LAPSE_DELAY_MAX)
             workspace._client._servers.silences[workspace.lease] = self._silence
 
-    def _at_mount(self) -> Known:
-        workspace = self._workspace
-        return Known(Point(session=workspace.session, position=workspace.position), LeftBehind())
+    def _at_mount(self, services: Sequence[str] = ()) -> Known:
+        start = Point(session=self._workspace.session, position=self._workspace.position)
+        return Known(start, LeftBehind(services=list(services)))
+
+    @property
+    def _known(self) -> Known:
+        return self._history.known
 
     @property
     def _name(self) -> str:
@@ -536,7 +571,7 @@ class Mover:
 
     def _open_handles(self) -> list[tuple[str, AsyncProcess]]:
         own = self._workspace.lease
-        return [(lease, it) for lease, it in self._handles if lease == own and not it.ended]
+        return [(lease, it) for lease, it in self._handles if lease == own and it._is_open]
 
     def _why_pinned(self) -> str | None:
         if self._open_handles() or self._open_keys:

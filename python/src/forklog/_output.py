@@ -2,7 +2,7 @@
 
 import subprocess
 from collections.abc import Mapping, Sequence
-from typing import Any, TypeVar
+from typing import IO, Any, TypeVar
 
 from ._config import StrPath
 from .errors import Invalid, TimedOut, Usage, from_json
@@ -69,6 +69,21 @@ class Output:
             self._tail.clear()
             self._oldest = 0
             self.dropped = offset - len(self._head)
+
+
+class OutputFile:
+    """An `on_output` that keeps `stdout` up to a limit, and only that of a command's last try."""
+
+    def __init__(self, file: IO[bytes], limit: int) -> None:
+        self._file, self._limit = file, limit
+
+    def __call__(self, stream: str, data: bytes) -> None:
+        if stream == "stdout" and self._file.tell() <= self._limit:
+            self._file.write(data)
+
+    def rewind(self) -> None:
+        self._file.seek(0)
+        self._file.truncate()
 
 
 def check_limits(time_limit: float | None, output_limit: int) -> None:

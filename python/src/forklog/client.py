@@ -24,6 +24,7 @@ from ._queue import Wait, in_turn
 from ._renewals import Renewals
 from ._servers import Series, Servers, new_series
 from ._startup import StartupOptions, start_services, startup_field
+from ._transfers import Write
 from .errors import ForklogError, Held, Invalid, Unavailable
 from .models import Point
 from .workspace import AsyncWorkspace, AsyncWorkspaces, Fsync, Terms
@@ -420,10 +421,14 @@ class AsyncClient:
         tar: bool = False,
     ) -> None:
         """As `AsyncWorkspace.get`."""
-        limit = GET_BYTES_MAX if limit is None else limit
-        get = _files.get_archive if tar else _files.get
         async with _files.overwriting(Path(destination)) as write:
-            await get(self._servers, lease, path, limit, write)
+            await self._get_into(lease, path, write, limit=limit, tar=tar)
+
+    async def _get_into(
+        self, lease: str, path: StrPath, write: Write, *, limit: int | None, tar: bool
+    ) -> None:
+        get = _files.get_archive if tar else _files.get
+        await get(self._servers, lease, path, GET_BYTES_MAX if limit is None else limit, write)
 
     async def unsaved(self, session: str) -> models.Unsaved:
         """How much the holder has yet to save."""

@@ -1,10 +1,13 @@
 """One exception for each kind of error, sorted by what the caller should do next."""
 
+import copy
 from collections.abc import Mapping
-from typing import TYPE_CHECKING, Any, ClassVar
+from typing import TYPE_CHECKING, Any, ClassVar, TypeVar
 
 if TYPE_CHECKING:
     from .models import LeftBehind, Point
+
+E = TypeVar("E", bound=Exception)
 
 
 class ForklogError(Exception):
@@ -146,6 +149,13 @@ class TimedOut(TimeoutError, Usage):
 
 
 BY_KIND = {error.kind: error for error in ForklogError.__subclasses__()}
+
+
+def afresh(failure: E) -> E:
+    """A copy to raise. Raising one object twice can chain it to itself, which hangs `rich`."""
+    fresh = copy.copy(failure)
+    fresh.__cause__ = failure.__cause__
+    return fresh.with_traceback(failure.__traceback__)
 
 
 def from_json(error: Mapping[str, Any]) -> ForklogError:

@@ -21,18 +21,19 @@ from harbor.environments.capabilities import (
 from harbor.environments.definition import DOCKERFILE_NAME
 from harbor.environments.options import EnvironmentOptions
 from harbor.environments.tar_transfer import tar_pack_succeeded
-from harbor.models.task.config import NetworkPolicy
+from harbor.models.task.config import HealthcheckConfig, NetworkPolicy
 from harbor.models.trial.config import ResourceMode
 from harbor.trial.hooks import TrialEvent
 from pydantic import Field
 
 from . import _chores, _copies, _harbor_tasks
-from ._disposable import TTL, CannotStart, Container, DisposableSession
+from ._disposable import TTL, CannotStart, Container, DisposableSession, Probe
 from ._disturbance import Disturbance
+from ._exec import ExecOptions
 from ._harbor_trials import RuntimeRequestError, SandboxBuildFailedError, TrialHooks, raise_if_void
 from .client import LimitOptions
 from .errors import ForklogError, Invalid, TimedOut
-from .models import MergedMany, Move
+from .models import Healthcheck, MergedMany, Move
 from .search import Branch, Checkpoint, MergeOptions
 from .workspace import AsyncWorkspace, Fsync
 
@@ -281,6 +282,36 @@ class ForklogEnvironment(BaseEnvironment):
         if made is not None and made.return_code != 0:
             raise CannotStart(f"cannot make the directories for logs: {made.stderr}")
 
+    async def run_healthcheck(self, healthcheck: HealthcheckConfig | None = None) -> None:
+        """Harbor runs the task's once, but the services start again in each new lease."""
+        await super().run_healthcheck(healthcheck)
+        if healthcheck is None and (own := self.task_env_config.healthcheck) is not None:
+            check = Healthcheck(
+                test=["CMD", "bash", "-c", own.command],
+                interval=own.interval_sec,
+                timeout=own.timeout_sec or Healthcheck(test=[]).timeout,
+                start_period=own.start_period_sec + own.start_interval_sec,
+                retries=own.retries,
+            )
+            self._running.probes.append(Probe(check, self._surroundings()))
+            with self._reporting():
+                await self._running.note_places_at_start()
+
+    def _surroundings(
+        self,
+        cwd: str | None = None,
+        env: dict[str, str] | None = None,
+        user: str | int | None = None,
+    ) -> ExecOptions:
+        user = self._resolve_user(user)
+        return ExecOptions(
+            cwd=cwd or self.task_env_config.workdir or self._wanted.workdir,
+            env={**self._wanted.env, **(self._merge_env(env) or {})},
+            user=self._wanted.user if user is None else user,
+            # Compose gives a command a pipe even if there is no input.
+            stdin=b"",
+        )
+
     async def stop(self, delete: bool) -> None:
         was_running, self._is_running = self._is_running, False
         with self._reporting():
@@ -336,6 +367,12 @@ class ForklogEnvironment(BaseEnvironment):
             raise
         raise_if_void(self._disturbance)
 
+    @contextlib.asynccontextmanager
+    async def _turn(self) -> AsyncIterator[None]:
+        with self._reporting():
+            async with self._branch.turn():
+                yield
+
     async def empty_dirs(
         self, dirs: Sequence[str | PurePath], *, chmod: bool = True
     ) -> ExecResult | None:
@@ -353,19 +390,13 @@ class ForklogEnvironment(BaseEnvironment):
         timeout_sec: int | None = None,
         user: str | int | None = None,
     ) -> ExecResult:
-        user = self._resolve_user(user)
+        options = self._surroundings(cwd, env, user)
+        options["output_limit"] = OUTPUT_BYTES_MAX
         try:
-            with self._reporting():
+            async with self._turn():
                 await self._restore_mounts()
                 done = await self._running.exec(
-                    *("bash", "-c", command),
-                    cwd=cwd or self.task_env_config.workdir or self._wanted.workdir,
-                    env={**self._wanted.env, **(self._merge_env(env) or {})},
-                    user=self._wanted.user if user is None else user,
-                    patience=timeout_sec or None,
-                    # Compose gives a command a pipe even if there is no input.
-                    stdin=b"",
-                    output_limit=OUTPUT_BYTES_MAX,
+                    "bash", "-c", command, patience=timeout_sec or None, **options
                 )
         except TimedOut as cause:
             # Harbor would take a TimeoutError for the end of the agent's own time.
@@ -377,11 +408,11 @@ class ForklogEnvironment(BaseEnvironment):
         return ExecResult(stdout=stdout, stderr=stderr, return_code=done.returncode)
 
     async def upload_file(self, source_path: Path | str, target_path: str) -> None:
-        with self._reporting():
+        async with self._turn():
             await _copies.upload(self._running, Path(source_path), target_path)
 
     async def upload_dir(self, source_dir: Path | str, target_dir: str) -> None:
-        with self._reporting():
+        async with self._turn():
             await self._restore_mounts()
             if mirror := self._mirrors.get((target_dir, Path(source_dir))):
                 await mirror.upload(self._running, target_dir)
@@ -389,12 +420,12 @@ class ForklogEnvironment(BaseEnvironment):
                 await _copies.upload(self._running, Path(source_dir), target_dir)
 
     async def download_file(self, source_path: str, target_path: Path | str) -> None:
-        with self._reporting():
+        async with self._turn():
             await self._restore_mounts()
             await _copies.download_file(self._running, source_path, Path(target_path))
 
     async def download_dir(self, source_dir: str, target_dir: Path | str) -> None:
-        with self._reporting():
+        async with self._turn():
             await self._restore_mounts()
             async with self._mirroring(source_dir, Path(target_dir)):
                 await _copies.download_directory(self._running, source_dir, Path(target_dir))
@@ -421,15 +452,16 @@ class ForklogEnvironment(BaseEnvironment):
     async def download_dir_with_exclusions(
         self, *, source_dir: str, target_dir: Path | str, exclude: list[str]
     ) -> None:
-        room = _copies.Room.with_best_staging(self._running, Path(target_dir))
-        with self._reporting(), room.new_archive() as archive:
+        async with self._turn():
             session = self._running
-            done = await _copies.download_excluding(session, source_dir, archive, exclude, room)
-            said = done.stderr.decode(errors="replace")
-            if not tar_pack_succeeded(done.returncode, stderr=said, logger=self.logger):
-                raise RuntimeError(f"cannot pack {source_dir}: {said}")
-            await asyncio.to_thread(room.require_to_unpack, archive)
-            await asyncio.to_thread(_extract, archive, target_dir)
+            room = _copies.Room.with_best_staging(session, Path(target_dir))
+            with room.new_archive() as archive:
+                done = await _copies.download_excluding(session, source_dir, archive, exclude, room)
+                said = done.stderr.decode(errors="replace")
+                if not tar_pack_succeeded(done.returncode, stderr=said, logger=self.logger):
+                    raise RuntimeError(f"cannot pack {source_dir}: {said}")
+                await asyncio.to_thread(room.require_to_unpack, archive)
+                await asyncio.to_thread(_extract, archive, target_dir)
 
     def _limits(self) -> LimitOptions:
         limits = LimitOptions(cpus=self._resource_limit_value("cpu", auto_mode=ResourceMode.LIMIT))

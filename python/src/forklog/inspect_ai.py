@@ -228,11 +228,23 @@ class ForklogSandbox(SandboxEnvironment):
         concurrency: bool = True,
     ) -> ExecResult[str]:
         """A failure of forklog's passes through and fails the sample, which must not be scored."""
+        async with self._branch.turn():
+            return await self._run(cmd, input, cwd, env, user, timeout)
+
+    async def _run(
+        self,
+        cmd: list[str],
+        stdin: str | bytes | None,
+        cwd: str | None,
+        env: dict[str, str] | None,
+        user: str | None,
+        timeout: int | None,
+    ) -> ExecResult[str]:
         if len(json.dumps(cmd)) > COMMAND_JSON_BYTES_MAX:
             cmd = await self._as_script(cmd, user)
         limit = SandboxEnvironmentLimits.MAX_EXEC_OUTPUT_SIZE
         options = ExecOptions(
-            stdin=_as_bytes(input or b""),
+            stdin=_as_bytes(stdin or b""),
             cwd=cwd,
             env=env,
             user=user,
@@ -262,7 +274,9 @@ class ForklogSandbox(SandboxEnvironment):
         self, file: str, contents: str | bytes, *, user: str | None = None
     ) -> None:
         script = 'mkdir -p -- "$(dirname -- "$1")" && cat > "$1"'
-        done = await self._shell(script, self._absolute(file), stdin=_as_bytes(contents), user=user)
+        data = _as_bytes(contents)
+        async with self._branch.turn():
+            done = await self._shell(script, self._absolute(file), stdin=data, user=user)
         _check(done, file)
 
     @overload
@@ -283,7 +297,8 @@ class ForklogSandbox(SandboxEnvironment):
         kept = max(limit + 1, 1 << 16)
         # The `head` of busybox does not say why it cannot read a directory.
         script = f'[ -d "$1" ] && echo Is a directory >&2 && exit 1; head -c {limit + 1} < "$1"'
-        done = await self._shell(script, self._absolute(file), user=user, output_limit=kept)
+        async with self._branch.turn():
+            done = await self._shell(script, self._absolute(file), user=user, output_limit=kept)
         _check(done, file)
         if len(done.stdout) > limit:
             raise OutputLimitExceededError(SandboxEnvironmentLimits.MAX_READ_FILE_SIZE_STR, None)

@@ -2,17 +2,25 @@
 
 import asyncio
 import collections
+import contextlib
 import dataclasses
-from collections.abc import Iterable, Sequence
+import functools
+from collections.abc import AsyncIterator, Iterable, Sequence
 from typing import Literal, TypedDict, Unpack
 
 from . import _shared_client
 from ._config import check_keywords
-from ._disposable import DisposableSession, clean_up
-from .errors import Invalid
+from ._disposable import HOSTS, CannotStart, DisposableSession, Ended, clean_up
+from ._disturbance import EntrypointEnded
+from .errors import ForklogError, Invalid
 from .models import MergedMany, Point, ProcessInfo
 
 NAMES_MAX = 10
+# How often a `merge` or a `restore` looks whether a call that it waits for has started a process.
+LOOK_INTERVAL = 0.2
+
+# Each text that `/etc/hosts` has had in a line of work, oldest first.
+HostsHistory = tuple[bytes, ...]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -22,10 +30,16 @@ class Checkpoint:
     at: Point
     processes: int
     """How many were running, none of which is saved."""
-    hosts: bytes | None = dataclasses.field(default=None, repr=False)
-    """Its `/etc/hosts`, which no session saves."""
+    hosts_history: HostsHistory = dataclasses.field(default=(), repr=False)
     agents_processes: tuple[str, ...] = ()
     """The names of the processes that commands had started, and not the entrypoint."""
+    unsaved_places: tuple[str, ...] = ()
+    """The other places that no session saves, such as `/dev/shm`, to which it had written."""
+
+    @property
+    def hosts(self) -> bytes | None:
+        """Its `/etc/hosts`, which no session saves."""
+        return self.hosts_history[-1] if self.hosts_history else None
 
 
 class MergeOptions(TypedDict, total=False):
@@ -41,22 +55,76 @@ class MergeOptions(TypedDict, total=False):
 class Branch:
     """A line of work, whose session `restore` replaces. The first one owns all the others."""
 
-    def __init__(self, session: DisposableSession, first: "Branch | None" = None) -> None:
+    def __init__(
+        self, session: DisposableSession, first: "Branch | None" = None, hosts: HostsHistory = ()
+    ) -> None:
         self.session = session
         self.is_first = first is None
         self._sessions: list[DisposableSession] = first._sessions if first else [session]
         self._checkpoints: set[Checkpoint] = first._checkpoints if first else set()
         self._first: Branch = first or self
+        self._hosts, self._places = hosts, tuple[str, ...]()
         self._has_ended = False
+        # A `merge` or a `restore` holds it. Other calls only pass through it.
+        self._door = asyncio.Lock()
+        self._turns: set[asyncio.Future[None]] = set()
+
+    @contextlib.asynccontextmanager
+    async def turn(self) -> AsyncIterator[None]:
+        """Every call on the branch runs in one, so that none is confirmed and then replaced."""
+        async with self._door:
+            session, turn = self.session, asyncio.get_running_loop().create_future()
+            self._turns.add(turn)
+        try:
+            yield
+        finally:
+            self._turns.discard(turn)
+            was_passed_over = turn.done()
+            turn.cancel()
+        if was_passed_over:
+            async with self._door:
+                if self.session is not session:
+                    raise Ended("a merge or a restore has replaced the files during this call")
+
+    @contextlib.asynccontextmanager
+    async def _alone(self) -> AsyncIterator[None]:
+        """Waits for the calls under way, unless the agent has processes, which may never end."""
+        async with self._door:
+            while self._turns:
+                await asyncio.wait(self._turns, timeout=LOOK_INTERVAL)
+                if self._turns and _of_agent((await self.session.survey())[0]):
+                    break
+            while self._turns:
+                self._turns.pop().cancel()
+            yield
 
     async def checkpoint(self) -> Checkpoint:
+        async with self.turn():
+            return await self._checkpoint()
+
+    async def _as_source(self) -> "_Source":
+        if self._has_ended:
+            # A merge that names the lease is refused if its pause has lost a write.
+            await self.end()
+            return _Source(self.session.workspace.lease, self._hosts, self._places)
+        async with self.turn():
+            await self._note_unsaved()
+            with self.session.watching():
+                return _Source(await self.session.workspace.sync(), self._hosts, self._places)
+
+    async def _checkpoint(self) -> Checkpoint:
         session = self.session
-        processes, hosts = await session.list_processes(), await session.read_hosts()
+        processes, places = await session.survey()
+        await self._note_hosts()
         with session.watching():
             at = await session.workspace.sync()
-        checkpoint = Checkpoint(at, len(processes), hosts, _of_agent(processes))
+        checkpoint = Checkpoint(at, len(processes), self._hosts, _of_agent(processes), places)
         self._checkpoints.add(checkpoint)
         return checkpoint
+
+    async def _note_hosts(self) -> None:
+        if (text := await self.session.read_hosts()) is not None and (text,) != self._hosts[-1:]:
+            self._hosts += (text,)
 
     async def fork(
         self, count: int, entrypoint: bool | None, *, drop_processes: bool
@@ -65,8 +133,9 @@ class Branch:
         checkpoint = await self.checkpoint()
         if not drop_processes:
             _refuse_to_drop(checkpoint.agents_processes, "a fork would lack")
+            _refuse_to_lose(checkpoint.unsaved_places, "a fork would lack")
         sessions = await self._spawn(checkpoint, count, runs_entrypoint)
-        return [Branch(session, self._first) for session in sessions]
+        return [Branch(session, self._first, checkpoint.hosts_history) for session in sessions]
 
     async def restore(
         self, checkpoint: Checkpoint, entrypoint: bool | None, *, drop_processes: bool
@@ -75,10 +144,12 @@ class Branch:
         if checkpoint not in self._checkpoints:
             raise Invalid(f"{checkpoint} is not a checkpoint of this trial")
         runs_entrypoint = self._decide(entrypoint)
-        if not drop_processes:
-            _refuse_to_drop(_of_agent(await self.session.list_processes()), "a restore would end")
-            _refuse_to_drop(checkpoint.agents_processes, "the checkpoint has not saved")
-        await self._go_on_in(checkpoint, runs_entrypoint)
+        async with self._alone():
+            if not drop_processes:
+                _refuse_to_drop(_of_agent((await self.session.survey())[0]), "a restore would end")
+                _refuse_to_drop(checkpoint.agents_processes, "the checkpoint has not saved")
+                _refuse_to_lose(checkpoint.unsaved_places, "the checkpoint has not saved")
+            await self._go_on_in(checkpoint, runs_entrypoint)
 
     async def merge(
         self,
@@ -88,16 +159,25 @@ class Branch:
         drop_processes: bool,
         **policy: Unpack[MergeOptions],
     ) -> MergedMany:
-        """A mounted session takes no merge, so a fork of its files does, and then takes its
-        place."""
         check_keywords(policy, MergeOptions)
-        runs_entrypoint, session = self._decide(entrypoint), self.session
+        runs_entrypoint = self._decide(entrypoint)
         if not winners or not all(map(self._is_own, winners)):
             raise Invalid("a merge takes one or more forks or checkpoints of this trial")
-        own = await self.checkpoint()
-        if not drop_processes:
-            _refuse_to_drop(own.agents_processes, "a merge would end")
-        sources = await asyncio.gather(*map(_files_of, winners))
+        # These come first, or two branches that merge each other would wait for each other.
+        sources = await asyncio.gather(*map(_source_of, winners))
+        async with self._alone():
+            own = await self._checkpoint()
+            if not drop_processes:
+                _refuse_to_drop(own.agents_processes, "a merge would end")
+                for it in _Source.of(own), *sources:
+                    _refuse_to_lose(it.unsaved_places, "a merge would lose")
+            return await self._merge(own, sources, runs_entrypoint, policy)
+
+    async def _merge(
+        self, own: Checkpoint, sources: "list[_Source]", entrypoint: bool, policy: MergeOptions
+    ) -> MergedMany:
+        """A mounted session takes no merge, so a fork of its files does, and takes its place."""
+        session = self.session
         forking = asyncio.create_task(session.client.fork(own.at))
 
         async def delete_target() -> None:
@@ -108,10 +188,17 @@ class Branch:
         try:
             with session.watching():
                 (target,) = (await asyncio.shield(forking)).children
-                merged = await session.client.merge_many(sources, into=target, **policy)
-            if any(it.applied for it in merged.merges):
+                files = [it.at for it in sources]
+                merged = await session.client.merge_many(files, into=target, **policy)
+            if applied := [
+                it for it, how in zip(sources, merged.merges, strict=True) if how.applied
+            ]:
                 at = Point(session=target, position=merged.position)
-                await self._go_on_in(dataclasses.replace(own, at=at), runs_entrypoint)
+                hosts = functools.reduce(
+                    _merge_hosts, (it.hosts_history for it in applied), own.hosts_history
+                )
+                result = dataclasses.replace(own, at=at, hosts_history=hosts)
+                await self._go_on_in(result, entrypoint)
         finally:
             await clean_up(_shared_client.acquire(), delete_target())
         return merged
@@ -123,7 +210,7 @@ class Branch:
 
     async def _go_on_in(self, checkpoint: Checkpoint, entrypoint: bool) -> None:
         (new,) = await self._spawn(checkpoint, 1, entrypoint)
-        old, self.session = self.session, new
+        old, self.session, self._hosts = self.session, new, checkpoint.hosts_history
         if self.is_first:
             new.become_scored()
         await _set_aside(old)
@@ -132,9 +219,20 @@ class Branch:
         """A fork gives up its mount. The first branch deletes all but its own, if it `keep`s."""
         had_ended, self._has_ended = self._has_ended, True
         if not self.is_first:
-            await _set_aside(self.session)
+            async with self._door:
+                try:
+                    # It can still be merged.
+                    await self._note_unsaved()
+                finally:
+                    await _set_aside(self.session)
         elif not had_ended:
             await clean_up(_shared_client.acquire(), self._end_all(keep))
+
+    async def _note_unsaved(self) -> None:
+        """Its session records any failure of forklog's that these calls meet."""
+        with contextlib.suppress(ForklogError, CannotStart, Ended, EntrypointEnded):
+            _, self._places = await self.session.survey()
+            await self._note_hosts()
 
     async def _end_all(self, keep: bool) -> None:
         endings = (
@@ -165,16 +263,30 @@ class Branch:
         return sessions
 
 
-async def _files_of(winner: Branch | Checkpoint) -> Point | str:
-    if isinstance(winner, Checkpoint):
-        return winner.at
-    session = winner.session
-    if session.has_ended:
-        # Its pause may be under way. A merge that names its lease is refused if that lost a write.
-        await session.end(keep=True)
-        return session.workspace.lease
-    with session.watching():
-        return await session.workspace.sync()
+@dataclasses.dataclass(frozen=True)
+class _Source:
+    """One side of a merge."""
+
+    at: Point | str
+    hosts_history: HostsHistory
+    unsaved_places: tuple[str, ...]
+
+    @staticmethod
+    def of(checkpoint: Checkpoint) -> "_Source":
+        return _Source(checkpoint.at, checkpoint.hosts_history, checkpoint.unsaved_places)
+
+
+async def _source_of(winner: Branch | Checkpoint) -> _Source:
+    return _Source.of(winner) if isinstance(winner, Checkpoint) else await winner._as_source()
+
+
+def _merge_hosts(ours: HostsHistory, theirs: HostsHistory) -> HostsHistory:
+    """Takes the side that has changed it since the two parted."""
+    if theirs[: len(ours)] == ours:
+        return theirs
+    if ours[: len(theirs)] == theirs or ours[-1] == theirs[-1]:
+        return ours
+    raise Invalid(f"two sides of the merge have changed {HOSTS}", "give them the same text first")
 
 
 def _of_agent(processes: Iterable[ProcessInfo]) -> tuple[str, ...]:
@@ -193,10 +305,23 @@ def _refuse_to_drop(names: tuple[str, ...], what_happens: str) -> None:
         )
 
 
+def _refuse_to_lose(places: tuple[str, ...], what_happens: str) -> None:
+    if places:
+        raise Invalid(
+            f"{what_happens} what the agent has written to {', '.join(places)}",
+            "undo that first, or give `drop_processes=True` to go on without it",
+        )
+
+
 async def _set_aside(session: DisposableSession) -> None:
     """Its checkpoints may yet be restored, so the session is only paused."""
     try:
-        await session.end(keep=True)
+        try:
+            # Only its host knows of a stall that nothing but a background job has met.
+            if not session.has_ended:
+                await session.hear_of_fork()
+        finally:
+            await session.end(keep=True)
     except Exception as failure:
         session.disturbance.record(failure)
         raise

@@ -16,8 +16,9 @@ from . import _commands, _exec, _files
 from ._config import StrPath, as_list, check_keywords, key_or_fresh, secret_paths
 from ._exec import AsyncProcess, ExecOptions, StartOptions
 from ._files import Owner, owner_field
-from ._moves import Kind, Mover
-from ._output import OUTPUT_BYTES_MAX, CompletedCommand
+from ._history import Kind
+from ._moves import Mover
+from ._output import OUTPUT_BYTES_MAX, CompletedCommand, OutputFile
 from ._ports import AsyncForward
 from ._queue import GIVEN_UP, Wait, in_turn
 from ._servers import Series, new_series
@@ -259,6 +260,8 @@ class AsyncWorkspace(Mount, _Pausing):
 
         async def send(lease: str) -> CompletedCommand:
             given = options | {"image": options.get("image") or self._image}
+            if isinstance(file := options.get("on_output"), OutputFile):
+                file.rewind()
             done = await _exec.execute(self._client._servers, lease, words, given)
             # The first command fixes the image for a lease, and a new lease has had none.
             self._image = given["image"]
@@ -327,7 +330,9 @@ class AsyncWorkspace(Mount, _Pausing):
         """
         content, servers = data.encode() if isinstance(data, str) else data, self._client._servers
         await self._mover.call(
-            Kind.PUT, lambda it: _files.write_file(servers, it, path, content, mode, owner, key)
+            Kind.PUT,
+            lambda it: _files.write_file(servers, it, path, content, mode, owner, key),
+            key=key,
         )
 
     async def put(
@@ -343,11 +348,16 @@ class AsyncWorkspace(Mount, _Pausing):
 
         With `tar`, `source` is an archive, to be unpacked at `path` with its times and hard links.
         """
-        servers = self._client._servers
-        await self._mover.call(
-            Kind.PUT,
-            lambda lease: _files.put_tree(servers, lease, source, path, owner, key, tar=tar),
-        )
+        servers, has_begun = self._client._servers, False
+
+        async def send(lease: str) -> None:
+            nonlocal has_begun
+            if has_begun and tar and await asyncio.to_thread(_files.is_stream, Path(source)):
+                raise Fenced(f"the workspace has moved, and {source} cannot be read again")
+            has_begun = True
+            await _files.put_tree(servers, lease, source, path, owner, key, tar=tar)
+
+        await self._mover.call(Kind.PUT, send, key=key)
 
     async def read_file(self, path: StrPath, *, limit: int | None = None) -> bytes:
         """One version of a regular file, unless it has over `limit` bytes, 256 MiB by default."""
@@ -362,9 +372,25 @@ class AsyncWorkspace(Mount, _Pausing):
 
         With `tar`, `path` is a directory, which comes as an archive of how it was at one moment.
         """
-        await self._mover.call(
-            Kind.READ, lambda it: self._client.get(it, path, destination, limit=limit, tar=tar)
-        )
+        client, has_written = self._client, False
+        if not await asyncio.to_thread(_files.is_stream, Path(destination)):
+            return await self._mover.call(
+                Kind.READ, lambda it: client.get(it, path, destination, limit=limit, tar=tar)
+            )
+
+        async def note(data: bytes) -> None:
+            nonlocal has_written
+            has_written = True
+            await write(data)
+
+        async def send(lease: str) -> None:
+            if has_written:
+                raise Fenced(f"the workspace has moved, and {destination} has only part of {path}")
+            await client._get_into(lease, path, note, limit=limit, tar=tar)
+
+        # It stays open across a move, since its reader would take a close for the end.
+        async with _files.overwriting(Path(destination)) as write:
+            return await self._mover.call(Kind.READ, send)
 
     async def sync(self) -> Point:
         """Saves every finished write. Raises `Fenced` if the lease was lost."""

@@ -1,0 +1,77 @@
+"""A trial's `merge` replaces its session, and loses nothing that it has not been told to."""
+
+from pathlib import Path
+
+import pytest
+
+from adapters.test_search_in_trials import HELPERS, SERVICE
+from harness import Cluster, promise
+from harness.labs import INSPECT, in_lab
+
+REFUSAL = """
+async def refusal(call):
+    try:
+        await call
+    except forklog.Invalid as refused:
+        return refused.message
+"""
+
+
+@pytest.fixture(autouse=True)
+def task(cluster: Cluster) -> None:
+    cluster.image("", "--name=task")
+    Path("compose.yaml").write_text(f"{SERVICE}  working_dir: /work\n")
+
+
+def test_merges_and_a_command_that_overlap_are_all_kept(cluster: Cluster) -> None:
+    program = """
+        async def work(state):
+            client, commands = own()._session.client, []
+            merge_many = client.merge_many
+            async def beside_a_command(*arguments, **options):
+                commands.append(asyncio.create_task(sh(own(), f"touch {len(commands)}")))
+                await asyncio.wait(commands[-1:], timeout=1)
+                return await merge_many(*arguments, **options)
+            client.merge_many = beside_a_command
+            async def attempt(fork, name):
+                await sh(fork, f"touch {name}")
+                return (await own().merge([fork])).applied
+            answer.extend(await asyncio.gather(*map(attempt, await own().fork(2), "ab")))
+            await asyncio.gather(*commands)
+            answer.append(await sh(own(), "echo *"))
+        run(work)"""
+    answer = in_lab(cluster, INSPECT, HELPERS, program)
+    promise(answer == [True, True, "0 1 a b", None], answer)
+
+
+def test_a_merge_takes_the_one_hosts_file_that_has_changed(cluster: Cluster) -> None:
+    program = """
+        async def work(state):
+            forks = await own().fork(3)
+            for fork, name in zip(forks, ["db", "cache"]):
+                await sh(fork, f"echo 10.1.1.1 {name} >> /etc/hosts; touch {name}")
+            await forks[0].stop()
+            await own().merge([forks[0], forks[2]])
+            answer.append(await refusal(own().merge([forks[1]])))
+            answer.append(await sh(own(), "echo * $(grep 10.1.1.1 /etc/hosts)"))
+        run(work)"""
+    refused, *rest = in_lab(cluster, INSPECT, HELPERS, REFUSAL, program)
+    promise(rest == ["db 10.1.1.1 db", None] and "/etc/hosts" in refused, (refused, rest))
+
+
+def test_an_unsaved_place_is_lost_only_with_consent(cluster: Cluster) -> None:
+    program = """
+        async def work(state):
+            clean, dirty = await own().fork(2)
+            await sh(dirty, "touch /dev/shm/cache")
+            answer.append(await refusal(own().merge([dirty])))
+            await sh(own(), "touch /dev/shm/cache")
+            checkpoint = await own().checkpoint()
+            for call in own().merge([clean]), own().fork(1), own().restore(checkpoint):
+                answer.append(await refusal(call))
+            answer.append(await sh(own(), "ls /dev/shm"))
+            answer.append((await own().merge([dirty], drop_processes=True)).applied)
+        run(work)"""
+    *refusals, kept, applied, error = in_lab(cluster, INSPECT, HELPERS, REFUSAL, program)
+    promise(all("/dev/shm" in str(it) for it in refusals) and len(refusals) == 4, refusals)
+    promise((kept, applied, error) == ("cache", True, None), (kept, applied, error))
