@@ -98,6 +98,8 @@ fn interpret(matches: &ArgMatches) -> Result<Cli, clap::Error> {
     }
     cli.context.is_timeout_given =
         matches.value_source("timeout") > Some(clap::parser::ValueSource::DefaultValue);
+    cli.context.endpoint.is_token_file_typed =
+        matches.value_source("token_file") == Some(clap::parser::ValueSource::CommandLine);
     // Both name the cluster, so a flag for one beats a variable for the other, and so on.
     if matches.value_source("cluster") > matches.value_source("url") {
         cli.context.endpoint.url = None;

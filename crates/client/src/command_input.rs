@@ -10,6 +10,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::Client;
 use crate::command_streams::InputStream;
+use crate::commands::after_start;
 
 const GATHERED_BYTES_MAX: usize = 4 << 20;
 /// What `compared` holds once nothing is left to compare.
@@ -107,7 +108,7 @@ impl<'a> CommandInput<'a> {
             };
             let silences = self.client.silences();
             let harmless = self.harmless_silences.fetch_min(silences, Ordering::Relaxed);
-            let written = self.client.call_long(&write).await?;
+            let written = self.client.call_long(&write).await.map_err(after_start)?;
             if self.client.silences() == silences {
                 self.harmless_silences.store(harmless, Ordering::Relaxed);
             }

@@ -1,11 +1,13 @@
 //! Starts a command in a lease's container, and follows its output to its outcome.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use forklog_core::{LeaseId, Result};
+use forklog_core::{Error, ErrorKind, LeaseId, Result, STALL_MIN};
 use forklog_protocol::api::{
     EarlierInput, Exec, ExecOutcome, ExecProgress, PIECE_BYTES_MAX, Piece, ReadOutput,
 };
+use tokio::time::Instant;
 
 use crate::Client;
 use crate::command_streams::{FLOW_BYTES, OutputStream};
@@ -26,8 +28,19 @@ pub struct RemoteCommand<'a> {
     silences: u64,
     /// How much of each stream it had read before the first of its own silences.
     read_before_silence: Option<[u64; 2]>,
-    /// For how long the client's calls had been failing before this command.
-    failing_before: Duration,
+    /// The client's [`Client::time_lost`] before this command.
+    lost_before: [Duration; 2],
+    began: Instant,
+}
+
+/// For a call about a command that may have started. `denied` would tell its caller that it has not.
+pub(crate) fn after_start(error: Error) -> Error {
+    match error.kind {
+        ErrorKind::Denied => {
+            Error::unavailable(format!("the command may be running, but {}", error.message))
+        }
+        _ => error,
+    }
 }
 
 /// What a command has done since the last look.
@@ -51,7 +64,15 @@ impl Client {
     /// Returns once the command has started, which may take as long as fetching its image does.
     pub async fn start(&self, call: &Exec) -> Result<RemoteCommand<'_>> {
         let command = self.follow(call.lease, &call.key, [0; 2]);
-        let mut first = self.call_long_until(call, |it| it.started).await?;
+        let (failures, was_taken) = (self.delays.lock().failures, AtomicBool::new(false));
+        let has_started = |progress: &ExecProgress| {
+            was_taken.store(true, Ordering::Relaxed);
+            progress.started
+        };
+        let mut first = self.call_long_until(call, has_started).await.map_err(|error| {
+            let has_failed = self.delays.lock().failures > failures;
+            if has_failed || was_taken.load(Ordering::Relaxed) { after_start(error) } else { error }
+        })?;
         let (earlier_input, pid) = (first.earlier_input.take(), first.pid);
         Ok(RemoteCommand { earlier_input, pid, first: Some(first), ..command })
     }
@@ -69,7 +90,8 @@ impl Client {
             pid: None,
             silences: self.silences(),
             read_before_silence: None,
-            failing_before: self.time_failing(),
+            lost_before: self.time_lost(),
+            began: Instant::now(),
         }
     }
 }
@@ -111,7 +133,7 @@ impl RemoteCommand<'_> {
         }
         let progress = match self.first.take() {
             Some(first) => first,
-            None => self.client.call_long(&self.read).await?,
+            None => self.client.call_long(&self.read).await.map_err(after_start)?,
         };
         if self.client.silences() > self.silences {
             self.read_before_silence = self.read_before_silence.or(Some(self.offsets()));
@@ -120,15 +142,24 @@ impl RemoteCommand<'_> {
         let stderr = NewBytes::of(&progress.stderr, &mut self.read.stderr_offset)?;
         self.is_flowing =
             progress.outcome.is_none() && stdout.bytes.len().max(stderr.bytes.len()) >= FLOW_BYTES;
-        let ExecProgress { mut outcome, earlier_input, .. } = progress;
-        // The host cannot see that its caller's calls have failed.
-        let failing = (self.client.time_failing() - self.failing_before).as_millis() as f64 / 1e3;
+        let ExecProgress { mut outcome, earlier_input, ran_seconds, .. } = progress;
+        // The host cannot see what its caller's calls have lost.
+        let lost = self.time_lost(ran_seconds.unwrap_or_default()).as_millis() as f64 / 1e3;
         if let Some(ExecOutcome { outage_seconds, .. }) = &mut outcome
-            && failing > outage_seconds.unwrap_or_default()
+            && lost > outage_seconds.unwrap_or_default()
         {
-            *outage_seconds = Some(failing);
+            *outage_seconds = Some(lost);
         }
         Ok(Output { stdout, stderr, outcome, earlier_input })
+    }
+
+    /// A read waits anyway while its command runs, so it was held for no more than the rest.
+    fn time_lost(&self, ran_seconds: f64) -> Duration {
+        let ([failing, held], [failing_before, held_before]) =
+            (self.client.time_lost(), self.lost_before);
+        let ran = Duration::try_from_secs_f64(ran_seconds).unwrap_or_default();
+        let held = (held - held_before).min(self.began.elapsed().saturating_sub(ran));
+        (failing - failing_before).max(if held >= STALL_MIN { held } else { Duration::ZERO })
     }
 
     async fn next_streamed(&mut self) -> Option<Output> {

@@ -17,9 +17,12 @@ pub struct Endpoint {
     /// A cluster's servers, separated by commas. It takes the place of --cluster
     #[arg(long, global = true, env = "FORKLOG_URL", value_name = "URL")]
     pub url: Option<String>,
-    /// A file with the token to show. FORKLOG_TOKEN, the token itself, takes its place
+    /// A file with the token to show. FORKLOG_TOKEN, the token itself, yields only to this flag
     #[arg(long, global = true, env = "FORKLOG_TOKEN_FILE", value_name = "FILE")]
     pub token_file: Option<PathBuf>,
+    /// Whether `token_file` is from the command line, and not from a variable or a file of settings.
+    #[arg(skip)]
+    pub is_token_file_typed: bool,
     /// The cluster's ca.pem, for https
     #[arg(long, global = true, env = "FORKLOG_CA", value_name = "FILE")]
     pub ca: Option<PathBuf>,
@@ -31,6 +34,7 @@ impl Endpoint {
             cluster: variable("FORKLOG_CLUSTER").map(Into::into),
             url: variable("FORKLOG_URL"),
             token_file: variable("FORKLOG_TOKEN_FILE").map(Into::into),
+            is_token_file_typed: false,
             ca: variable("FORKLOG_CA").map(Into::into),
         }
     }
@@ -48,10 +52,12 @@ impl Endpoint {
 
     /// The token that the caller has named.
     pub fn token(&self) -> Result<Option<String>> {
-        match (variable("FORKLOG_TOKEN"), &self.token_file) {
-            (None, Some(file)) => read(file).map(Some),
-            (token, _) => Ok(token),
-        }
+        self.followed_file().map_or(Ok(variable("FORKLOG_TOKEN")), |file| read(file).map(Some))
+    }
+
+    fn followed_file(&self) -> Option<&Path> {
+        let is_chosen = self.is_token_file_typed || variable("FORKLOG_TOKEN").is_none();
+        self.token_file.as_deref().filter(|_| is_chosen)
     }
 
     /// Shows `token` to the same cluster, in place of the caller's own.
@@ -63,8 +69,7 @@ impl Endpoint {
     }
 
     pub fn connect(&self) -> Result<Client> {
-        let token = self.token()?;
-        let file = self.token_file.as_deref().filter(|_| variable("FORKLOG_TOKEN").is_none());
+        let (token, file) = (self.token()?, self.followed_file());
         let Some(urls) = self.urls() else {
             return self.cluster_dir()?.connect_following(token.as_deref(), file);
         };

@@ -6,6 +6,7 @@
 mod command_input;
 mod command_streams;
 mod commands;
+mod delays;
 mod download;
 mod endpoint;
 mod files;
@@ -81,7 +82,7 @@ pub fn plain_spawn(parent: SessionId, count: u32) -> Spawn {
 pub struct Client {
     servers: Servers,
     timeout: Duration,
-    delays: std::sync::Arc<parking_lot::Mutex<patience::Delays>>,
+    delays: std::sync::Arc<parking_lot::Mutex<delays::Delays>>,
 }
 
 impl Client {

@@ -36,7 +36,7 @@ impl Packed {
         let sizes = listed.as_ref().map(|all| all.iter().filter(|it| it.1.is_file()));
         let bytes_within = sizes.map(|files| files.map(|it| it.1.len()).sum());
         let (send, pieces) = mpsc::channel(2);
-        std::thread::spawn(move || {
+        let reader = std::thread::Builder::new().spawn(move || {
             let mut output = BufWriter::with_capacity(READ_BYTES, Pieces(&send));
             let written = match listed {
                 Some(listed) => pack(&source, listed, &mut output),
@@ -48,6 +48,7 @@ impl Packed {
                 let _ = send.blocking_send(Err(error));
             }
         });
+        reader.map_err(|cause| Error::unavailable(format!("cannot start a thread: {cause}")))?;
         Ok(Self { file: PutFile { kind, mode, ..PutFile::default() }, bytes_within, pieces })
     }
 

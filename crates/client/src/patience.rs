@@ -4,16 +4,18 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use forklog_core::retry::{FOREVER, retry_while};
-use forklog_core::{Error, ErrorCode, ErrorKind, LeaseId, Result, STALL_MIN, SessionId};
+use forklog_core::{Error, ErrorCode, ErrorKind, LeaseId, Result, SessionId};
 use forklog_protocol::api::{
     ListBases, Merge, MergeMany, Merged, MergedMany, Pause, Saved, Show, ShowUnsaved,
 };
 use forklog_protocol::{Call, Series};
 use futures::FutureExt;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::Client;
+use crate::delays::Attempts;
 
 /// Every refusal costs a commit, so a waiter does not ask much more often than one finishes.
 const POLL: Duration = Duration::from_millis(100);
@@ -26,15 +28,6 @@ const BACKLOGS_PER_CALL: u64 = 4;
 /// A merge that keeps failing reads the same things again, which is no progress.
 const MERGE_RESTARTS_MAX: u32 = 2;
 
-/// What a client's long calls have lost to servers that failed or stalled.
-#[derive(Default)]
-pub(crate) struct Delays {
-    silences: u64,
-    failing: Duration,
-    /// Calls that fail side by side count once.
-    counted_until: Option<Instant>,
-}
-
 /// A host that says that it is saving has answered, and its caller's timeout starts afresh.
 fn is_failure(error: &Error) -> bool {
     error.is_retryable() && !error.is(ErrorCode::Saving)
@@ -46,9 +39,10 @@ impl Client {
         self.delays.lock().silences
     }
 
-    /// For how long its long calls have been failing, in stretches of [`STALL_MIN`] or more.
-    pub(crate) fn time_failing(&self) -> Duration {
-        self.delays.lock().failing
+    /// For how long its long calls have been failing, and for how long held up in all.
+    pub(crate) fn time_lost(&self) -> [Duration; 2] {
+        let delays = self.delays.lock();
+        [delays.failing.total(), delays.held.total()]
     }
 
     /// For work of any length. An attempt gets no rival, and lasts for as long as the cluster can
@@ -92,29 +86,24 @@ impl Client {
 
     /// Tries the servers one at a time. The timeout counts from the first failure.
     async fn take_turns<C: Call>(&self, series: &Series<'_, C>) -> Result<C::Reply> {
-        let (began, mut first_failure) = (Instant::now(), None);
+        let (attempts, mut first_failure) = (&Mutex::new(Attempts::default()), None);
         let mut servers = self.servers.addresses().into_iter().cycle();
         let attempt = || {
             let server = servers.next().expect("there is always a server");
+            let began = Instant::now();
+            attempts.lock().begin(&mut self.delays.lock(), began);
             self.servers.ask(server, series).inspect(move |answer| {
-                let lost = match answer {
-                    Err(error) if is_failure(error) => began.elapsed(),
-                    _ => self.servers.net().0.stalled_in(began.elapsed()),
-                };
-                self.delays.lock().silences += u64::from(lost >= STALL_MIN);
+                let stalled = self.servers.net().0.stalled_in(began.elapsed());
+                let (delays, has_failed) =
+                    (&mut self.delays.lock(), answer.as_ref().is_err_and(is_failure));
+                attempts.lock().end(delays, Instant::now(), has_failed, stalled);
             })
         };
         let should_repeat = |error: &Error| {
             is_failure(error)
                 && first_failure.get_or_insert_with(Instant::now).elapsed() < self.timeout
         };
-        let answer = retry_while(attempt, should_repeat).await;
-        if let Some(failed) = first_failure.filter(|it| it.elapsed() >= STALL_MIN) {
-            let delays = &mut *self.delays.lock();
-            let counted_until = delays.counted_until.replace(Instant::now());
-            delays.failing += counted_until.map_or(failed, |it| it.max(failed)).elapsed();
-        }
-        answer
+        retry_while(attempt, should_repeat).await
     }
 
     /// Repeats `call` until a live holder has left. `Held` if it stays for

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use forklog_core::flow::Backoff;
-use forklog_core::{Error, Result};
+use forklog_core::{Error, ErrorKind, Result};
 use forklog_protocol::api::{Channel, ChannelQuery};
 use forklog_protocol::stream::Stream;
 use tokio::time::{Instant, sleep, timeout};
@@ -22,6 +22,8 @@ pub struct Reconnects {
     server: usize,
     pub patience: Duration,
     failing: Option<(Instant, Backoff)>,
+    /// Whether the last try at a stream was let in.
+    was_opened: bool,
 }
 
 /// Why a stream was given up.
@@ -46,7 +48,8 @@ pub async fn unless_silent<T>(
 impl Reconnects {
     pub fn new(client: &Client, channel: Channel, query: &ChannelQuery) -> Self {
         let (client, query) = (client.clone(), query.query());
-        Self { client, channel, query, server: 0, patience: FIRST_PATIENCE, failing: None }
+        let patience = FIRST_PATIENCE;
+        Self { client, channel, query, server: 0, patience, failing: None, was_opened: false }
     }
 
     pub async fn open(&mut self) -> Result<Stream, Break> {
@@ -54,6 +57,7 @@ impl Reconnects {
         let to = &servers[self.server % servers.len()];
         let opening = self.client.servers.net().0.open(to, self.channel.name(), &self.query);
         let opened = unless_silent(self.patience, opening).await;
+        self.was_opened = opened.is_ok();
         // No work is done before a stream opens, so silence here is waiting.
         if let Err(Break::Silent) = opened {
             self.failing.get_or_insert((began, Backoff::default()));
@@ -76,7 +80,9 @@ impl Reconnects {
             return Ok(());
         };
         let (since, backoff) = self.failing.get_or_insert((Instant::now(), Backoff::default()));
-        if !error.is_retryable() || since.elapsed() >= self.client.timeout {
+        // A stream lasts only as long as the token that opened it, and the next shows the newest.
+        let has_lapsed = error.kind == ErrorKind::Denied && self.was_opened;
+        if !(error.is_retryable() || has_lapsed) || since.elapsed() >= self.client.timeout {
             return Err(error);
         }
         sleep(backoff.next_pause(None)).await;

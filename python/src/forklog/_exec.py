@@ -20,7 +20,7 @@ from ._config import StrPath, check_keywords, key_or_fresh
 from ._output import OUTPUT_BYTES_MAX, CompletedCommand, Output, check_limits, conclude, gap
 from ._servers import BACKOFF_MAX, PIECE_BYTES_MAX, Series, Servers, encoded, new_series
 from ._stalls import ON_DELAY, STALL_MIN, Delay, Stalls
-from .errors import ForklogError, Interrupted, Invalid, KeyReused, Unavailable
+from .errors import Denied, ForklogError, Interrupted, Invalid, KeyReused, Unavailable
 
 Stream = Literal["stdout", "stderr"]
 STREAMS: tuple[Stream, Stream] = ("stdout", "stderr")
@@ -112,7 +112,9 @@ class AsyncProcess:
         self._silences = 0
         self._harmless_silences = math.inf
         # The time in which its calls were failing, and all in which they may have been held up.
-        self._failing, self._held, self._began = Stalls(), Stalls(), time.monotonic()
+        self._failing, self._held = Stalls(), Stalls()
+        self._began = self._read_at = time.monotonic()
+        self._may_have_started = False
 
     @property
     def ended(self) -> bool:
@@ -314,7 +316,7 @@ class AsyncProcess:
 
     def _settle_delays(self, ran: float) -> float:
         """A read waits anyway while its command runs, so it has lost no more than the rest."""
-        held = min(self._held.seconds, time.monotonic() - self._began - ran)
+        held = min(self._held.seconds, self._read_at - self._began - ran)
         if held < STALL_MIN:
             return self._failing.seconds
         if (on_delay := ON_DELAY.get()) is not None:
@@ -346,6 +348,7 @@ class AsyncProcess:
         def note_delay(seconds: float, delay: Delay) -> None:
             nonlocal lost
             lost += seconds
+            self._may_have_started |= delay is Delay.FAILING
             self._silences += lost >= STALL_MIN
             self._held.add(seconds)
             if delay is Delay.FAILING:
@@ -356,10 +359,20 @@ class AsyncProcess:
         token, body = ON_DELAY.set(note_delay), {**self._names, **body}
         try:
             answer = await self._servers.call(name, body, long=True, series=series)
+        except Denied as denial:
+            if not self._may_have_started:
+                raise
+            # That kind would tell its caller that the command has not started.
+            failure = Unavailable(f"the command may be running, but {denial.message}", denial.hint)
+            failure.key = self.key
+            raise failure from denial
         finally:
             ON_DELAY.reset(token)
-        if self._silences and self._read_before_silence is None and name in ("exec", "exec/read"):
-            self._read_before_silence = [len(it) for it in self._outputs.values()]
+        self._may_have_started = True
+        if name in ("exec", "exec/read"):
+            self._read_at = time.monotonic()
+            if self._silences and self._read_before_silence is None:
+                self._read_before_silence = [len(it) for it in self._outputs.values()]
         return answer
 
     def _may_have_filled(self) -> bool:

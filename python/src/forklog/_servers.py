@@ -18,7 +18,7 @@ import aiohttp
 from . import _leaders
 from ._config import Endpoint
 from ._loop_clock import LoopClock
-from ._stalls import HEADER, ON_DELAY, STALL_MIN, Delay, OnDelay, Span, overlap, spans_of
+from ._stalls import HEADER, ON_DELAY, STALL_MIN, Attempts, Delay, OnDelay, Span, overlap, spans_of
 from .errors import ForklogError, Internal, Unavailable, from_json
 
 if TYPE_CHECKING:
@@ -115,6 +115,7 @@ class Servers:
         # By server: the attempts that it has kept waiting, and the task that watches it for them.
         self._suspended: dict[str, set[asyncio.Timeout]] = {url: set() for url in self._urls}
         self._probes: dict[str, asyncio.Task[None]] = {}
+        self._silent_since: dict[str, float] = {}
         self._trials: dict[str, asyncio.Task[None]] = {}
         self._finishing: set[asyncio.Task[None]] = set()
         self._background: set[asyncio.Task[Any]] = set()
@@ -340,11 +341,10 @@ class Servers:
     ) -> T:
         clock = self._clock
         deadline = None if long else clock.read() + self.timeout
-        backoff, delay = BACKOFF_FIRST, Delay.HELD
         on_delay = ON_DELAY.get() if is_awaited else None
-        first_failure = ""
+        attempts, backoff, first_failure = Attempts(on_delay), BACKOFF_FIRST, ""
         while True:
-            url, began, listened = self.url_for(lease), time.monotonic(), clock.read()
+            url, began, silent, has_failed = self.url_for(lease), time.monotonic(), 0.0, False
             try:
                 end = None if long else deadline
                 return await self._while_alive(url, attempt(url), end, first_failure)
@@ -356,6 +356,7 @@ class Servers:
                 if error._queued is not None or error.code == SAVING:
                     raise
                 first_failure = first_failure or str(error)
+                silent, has_failed = error._silent_seconds, True
                 self._leaders.forget(url, has_answered=error._is_answer)
                 # Many calls fail together, and only the first may move on.
                 if self._urls[0] == url:
@@ -366,17 +367,14 @@ class Servers:
                     error.key = key
                     raise
             finally:
-                if on_delay is not None and (held := self.stalled_since(began)):
-                    on_delay(held, Delay.HELD)
+                stalled = max(silent, self.stalled_since(began)) if on_delay else 0
+                attempts.end(clock.read(), stalled, has_failed=has_failed)
             try:
                 await asyncio.sleep(pause)
             finally:
-                # A blocked loop can fail a call once, since servers close idle connections.
-                if on_delay is not None and delay is Delay.HELD:
-                    on_delay(clock.read() - listened, delay)
-                elif on_delay is not None:
-                    on_delay(time.monotonic() - began, delay)
-            backoff, delay = min(2 * backoff, BACKOFF_MAX), Delay.FAILING
+                # A blocked loop can fail a call once, and this clock stands while it is blocked.
+                attempts.begin(clock.read())
+            backoff = min(2 * backoff, BACKOFF_MAX)
 
     async def persist_open_ended(
         self, attempt: Callable[[str, Callable[[], None]], Awaitable[T]], *, key: str | None = None
@@ -411,7 +409,8 @@ class Servers:
     async def _while_alive(
         self, url: str, attempt: Awaitable[T], deadline: float | None, first_failure: str
     ) -> T:
-        patience = None if deadline is None else deadline - self._clock.read()
+        began = self._clock.read()
+        patience = None if deadline is None else deadline - began
         try:
             async with self._clock.limit(patience) as limit:
                 loop = asyncio.get_running_loop()
@@ -425,7 +424,9 @@ class Servers:
             # The deadline may have left this attempt too little time to meet the real fault.
             silence = f"no answer from {url}"
             earlier = "" if first_failure in ("", silence) else f" (at first: {first_failure})"
-            raise Unavailable(silence + earlier) from None
+            failure, since = Unavailable(silence + earlier), self._silent_since.get(url, began)
+            failure._silent_seconds = self._clock.read() - max(since, began)
+            raise failure from None
 
     def _suspect(self, url: str, limit: asyncio.Timeout) -> None:
         """All the attempts that wait for one server share a probe."""
@@ -434,7 +435,11 @@ class Servers:
             self._probes[url] = asyncio.create_task(self._probe(url))
 
     async def _probe(self, url: str) -> None:
-        while self._suspended[url] and await self._is_alive(url):  # noqa: ASYNC110
+        while self._suspended[url]:
+            asked = self._clock.read()
+            if not await self._is_alive(url):
+                self._silent_since[url] = asked
+                break
             await asyncio.sleep(SUSPECT_AFTER)
         if self._suspended[url] and self._multiplexer:
             self._multiplexer.forget(url)

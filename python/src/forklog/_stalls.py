@@ -2,6 +2,10 @@
 
 A host counts a lease's own stalls, but cannot see these. The client samples nothing: it knows when
 its attempts have failed, and each answer of a server says when the cluster last stalled.
+
+A poll waits anyway, so an outage needs evidence. A call is failing from a failure until the start
+of the attempt that succeeds. Before that failure, and in that attempt, it was held only for as long
+as a server was silent or named a stall. The Rust client's `delays.rs` passes the same traces.
 """
 
 import enum
@@ -20,14 +24,36 @@ Span = tuple[float, float]
 
 
 class Delay(enum.Enum):
-    FAILING = "a call had failed, and failed again"
-    HELD = "a call then failed, or the cluster stalled, but the call might have waited anyway"
+    FAILING = "a call had failed, and its attempt that succeeded had not begun"
+    HELD = "a server was silent, or the cluster stalled, but the call might have waited anyway"
     QUEUED = "a call waited for room, which is no stall"
 
 
 OnDelay = Callable[[float, Delay], object]
 # It is told of the seconds that a call has just lost.
 ON_DELAY = ContextVar[OnDelay | None]("ON_DELAY", default=None)
+
+
+class Attempts:
+    """Tells `on_delay` what the attempts of one call have lost. It reads no clock."""
+
+    def __init__(self, on_delay: OnDelay | None) -> None:
+        self._on_delay = on_delay or (lambda *_: None)
+        # Once one has failed, how far its time has been counted.
+        self._counted_until: float | None = None
+
+    def begin(self, now: float) -> None:
+        if self._counted_until is not None:
+            self._on_delay(now - self._counted_until, Delay.FAILING)
+            self._counted_until = now
+
+    def end(self, now: float, stalled: float, *, has_failed: bool) -> None:
+        """For `stalled` of this attempt, its server was silent or has named a stall."""
+        if stalled >= STALL_MIN:
+            self._on_delay(stalled, Delay.HELD)
+        if has_failed:
+            self.begin(now)
+            self._counted_until = now
 
 
 class Stalls:
@@ -42,9 +68,9 @@ class Stalls:
         latest = self._ended - self._began
         return self._past + (latest if latest >= STALL_MIN else 0)
 
-    def add(self, seconds: float) -> None:
+    def add(self, seconds: float, now: float | None = None) -> None:
         """Counts the last so many seconds."""
-        now = time.monotonic()
+        now = time.monotonic() if now is None else now
         if now - seconds > self._ended + GAP_MAX:
             if self.seconds > self._past:
                 self._past, self._past_ended = self.seconds, self._ended

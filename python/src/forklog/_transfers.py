@@ -9,7 +9,7 @@ from typing import Any
 
 from ._servers import Servers, encoded
 from ._streams import MESSAGE_BYTES_MAX, Stream, connect, offset_message, offset_of
-from .errors import ForklogError, KeyReused, Unavailable
+from .errors import Denied, ForklogError, KeyReused, Unavailable
 
 Write = Callable[[bytes], Awaitable[object]]
 
@@ -42,6 +42,9 @@ class _Reconnects:
                     await carry(stream)
                 except TimeoutError:
                     return False
+                except Denied as denial:
+                    # A stream ends with the token that opened it, and the next shows the newest.
+                    raise Unavailable(denial.message, denial.hint) from denial
             return True
 
         while True:

@@ -93,6 +93,7 @@ class Unavailable(ForklogError):
 
     kind = "unavailable"
     key: str | None = None
+    _silent_seconds = 0.0
 
 
 class Interrupted(ForklogError):

@@ -66,7 +66,7 @@ pub(crate) struct Http {
     membership_connections: Arc<Connections>,
     /// `None` for a client.
     same_store: Option<SameStore>,
-    /// The cluster's stalls, as the latest answer listed them.
+    /// The cluster's stalls, as the latest answer listed them, or a server's silence since.
     stalls: Arc<Mutex<Vec<Range<std::time::Instant>>>>,
     /// A client's. Hosts learn the leaders from the answers to their heartbeats.
     referrals: Arc<Mutex<HashMap<ShardId, Address>>>,
@@ -243,6 +243,10 @@ impl Http {
             biased;
             answer = exchange => answer.map_err(|error| out_of_reach(to, error))?,
             () = liveness.lost(PING_INTERVAL + SILENCE_MAX) => {
+                if self.same_store.is_none() {
+                    let now = std::time::Instant::now();
+                    *self.stalls.lock() = Vec::from_iter(now.checked_sub(SILENCE_MAX).map(|it| it..now));
+                }
                 return Err(out_of_reach(to, "it has gone silent"));
             }
         };
