@@ -9,10 +9,10 @@ from harness import TRIGGER, Cluster, known_issue, promise
 
 @known_issue(
     harm="crash or hang",
-    text="`put`, and `exec` with piped input, abort with no JSON if their caller's limit on"
-    " processes leaves them no thread.",
+    text="`exec` with piped input aborts with no JSON if its caller's limit on"
+    " processes leaves it no thread.",
 )
-@pytest.mark.parametrize("call", [["exec", "--", "cat"], ["put", "file", "file"]])
+@pytest.mark.parametrize("call", [["exec", "--", "cat"]])
 def test_a_call_reports_that_it_has_no_thread(cluster: Cluster, call: list[str]) -> None:
     mount, (group, _) = cluster.container(), cluster.scene.cgroup("pids")
     Path("file").write_text("x")

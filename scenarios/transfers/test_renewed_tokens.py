@@ -3,14 +3,9 @@
 import subprocess
 from pathlib import Path
 
-from harness import TRIGGER, Cluster, Result, eventually, known_issue, promise
+from harness import TRIGGER, Cluster, Result, eventually, promise
 
 
-@known_issue(
-    harm="other",
-    text="A large `put` or `get` fails as `denied` once the token that it began with has expired"
-    " or its key is retired, although the caller's token file has a good one.",
-)
 def test_a_put_outlasts_a_rotation_of_the_key(cluster: Cluster) -> None:
     mount, token, old = cluster.resume(), Path("token"), cluster.token()
     token.write_text(old)
