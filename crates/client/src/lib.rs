@@ -177,6 +177,7 @@ impl Client {
             ttl_ms: None,
             host_timeout_ms: None,
             key: fresh_key(),
+            only_if: None,
         }
     }
 

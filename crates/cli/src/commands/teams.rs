@@ -77,7 +77,7 @@ impl Command {
                         None => remove.push(name),
                     }
                 }
-                let label = async |key| client.call(&Label { session, labels, remove, key }).await;
+                let label = async |key| client.call(&Label { session, labels, remove, key, only_if: None }).await;
                 let done = key.with(label).await?;
                 Ok(Report::lines(
                     &done,

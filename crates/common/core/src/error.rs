@@ -67,6 +67,8 @@ pub enum ErrorCode {
     /// Nothing has failed, and the answer waits for a sealed lease's own save. Send the call again at
     /// once, and start its timeout afresh.
     Saving,
+    /// The session is not as the call's `only_if` says.
+    ConditionFailed,
 }
 
 /// A call's place in the queue of a full cluster. Nothing has changed yet.

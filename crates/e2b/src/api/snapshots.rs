@@ -82,7 +82,7 @@ pub async fn take(
     let labels = Labels::from(own.map(|(name, value)| (name.into(), value)));
     let remove =
         record.session.labels.into_keys().filter(|it| it != KIND && !labels.contains_key(it));
-    client.call(&Label { session, remove: remove.collect(), labels, key: fresh_key() }).await?;
+    client.call(&Label { session, remove: remove.collect(), labels, key: fresh_key(), only_if: None }).await?;
     if given.is_some() {
         for replaced in named(client, &name).await?.iter().skip(1) {
             client.call(&Delete::by_id(replaced.session, false)).await?;

@@ -316,7 +316,7 @@ fn unless_held<T>(answer: forklog_core::Result<T>) -> Result<()> {
 
 async fn set_labels(client: &Client, session: SessionId, labels: Labels) -> Result<()> {
     Ok(client
-        .call(&Label { session, labels, remove: Vec::new(), key: fresh_key() })
+        .call(&Label { session, labels, remove: Vec::new(), key: fresh_key(), only_if: None })
         .await
         .map(drop)?)
 }

@@ -90,7 +90,7 @@ impl Front {
         if is_new(&live.stalls.lock()) {
             let labels = Labels::from([(HARM.into(), STALLED.into())]);
             let (session, key) = (live.id.session, fresh_key());
-            self.client.call(&Label { session, labels, remove: Vec::new(), key }).await?;
+            self.client.call(&Label { session, labels, remove: Vec::new(), key, only_if: None }).await?;
             live.stalls.lock().is_labelled = true;
         }
         Ok(())
@@ -102,7 +102,7 @@ impl Front {
             let (labels, remove) = (Labels::new(), vec![HARM.into()]);
             let _ = self
                 .client
-                .call(&Label { session: id.session, labels, remove, key: fresh_key() })
+                .call(&Label { session: id.session, labels, remove, key: fresh_key(), only_if: None })
                 .await;
         }
         Refusal::internal(format!(

@@ -105,6 +105,7 @@ async fn mount(lab: &Lab, base: BaseId) -> Workspace {
             ttl_ms: None,
             host_timeout_ms: None,
             key,
+            only_if: None,
         })
         .await;
     lab.fleet.mount_of(resumed.lease).expect("nothing fails").0

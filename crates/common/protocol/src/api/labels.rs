@@ -1,6 +1,8 @@
 //! Changing the labels of a session that exists.
 
-use forklog_core::SessionId;
+use std::collections::BTreeMap;
+
+use forklog_core::{Epoch, SessionId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -18,8 +20,29 @@ pub struct Label {
     #[serde(default)]
     pub remove: Vec<String>,
     pub key: String,
+    /// It is no part of the request that `key` names.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub only_if: Option<Condition>,
 }
 call!(Label => Labelled, "label", Json, Write, |c| [c.session.family]);
+
+/// What a session must be like as a call commits. Otherwise nothing changes, and the answer is `held` with
+/// the code `condition_failed`. A repeat of a call that has applied gets its first answer.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Condition {
+    /// The value of each of these labels, or null for one that it must not have.
+    pub labels: BTreeMap<String, Option<String>>,
+    /// As `show` gives it.
+    pub epoch: Option<Epoch>,
+}
+
+impl Condition {
+    pub fn holds(&self, labels: &Labels, epoch: Epoch) -> bool {
+        self.epoch.is_none_or(|it| it == epoch)
+            && self.labels.iter().all(|(name, value)| labels.get(name) == value.as_ref())
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Labelled {

@@ -41,4 +41,6 @@ pub struct Notices {
     pub draining: Vec<String>,
     /// This server has not heard of them lately. That proves nothing, so ask `show-lease` before acting.
     pub unheard: Vec<String>,
+    /// This server's time in milliseconds since 1970, for a caller that enforces deadlines.
+    pub time_ms: u64,
 }

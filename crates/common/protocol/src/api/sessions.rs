@@ -93,6 +93,9 @@ pub struct Resume {
     /// It is no part of the request that `key` names.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub wait: Option<Wait>,
+    /// Nor is this. A queued call is refused as soon as it fails.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub only_if: Option<super::Condition>,
 }
 call!(Resume => Resumed, "resume", Json, Write, |c| [c.session.family]);
 

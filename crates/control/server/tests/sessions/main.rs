@@ -6,6 +6,7 @@ mod bases;
 mod collecting;
 mod collecting_under_faults;
 mod commits;
+mod conditions;
 mod damaged_replies;
 mod deletes;
 mod endings;

@@ -221,6 +221,7 @@ impl Rig {
             ttl_ms: None,
             host_timeout_ms: None,
             key,
+            only_if: None,
         }
     }
 

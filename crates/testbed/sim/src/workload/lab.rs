@@ -145,6 +145,7 @@ impl Lab {
             wait: None,
             ttl_ms: self.world().odds(0.1).then(|| 5000 + self.world().below(20_000) as u64),
             host_timeout_ms: None,
+            only_if: None,
             key: self.fresh_key(),
         };
         let began = self.now();

@@ -36,7 +36,7 @@ async fn show_notices(node: Arc<Node>, ShowNotices { hosts }: ShowNotices) -> Re
     if hosts.len() > ShowNotices::HOSTS_MAX {
         return Err(Error::invalid(format!("name at most {} hosts", ShowNotices::HOSTS_MAX)));
     }
-    Ok(node.hosts.notices(hosts))
+    Ok(Notices { time_ms: node.env.now().millis(), ..node.hosts.notices(hosts) })
 }
 
 async fn list_hosts(node: Arc<Node>, ListHosts {}: ListHosts) -> Result<HostList> {

@@ -18,6 +18,7 @@ use super::mounting::{Plan, Request};
 use crate::handlers::attempts::unless_key_refused;
 use crate::handlers::limits;
 use crate::handlers::sessions::forks::Inheritance;
+use crate::handlers::sessions::labels::check_condition;
 use crate::host_calls::Finding;
 use crate::soft_state::Wanted;
 use crate::{Routes, ShardLeader};
@@ -26,8 +27,9 @@ pub fn register(routes: &mut Routes) {
     routes.on_attempt(
         |it: &Resume| Scope::Session(it.session),
         |leader, mut call, attempt| async move {
-            let (wait, session) = (call.wait.take(), call.session);
+            let (wait, session, only_if) = (call.wait.take(), call.session, call.only_if.take());
             let key = IdempotencyKey::new(Scope::Session(session), &call.key, &call)?;
+            let call = Resume { only_if, ..call };
             let answer = Box::pin(resume(&leader, call, key, wait, attempt));
             unless_refused(&leader, session, key, attempt, answer).await
         },
@@ -76,6 +78,13 @@ async fn resume(
         Terms { ttl_ms: call.ttl_ms, owner: call.owner, host_timeout_ms: call.host_timeout_ms };
     let mut request = Request::new(leader, call_key, attempt, wanted, terms, call.fsync).await;
     let _flight = leader.in_flight.enter(&call_key).await?;
+    // A call that can no longer apply must not wait its turn.
+    if call.only_if.is_some() && !call_key.is_used(&leader.shard).await? {
+        let session = sessions::get(&leader.shard, call.session).await;
+        if let Err(refusal) = session.and_then(|it| check_condition(&it, &call.only_if)) {
+            return leader.confirmed(Err(refusal)).await;
+        }
+    }
     let admission = Box::pin(request.admit(call.session, None, wait)).await?;
     let _admitted = leader.node.mounts.admit(1).await?;
 
@@ -91,6 +100,7 @@ async fn resume(
 
 async fn acquire(request: &Request<'_>, txn: &mut Txn, call: &Resume) -> Result<Plan> {
     let session = sessions::get(txn, call.session).await?;
+    check_condition(&session, &call.only_if)?;
     if !call.takeover {
         request
             .leader

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use forklog_core::{Error, Result};
+use forklog_core::{Error, ErrorCode, Result};
 use forklog_ledger::keys::{IdempotencyKey, Scope};
+use forklog_ledger::sessions::Session;
 use forklog_ledger::{finish, sessions};
-use forklog_protocol::api::{Label, Labelled};
+use forklog_protocol::api::{Condition, Label, Labelled};
 
 use crate::handlers::limits;
 use crate::{Routes, ShardLeader};
@@ -15,7 +16,16 @@ pub fn register(routes: &mut Routes) {
     routes.on_keyed(scope, |it| &it.key, |leader, it, _| label(leader, it));
 }
 
-async fn label(leader: Arc<ShardLeader>, call: Label) -> Result<Labelled> {
+pub fn check_condition(session: &Session, only_if: &Option<Condition>) -> Result<()> {
+    if only_if.as_ref().is_none_or(|it| it.holds(&session.labels, session.epoch)) {
+        return Ok(());
+    }
+    let refusal = Error::held(format!("session {} is not as `only_if` says", session.id));
+    Err(refusal.with_code(ErrorCode::ConditionFailed))
+}
+
+async fn label(leader: Arc<ShardLeader>, mut call: Label) -> Result<Labelled> {
+    let only_if = call.only_if.take();
     limits::check_labels(&call.labels)?;
     if let Some(name) = call.remove.iter().find(|name| call.labels.contains_key(*name)) {
         return Err(Error::invalid(format!("the label {name:?} is both set and removed")));
@@ -29,6 +39,7 @@ async fn label(leader: Arc<ShardLeader>, call: Label) -> Result<Labelled> {
         if let Some(first) = call_key.lookup(&txn).await? {
             return Ok(first);
         }
+        check_condition(&session, &only_if)?;
         let mut labels = session.labels.clone();
         labels.retain(|name, _| !call.remove.contains(name));
         labels.extend(call.labels.clone());
