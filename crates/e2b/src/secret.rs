@@ -45,9 +45,11 @@ impl Secret {
         blake3::keyed_hash(&self.signing, format!("{purpose} {subject}").as_bytes()).to_string()
     }
 
-    /// For a value that is kept where others can read it. The text is safe in a URL.
-    pub fn encrypt(&self, purpose: &str, value: &impl Serialize) -> String {
-        let nonce: [u8; NONCE_LEN] = rand::random();
+    /// For a value that is kept where others can read it. The text is safe in a URL. The cipher allows a
+    /// `salt` to be used again, which shows only whether the values are the same.
+    pub fn encrypt(&self, purpose: &str, salt: &str, value: &impl Serialize) -> String {
+        let hash = blake3::keyed_hash(&self.signing, format!("nonce {salt}").as_bytes());
+        let nonce: [u8; NONCE_LEN] = *hash.as_bytes().first_chunk().expect("a hash is longer");
         let mut data = serde_json::to_vec(value).expect("it is plain data");
         self.cipher
             .seal_in_place_append_tag(
@@ -81,7 +83,7 @@ mod tests {
     #[test]
     fn only_the_same_secret_and_purpose_read_a_value() {
         let (own, other) = (Secret::new(b"one"), Secret::new(b"another"));
-        let text = own.encrypt("settings", &"hidden");
+        let text = own.encrypt("settings", "salt", &"hidden");
         assert_eq!(own.decrypt::<String>("settings", &text).unwrap(), "hidden");
         assert_eq!(own.decrypt::<String>("upload", &text), None);
         assert_eq!(other.decrypt::<String>("settings", &text), None);

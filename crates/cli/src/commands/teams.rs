@@ -77,7 +77,9 @@ impl Command {
                         None => remove.push(name),
                     }
                 }
-                let label = async |key| client.call(&Label { session, labels, remove, key, only_if: None }).await;
+                let label = async |key| {
+                    client.call(&Label { session, labels, remove, key, only_if: None }).await
+                };
                 let done = key.with(label).await?;
                 Ok(Report::lines(
                     &done,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::http::{HeaderMap, StatusCode};
 use forklog_client::{Client, fresh_key, plain_spawn};
-use forklog_core::{ErrorKind, SessionId};
+use forklog_core::{ErrorKind, Namespace, SessionId};
 use forklog_protocol::api::{
     Cpus, Create, Delete, Labels, Limits, Memory, Resume, Resumed, SessionInfo, Spawn, Startup,
 };
@@ -18,7 +18,7 @@ use crate::front::Caller;
 use crate::http::{Json, Path, header, now_ms, parse};
 use crate::refusal::{Refusal, Result};
 use crate::sandbox::{
-    AutoPause, End, Info, Record, SEED, SETTINGS, SandboxId, Settings, State, while_starting,
+    AutoPause, End, Info, Record, SEED, SandboxId, Settings, State, while_starting,
 };
 use crate::templates::{Template, short_name};
 
@@ -73,6 +73,7 @@ struct Batch {
     info: Info,
     end: End,
     settings: Settings,
+    namespace: Namespace,
 }
 
 impl Batch {
@@ -84,9 +85,26 @@ impl Batch {
         (key, seed[..32].to_owned())
     }
 
-    fn new((key, seed): (String, String), info: Info, seconds: u32, settings: Settings) -> Self {
+    fn new(
+        (key, seed): (String, String),
+        info: Info,
+        seconds: u32,
+        settings: Settings,
+        namespace: Namespace,
+    ) -> Self {
         let at = info.started + u64::from(seconds) * 1000;
-        Self { seed, key, end: End { at, floats: info.parent.is_some() }, info, settings }
+        Self {
+            seed,
+            key,
+            end: End { at, floats: info.parent.is_some() },
+            info,
+            settings,
+            namespace,
+        }
+    }
+
+    fn startup(&self, caller: &Caller) -> Startup {
+        caller.front.startup_with(&self.settings, self.namespace, &self.seed)
     }
 
     /// Takes in a sandbox that has just been given its first lease. One that does not get ready is killed.
@@ -144,7 +162,9 @@ impl Batch {
         let found =
             listing::sessions(&caller.client, Labels::from([(SEED.into(), self.seed.clone())]))
                 .await?;
-        let made = Vec::from_iter(found.into_iter().filter_map(Record::of));
+        // A key with no namespace lists them all, and anybody may copy a label.
+        let own = found.into_iter().filter(|it| it.session.family.namespace() == self.namespace);
+        let made = Vec::from_iter(own.filter_map(Record::of));
         let message = "the idempotency key was used for another request, or its sandboxes are gone";
         if made.is_empty() {
             Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, message))
@@ -198,9 +218,11 @@ pub async fn create<const SECONDS: u32>(
         Some(template) => Source::Template(template),
         None => Source::Snapshot(snapshots::newest(&caller.client, name).await?),
     };
-    let (mut settings, parent) = match &source {
-        Source::Template(template) => (template.settings.clone(), None),
-        Source::Snapshot(session) => (Settings::of(session, &front.secret)?, Some(session.session)),
+    let (mut settings, parent, family) = match &source {
+        Source::Template(template) => (template.settings.clone(), None, template.base.0),
+        Source::Snapshot(session) => {
+            (front.settings_of(session).await?, Some(session.session), session.session.family)
+        }
     };
     let (mut labels, more_metadata) = Record::split_metadata(metadata.clone())?;
     settings.env.extend(env);
@@ -215,16 +237,16 @@ pub async fn create<const SECONDS: u32>(
         wakes: new.auto_resume.is_some_and(|it| it.enabled),
         private: rules.is_private(),
     };
-    let env = BTreeMap::from([(SETTINGS.into(), front.secret.encrypt(SETTINGS, &settings))]);
     let identity = Batch::identify(&caller, &headers, &request);
-    let batch = Batch::new(identity, info, new.timeout.unwrap_or(SECONDS), settings);
+    let batch =
+        Batch::new(identity, info, new.timeout.unwrap_or(SECONDS), settings, family.namespace());
     labels.extend(Record::labels(&batch.seed, &batch.info, &batch.end));
-    let key = batch.key.clone();
+    let (key, startup) = (batch.key.clone(), batch.startup(&caller));
     let handle = match source {
         Source::Template(template) => {
             (limits.cpus, limits.memory) =
                 (limits.cpus.or(template.cpus), limits.memory.or(template.memory));
-            let startup = Startup { env, ..template.startup };
+            let startup = Startup { env: startup.env, ..template.startup };
             batch
                 .create(
                     &caller,
@@ -233,7 +255,6 @@ pub async fn create<const SECONDS: u32>(
                 .await
         }
         Source::Snapshot(session) => {
-            let startup = Startup { env, ..Startup::default() };
             let spawn = Spawn { labels, limits, startup, key, ..plain_spawn(session.session, 1) };
             batch.spawn(&caller, spawn).await?.swap_remove(0)
         }
@@ -259,14 +280,21 @@ pub async fn fork(
         State::Moving | State::Paused { lost: None } => {}
         state => return Err(state.refusal(parent.id)),
     }
-    front.tell_before_copy(&parent).await?;
+    front.tell_before_copy(&caller.client, &parent).await?;
     let info = Info { started: now_ms(), parent: Some(parent.id.session), ..parent.info.clone() };
     let identity = Batch::identify(&caller, &headers, &json!([id, request]));
-    let settings = Settings::of(&parent.session, &front.secret)?;
-    let batch = Batch::new(identity, info, timeout.unwrap_or(FORK_SECONDS), settings);
+    let settings = front.settings_of(&parent.session).await?;
+    let batch = Batch::new(
+        identity,
+        info,
+        timeout.unwrap_or(FORK_SECONDS),
+        settings,
+        parent.id.session.family.namespace(),
+    );
     let spawn = Spawn {
         from: parent.lease().into(),
         labels: Record::labels(&batch.seed, &batch.info, &batch.end),
+        startup: batch.startup(&caller),
         key: batch.key.clone(),
         ..plain_spawn(parent.id.session, count)
     };

@@ -47,7 +47,7 @@ pub async fn show(
 ) -> Result<Json<Value>> {
     let (record, state) = front.load(&client, id.parse()?).await?;
     let is_paused = is_paused(&state).ok_or_else(|| state.refusal(record.id))?;
-    Ok(Json(views::details(&record, record.metadata(&front.secret)?, is_paused)))
+    Ok(Json(views::details(&record, record.metadata(&front).await?, is_paused)))
 }
 
 /// `None` for a state that E2B does not have.
@@ -95,15 +95,15 @@ async fn find(caller: &Caller, filter: Filter, size: usize) -> Result<Response> 
     });
     records.sort_by_cached_key(place);
     let rows = stream::iter(records).map(|it| with_state(caller, it)).buffered(LOOKS_AT_ONCE);
-    let describe = |found: Option<(Record, bool)>| {
+    let describe = async |found: Option<(Record, bool)>| {
         let Some((record, is_paused)) = found.filter(|it| wanted.contains(&it.1)) else {
             return Ok(None);
         };
-        let own = record.metadata(&caller.front.secret)?;
+        let own = record.metadata(&caller.front).await?;
         let matches = metadata.iter().all(|(name, value)| own.get(name) == Some(value));
         Ok(matches.then(|| (place(&record), views::details(&record, own, is_paused))))
     };
-    let rows = rows.try_filter_map(|found| std::future::ready(describe(found)));
+    let rows = rows.try_filter_map(&describe);
     Ok(views::page(rows.take(size + 1).try_collect().await?, size))
 }
 

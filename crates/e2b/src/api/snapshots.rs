@@ -45,6 +45,10 @@ pub async fn take(
 ) -> Result<(StatusCode, Json<Value>)> {
     let Caller { front, client, .. } = &caller;
     let (record, state) = front.load(client, id.parse()?).await?;
+    if record.session.namespace.is_some() {
+        let message = "a snapshot's name belongs to its sandbox's namespace, so use a key of that";
+        return Err(Refusal::invalid(message));
+    }
     let given = new.name.as_deref().map(short_name);
     if let Some(name) = given {
         check_name(name)?;
@@ -59,7 +63,7 @@ pub async fn take(
         State::Paused { .. } if !is_full => {}
         state => return Err(state.refusal(record.id)),
     }
-    front.tell_before_copy(&record).await?;
+    front.tell_before_copy(client, &record).await?;
     let key = header(&headers, "idempotency-key")
         .map_or_else(fresh_key, |it| format!("e2b snapshot {it}"));
     let name = given.map_or_else(
@@ -67,12 +71,14 @@ pub async fn take(
         String::from,
     );
     let (from, labels) = (record.lease().into(), kind());
+    let (settings, namespace) =
+        (front.settings_of(&record.session).await?, record.id.session.family.namespace());
     let fork = Fork {
         from,
         count: 1,
         labels,
         limits: Default::default(),
-        startup: Default::default(),
+        startup: front.startup_with(&settings, namespace, &name),
         key,
     };
     let session = client.call_saving(&fork, record.id.session).await?.children[0];
@@ -82,7 +88,9 @@ pub async fn take(
     let labels = Labels::from(own.map(|(name, value)| (name.into(), value)));
     let remove =
         record.session.labels.into_keys().filter(|it| it != KIND && !labels.contains_key(it));
-    client.call(&Label { session, remove: remove.collect(), labels, key: fresh_key(), only_if: None }).await?;
+    client
+        .call(&Label { session, remove: remove.collect(), labels, key: fresh_key(), only_if: None })
+        .await?;
     if given.is_some() {
         for replaced in named(client, &name).await?.iter().skip(1) {
             client.call(&Delete::by_id(replaced.session, false)).await?;
@@ -121,6 +129,8 @@ pub async fn named(client: &Client, name: &str) -> Result<Vec<SessionInfo>> {
 async fn find(client: &Client, mut labels: Labels) -> Result<Vec<SessionInfo>> {
     labels.extend(kind());
     let mut found = listing::sessions(client, labels).await?;
+    // A key with no namespace lists every team's too, but a name belongs to one.
+    found.retain(|it| it.namespace.is_none());
     // A fork that `forklog fork` makes of a snapshot inherits the labels, but has another parent.
     found.retain(|it| {
         let source = it.labels.get(SOURCE).and_then(|id| id.parse::<SandboxId>().ok());

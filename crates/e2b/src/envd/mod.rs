@@ -74,7 +74,7 @@ impl Visit {
     /// For a command or a call on files, by whose result a trial may be scored.
     async fn enter_undisturbed(&self) -> Result<Entered> {
         let sandbox = self.enter().await?;
-        self.front.tell_of_stalls(&sandbox).await.map(|()| sandbox)
+        self.front.tell_of_stalls(&self.front.client, &sandbox).await.map(|()| sandbox)
     }
 }
 

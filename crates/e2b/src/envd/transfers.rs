@@ -128,7 +128,8 @@ pub async fn download(front: Arc<Front>, id: SandboxId, request: Request) -> Res
 /// it hears that the sandbox has ended. This label has that front answer with an error instead.
 async fn note_break(front: &Front, id: SandboxId) {
     let labels = Record::break_labels();
-    let label = Label { session: id.session, labels, remove: Vec::new(), key: fresh_key(), only_if: None };
+    let label =
+        Label { session: id.session, labels, remove: Vec::new(), key: fresh_key(), only_if: None };
     let _ = timeout(NOTE_TIME_MAX, front.client.call(&label)).await;
 }
 

@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedRwLockReadGuard, RwLock, watch};
 
 use super::life::{LOOKS_MAX, State, obstacle};
-use super::record::{Record, SETTINGS, SandboxId, Settings};
+use super::record::{Record, SandboxId};
+use super::settings::{SETTINGS, Settings};
 use super::stalls::LeaseStalls;
 use crate::front::Front;
 use crate::refusal::{Refusal, Result};
@@ -74,7 +75,7 @@ impl Front {
             let (record, state) = self.load(&self.client, id).await?;
             match self.settle(&record, state).await? {
                 Some(State::Running) => {
-                    let entered = share(self.remember(&record)?, client).await;
+                    let entered = share(self.remember(&record).await?, client).await;
                     entered.look_for_stalls(client).await?;
                     return Ok(entered);
                 }
@@ -95,20 +96,22 @@ impl Front {
     pub async fn settle(&self, record: &Record, state: State) -> Result<Option<State>> {
         match state {
             State::Moving => self.resume(&self.client, record).await.map(|()| None),
-            State::Running if self.leave_draining_host(&*self.remember(record)?).await => Ok(None),
+            State::Running if self.leave_draining_host(&*self.remember(record).await?).await => {
+                Ok(None)
+            }
             state => Ok(Some(state)),
         }
     }
 
     /// For a sandbox that is running.
-    pub fn remember(&self, record: &Record) -> Result<Arc<Live>> {
+    pub async fn remember(&self, record: &Record) -> Result<Arc<Live>> {
         if let Some(live) =
             self.live.get(&record.id.session).filter(|it| it.lease == record.lease())
         {
             return Ok(live);
         }
         let host = record.session.holder.as_ref().map(|it| it.host.clone()).unwrap_or_default();
-        let settings = Settings::of(&record.session, &self.secret)?;
+        let settings = self.settings_of(&record.session).await?;
         let live = self.admit(record.id, record.lease(), host, settings, record.info.private);
         live.stalls.lock().is_labelled = record.has_untold_stall();
         Ok(live)

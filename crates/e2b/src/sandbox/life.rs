@@ -14,7 +14,7 @@ use forklog_protocol::api::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::record::{AutoPause, DROP_PROCESSES, End, PauseNote, Record, SandboxId, Settings};
+use super::record::{AutoPause, DROP_PROCESSES, End, PauseNote, Record, SandboxId};
 use crate::envd::HELPER_NAME;
 use crate::front::Front;
 use crate::http::now_ms;
@@ -205,7 +205,9 @@ impl Front {
             lost.map(|it| it[..it.floor_char_boundary(LOST_BYTES_MAX)].replace(['"', '\\'], "'"));
         let note = PauseNote { epoch: record.session.epoch, full, lost };
         // A front with another secret cannot read the sandbox, but must still be able to pause it.
-        if let Some(Ok(live)) = record.session.holder.as_ref().map(|_| self.remember(record)) {
+        if record.session.holder.is_some()
+            && let Ok(live) = self.remember(record).await
+        {
             self.keep_untold_stall(&live).await?;
         }
         set_labels(client, record.id.session, note.labels()).await?;
@@ -243,7 +245,7 @@ impl Front {
         self.set_deadline(client, record.id.session, deadline).await?;
         let resume = async {
             self.resume(client, record).await?;
-            match Settings::of(&record.session, &self.secret)?.ready {
+            match self.settings_of(&record.session).await?.ready {
                 Some(_) => self.await_ready(record.id).await,
                 None => Ok(()),
             }

@@ -3,7 +3,6 @@
 //! The cluster cannot change a label on condition of its value. So each label that changes holds one fact,
 //! which is replaced whole and never written back from an earlier read.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
@@ -11,9 +10,9 @@ use forklog_core::{Epoch, LeaseId, SessionId};
 use forklog_protocol::api::{Labels, SessionInfo};
 use serde::{Deserialize, Serialize};
 
+use crate::front::Front;
 use crate::http::now_ms;
 use crate::refusal::{Refusal, Result};
-use crate::secret::Secret;
 
 /// Its value is `sandbox` or `snapshot`.
 pub const KIND: &str = "e2b";
@@ -22,7 +21,7 @@ pub const SEED: &str = "e2b.seed";
 pub const INFO: &str = "e2b.info";
 pub const END: &str = "e2b.end";
 const PAUSE: &str = "e2b.pause";
-/// A sandbox has it if some of its metadata is in its [`Settings`], for want of room in its labels.
+/// A sandbox has it if some of its metadata is in its settings, for want of room in its labels.
 pub const MORE: &str = "e2b.more";
 /// What the next caller must hear of: [`STALLED`], or when a failure broke off one of its downloads.
 pub const HARM: &str = "e2b.harm";
@@ -30,8 +29,6 @@ pub const STALLED: &str = "stalled";
 const OWN_LABELS: [&str; 7] = [KIND, SEED, INFO, END, PAUSE, MORE, HARM];
 /// An SDK asks why a download broke off as soon as it has read that far.
 const BREAK_SPAN_MS: u64 = 30_000;
-/// The variable that holds the [`Settings`].
-pub const SETTINGS: &str = "FORKLOG_E2B";
 /// A session has 16 labels, of 1,024 bytes in all. These leave room for the sandbox's own.
 const METADATA_MAX: usize = 9;
 const METADATA_BYTES_MAX: usize = 440;
@@ -137,31 +134,6 @@ impl End {
     }
 }
 
-/// What only the fronts can read, since variables are often secrets.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Settings {
-    pub env: BTreeMap<String, String>,
-    pub user: String,
-    /// Without one, each command starts in its user's home.
-    pub workdir: Option<String>,
-    /// A script that succeeds once the template's service is ready.
-    pub ready: Option<String>,
-    /// The part of the metadata that its labels do not have.
-    pub metadata: Labels,
-}
-
-impl Settings {
-    pub fn of(session: &SessionInfo, secret: &Secret) -> Result<Self> {
-        let text = session.startup.as_ref().and_then(|it| it.env.get(SETTINGS));
-        text.and_then(|it| secret.decrypt(SETTINGS, it)).ok_or_else(|| {
-            Refusal::internal(format!(
-                "{} was made by a front with another --secret-file",
-                session.session
-            ))
-        })
-    }
-}
-
 #[derive(Clone, Debug)]
 pub struct Record {
     pub id: SandboxId,
@@ -235,11 +207,11 @@ impl Record {
     }
 
     /// If it has more than its labels hold, its session must come from `show`, and not from a listing.
-    pub fn metadata(&self, secret: &Secret) -> Result<Labels> {
+    pub async fn metadata(&self, front: &Front) -> Result<Labels> {
         let mut labels = self.session.labels.clone();
         labels.retain(|name, _| !OWN_LABELS.contains(&name.as_str()));
         if self.has_more_metadata() {
-            labels.extend(Settings::of(&self.session, secret)?.metadata);
+            labels.extend(front.settings_of(&self.session).await?.metadata);
         }
         Ok(labels)
     }

@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use forklog_client::{Client, fresh_key};
+use forklog_core::ErrorKind;
 use forklog_protocol::api::{Label, Labels, ListBackground};
 
 use super::entering::Live;
@@ -58,7 +59,7 @@ impl Live {
 
 impl Front {
     /// Refuses a call if the host's last answer had a stall that nobody has been told of.
-    pub async fn tell_of_stalls(&self, live: &Live) -> Result<()> {
+    pub async fn tell_of_stalls(&self, client: &Client, live: &Live) -> Result<()> {
         let is_labelled = {
             let stalls = &mut *live.stalls.lock();
             if !stalls.is_untold() && !stalls.is_labelled {
@@ -67,17 +68,20 @@ impl Front {
             stalls.told = stalls.seen;
             std::mem::take(&mut stalls.is_labelled)
         };
-        Err(self.tell(live.id, is_labelled).await)
+        Err(tell(client, live.id, is_labelled).await)
     }
 
-    /// For a fork or a snapshot, whose new sandboxes would never hear of it.
-    pub async fn tell_before_copy(&self, record: &Record) -> Result<()> {
+    /// For a fork or a snapshot, whose new sandboxes would never hear of it. `client` is the caller's,
+    /// since a key that may only read must not use the owner's warning up.
+    pub async fn tell_before_copy(&self, client: &Client, record: &Record) -> Result<()> {
         if record.session.holder.is_some() {
-            let live = self.remember(record)?;
-            live.look_for_stalls(&self.client).await?;
-            self.tell_of_stalls(&live).await
+            let live = self.remember(record).await?;
+            match live.ask_for_stalls(client).await {
+                Err(error) if error.kind != ErrorKind::Fenced => Err(error.into()),
+                _ => self.tell_of_stalls(client, &live).await,
+            }
         } else if record.has_untold_stall() {
-            Err(self.tell(record.id, true).await)
+            Err(tell(client, record.id, true).await)
         } else {
             Ok(())
         }
@@ -90,24 +94,28 @@ impl Front {
         if is_new(&live.stalls.lock()) {
             let labels = Labels::from([(HARM.into(), STALLED.into())]);
             let (session, key) = (live.id.session, fresh_key());
-            self.client.call(&Label { session, labels, remove: Vec::new(), key, only_if: None }).await?;
+            self.client
+                .call(&Label { session, labels, remove: Vec::new(), key, only_if: None })
+                .await?;
             live.stalls.lock().is_labelled = true;
         }
         Ok(())
     }
+}
 
-    async fn tell(&self, id: SandboxId, is_labelled: bool) -> Refusal {
-        if is_labelled {
-            // A label that stays only has the stall told again.
-            let (labels, remove) = (Labels::new(), vec![HARM.into()]);
-            let _ = self
-                .client
-                .call(&Label { session: id.session, labels, remove, key: fresh_key(), only_if: None })
-                .await;
+async fn tell(client: &Client, id: SandboxId, is_labelled: bool) -> Refusal {
+    if is_labelled {
+        // A label that stays only has the stall told again.
+        let (labels, remove) = (Labels::new(), vec![HARM.into()]);
+        let label = Label { session: id.session, labels, remove, key: fresh_key(), only_if: None };
+        if let Err(error) = client.call(&label).await
+            && error.kind == ErrorKind::Denied
+        {
+            return error.into();
         }
-        Refusal::internal(format!(
-            "this call has done nothing, since an earlier outage of forklog's has held up sandbox {id}. \
-            Do not score it"
-        ))
     }
+    Refusal::internal(format!(
+        "this call has done nothing, since an earlier outage of forklog's has held up sandbox {id}. \
+            Do not score it"
+    ))
 }

@@ -80,6 +80,7 @@ pub async fn sweep(front: Arc<Front>) {
         repeat("hear of drains", NOTICE_INTERVAL, || hear_of_drains(&front)),
         repeat("move sandboxes", NOTICE_INTERVAL, || move_idle(&front)),
         expire(&front),
+        mark_first_start(&front),
         front.standstills.watch(),
     );
 }
@@ -90,6 +91,14 @@ async fn repeat<F: Future<Output = Result<()>>>(what: &str, pause: Duration, ste
             tracing::warn!(%error, "cannot {what}");
         }
         sleep(pause).await;
+    }
+}
+
+/// Until this has succeeded once in a cluster's life, a copy of an earlier release's settings is trusted.
+async fn mark_first_start(front: &Front) {
+    while let Err(refusal) = front.bound_since().await {
+        tracing::warn!(error = refusal.message, "cannot record this front's start");
+        sleep(NOTICE_INTERVAL).await;
     }
 }
 

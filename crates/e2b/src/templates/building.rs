@@ -9,11 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use forklog_client::Client;
+use forklog_client::{Client, fresh_key};
 use forklog_core::ErrorKind;
 use forklog_protocol::api::{
     Build, BuildEvent, BuildEventKind, Cpus, DeleteBase, FilePath, Limits, Login, Memory, ReadFile,
-    Subject,
+    ShowBase, Subject,
 };
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
@@ -25,7 +25,7 @@ use tokio::time::sleep;
 use super::dockerfile::{Dockerfile, Step};
 use super::{
     DEFAULT_TAG, Extras, Template, build_id, check_name, is_build_id, named_from, short_name,
-    uploads,
+    store_text,
 };
 use crate::front::Caller;
 use crate::http::{Json, Path, Query, date, now_ms};
@@ -107,24 +107,31 @@ impl Default for Followers {
 
 /// Keeps one `part` of what is known of a build. It is encrypted, since a plan may have a password.
 async fn store(caller: &Caller, id: &str, part: &str, value: &impl Serialize) -> Result<()> {
-    let dir = tempfile::tempdir().map_err(Refusal::internal)?;
-    let written =
-        tokio::fs::write(dir.path().join(part), caller.front.secret.encrypt(part, value)).await;
-    written.map_err(Refusal::internal)?;
-    uploads::store(&caller.client, dir.path(), &format!("{RECORDS_PREFIX}{id}/{part}")).await
+    let text = caller.front.secret.encrypt(&purpose(caller, id, part).await?, &fresh_key(), value);
+    store_text(&caller.client, &record_name(id, part), part, &text).await
 }
 
 async fn fetch<T: DeserializeOwned>(caller: &Caller, id: &str, part: &str) -> Result<T> {
-    let (at, path) =
-        (Subject::Base(format!("{RECORDS_PREFIX}{id}/{part}")), FilePath::new(part.as_bytes()));
-    let text = caller
-        .client
-        .call(&ReadFile { at, path, offset: 0, length: None })
-        .await?
-        .data_base64
-        .bytes()?;
-    let value = caller.front.secret.decrypt(part, &String::from_utf8_lossy(&text));
-    value.ok_or_else(|| Refusal::internal("the build was begun by a front with another secret"))
+    let (at, path) = (Subject::Base(record_name(id, part)), FilePath::new(part.as_bytes()));
+    let read = caller.client.call(&ReadFile { at, path, offset: 0, length: None }).await?;
+    let text = String::from_utf8_lossy(&read.data_base64.bytes()?).into_owned();
+    let value = caller.front.secret.decrypt(&purpose(caller, id, part).await?, &text);
+    value.ok_or_else(|| {
+        Refusal::internal("the build was begun by a front of another release or secret")
+    })
+}
+
+fn record_name(id: &str, part: &str) -> String {
+    format!("{RECORDS_PREFIX}{id}/{part}")
+}
+
+/// A plan is bound to the base that holds its order, so a copy in another namespace cannot use its login.
+async fn purpose(caller: &Caller, id: &str, part: &str) -> Result<String> {
+    if part == ORDER {
+        return Ok(part.into());
+    }
+    let order = caller.client.call(&ShowBase { base: record_name(id, ORDER) }).await?;
+    Ok(format!("{part} {}", order.base))
 }
 
 async fn fetch_order(caller: &Caller, id: &str) -> Result<Order> {
@@ -330,6 +337,8 @@ pub async fn status(
     Path((name, id)): Path<(String, String)>,
     Query(page): Query<LogPage>,
 ) -> Result<Json<Value>> {
+    // What this front remembers of a build is no proof that the caller's token is still good.
+    fetch_order(&caller, &id).await?;
     let mut view = json!({ "templateID": name, "buildID": id, "status": "waiting", "logs": [], "logEntries": [] });
     if let Some(progress) = follower(&caller, &id).await? {
         let Progress { log, outcome, .. } = &*progress.lock();

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 pub use self::building::Followers;
+pub use self::uploads::store_text;
 use crate::api::snapshots;
 use crate::front::{Caller, Front};
 use crate::http::{Json, Path, date};
@@ -69,7 +70,7 @@ pub struct Template {
 
 impl Template {
     pub async fn find(caller: &Caller, name: &str) -> Result<Option<Self>> {
-        let Some(BaseInfo { base, image, .. }) = show(&caller.client, name).await? else {
+        let Some(BaseInfo { base, image, .. }) = show_base(&caller.client, name).await? else {
             return Ok(None);
         };
         let image =
@@ -119,7 +120,7 @@ impl Template {
     }
 }
 
-async fn show(client: &Client, name: &str) -> Result<Option<BaseInfo>> {
+pub async fn show_base(client: &Client, name: &str) -> Result<Option<BaseInfo>> {
     match client.call(&ShowBase { base: name.into() }).await {
         Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
         shown => Ok(Some(shown?)),
@@ -186,7 +187,7 @@ async fn tagged(client: &Client, name: &str) -> Result<Vec<(String, BaseInfo)>> 
 
 async fn exists(Caller { client, .. }: Caller, Path(alias): Path<String>) -> Result<Json<Value>> {
     let name = short_name(&alias);
-    let exists = show(&client, name).await?.is_some()
+    let exists = show_base(&client, name).await?.is_some()
         || !snapshots::named(&client, name).await?.is_empty()
         || !tagged(&client, name).await?.is_empty();
     exists
@@ -225,7 +226,7 @@ async fn remove(Caller { client, .. }: Caller, Path(name): Path<String>) -> Resu
     let snapshots = snapshots::named(&client, short_name(&name)).await?;
     let bases = match (snapshots.is_empty(), name.contains(':')) {
         (false, _) => Vec::new(),
-        (true, true) => Vec::from_iter(show(&client, short_name(&name)).await?),
+        (true, true) => Vec::from_iter(show_base(&client, short_name(&name)).await?),
         (true, false) => tagged(&client, &name).await?.into_iter().map(|(_, base)| base).collect(),
     };
     if snapshots.is_empty() && bases.is_empty() {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use flate2::bufread::MultiGzDecoder;
-use forklog_client::{Client, Import};
+use forklog_client::{Client, Import, fresh_key};
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -15,7 +15,7 @@ use tokio::io::AsyncReadExt;
 use tokio::sync::Semaphore;
 use tokio_util::io::StreamReader;
 
-use super::show;
+use super::show_base;
 use crate::front::{Caller, Front};
 use crate::http::{Json, Path, authority, header, now_ms};
 use crate::refusal::{Refusal, Result};
@@ -48,9 +48,12 @@ pub async fn link(
     request: Request,
 ) -> Result<(StatusCode, Json<Value>)> {
     let base = base_name(&hash)?;
-    let present = show(&client, &base).await?.is_some();
-    let ticket =
-        front.secret.encrypt(PURPOSE, &Ticket { token, base, until: now_ms() + TICKET_MS });
+    let present = show_base(&client, &base).await?.is_some();
+    let ticket = front.secret.encrypt(
+        PURPOSE,
+        &fresh_key(),
+        &Ticket { token, base, until: now_ms() + TICKET_MS },
+    );
     let own = if front.args.tls_cert.is_some() { "https" } else { "http" };
     let scheme = header(request.headers(), "x-forwarded-proto").unwrap_or(own);
     let url =
@@ -98,8 +101,15 @@ fn unpack(mut file: std::fs::File) -> io::Result<tempfile::TempDir> {
     }
 }
 
+/// Makes a base that has one `file`, unless there is one of that name.
+pub async fn store_text(client: &Client, name: &str, file: &str, text: &str) -> Result<()> {
+    let dir = tempfile::tempdir().map_err(Refusal::internal)?;
+    tokio::fs::write(dir.path().join(file), text).await.map_err(Refusal::internal)?;
+    store(client, dir.path(), name).await
+}
+
 /// Makes a base of exactly the files in `dir`.
-pub async fn store(client: &Client, dir: &FilePath, name: &str) -> Result<()> {
+async fn store(client: &Client, dir: &FilePath, name: &str) -> Result<()> {
     let import = Import {
         name: Some(name.into()),
         verbatim: Some(Arc::new(|_, _| true)),
@@ -107,7 +117,7 @@ pub async fn store(client: &Client, dir: &FilePath, name: &str) -> Result<()> {
     };
     match client.import(dir, import).await {
         // Another caller has brought the same files.
-        Err(_) if show(client, name).await?.is_some() => Ok(()),
+        Err(_) if show_base(client, name).await?.is_some() => Ok(()),
         imported => Ok(imported.map(drop)?),
     }
 }
