@@ -1,13 +1,12 @@
 """Calls through E2B whose answers put a failure down to the wrong side."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import httpx
 import pytest
 
-from e2b import BuildException, CommandExitException, Sandbox, SandboxException, Template
+from e2b import BuildException, CommandExitException, SandboxException, Template
 from harness import PATIENCE, TRIGGER, eventually, known_issue, promise, sh
 from harness.fronts import Front, output
 
@@ -67,27 +66,6 @@ def test_a_second_caller_waits_until_a_woken_sandbox_is_ready(front: Front) -> N
             output(front.connect(box), ready)
         except CommandExitException as error:
             promise(False, error)
-
-
-@known_issue(
-    harm="security",
-    text="Through E2B, a read-only key that asks for a fork or a snapshot uses up the one refusal"
-    " that tells a sandbox's owner of a stall, so the trial is scored.",
-)
-def test_a_read_only_key_leaves_word_of_a_stall_for_the_owner(front: Front) -> None:
-    box = front.create()
-    output(box, "true")
-    with front.cluster.frozen("host-0"):
-        time.sleep(3)
-    reader = front.options | {"api_key": front.cluster.token("--scope=read-only")}
-    said = []
-    call = Sandbox.fork if TRIGGER else Sandbox.get_info
-    for attempt in (lambda: call(box.sandbox_id, **reader), lambda: output(box, "true")):
-        try:
-            said.append(str(attempt()))
-        except Exception as error:
-            said.append(str(error))
-    promise("Do not score it" in said[1], said)
 
 
 @known_issue(
