@@ -75,3 +75,35 @@ def test_an_unsaved_place_is_lost_only_with_consent(cluster: Cluster) -> None:
     *refusals, kept, applied, error = in_lab(cluster, INSPECT, HELPERS, REFUSAL, program)
     promise(all("/dev/shm" in str(it) for it in refusals) and len(refusals) == 4, refusals)
     promise((kept, applied, error) == ("cache", True, None), (kept, applied, error))
+
+
+def test_a_forks_process_is_dropped_only_with_consent(cluster: Cluster) -> None:
+    program = """
+        async def work(state):
+            (fork,) = await own().fork(1)
+            await sh(fork, "tail -f /etc/passwd > /dev/null 2>&1 & until pidof tail; do :; done")
+            for source in fork, await fork.checkpoint():
+                answer.append(await refusal(own().merge([source])))
+            answer.append((await own().merge([fork], drop_processes=True)).applied)
+        run(work)"""
+    live, saved, *rest = in_lab(cluster, INSPECT, HELPERS, REFUSAL, program)
+    promise("'tail'" in str(live) and live == saved and rest == [True, None], (live, saved, rest))
+
+
+def test_a_fork_whose_container_was_killed_disturbs_its_trial(cluster: Cluster) -> None:
+    program = """
+        import contextlib, os, pathlib, re
+        async def work(state):
+            (fork,) = await own().fork(1)
+            namespace = await sh(fork, "readlink /proc/self/ns/pid")
+            await sh(fork, "sleep 999 > /dev/null 2>&1 &")
+            for process in pathlib.Path("/proc").glob("[0-9]*"):
+                with contextlib.suppress(OSError):
+                    ids = re.search("NSpid:(.*)", (process / "status").read_text())[1].split()
+                    if ids[1:] == ["1"] and os.readlink(process / "ns/pid") == namespace:
+                        os.kill(int(process.name), 9)
+            while not (await fork.workspace.services(defer=True)).interrupted:
+                await asyncio.sleep(0.05)
+        run(work)"""
+    (error,) = in_lab(cluster, INSPECT, HELPERS, program)
+    promise("killed" in str(error), error)

@@ -4,15 +4,10 @@ from pathlib import Path
 
 import pytest
 
-from harness import TRIGGER, Cluster, known_issue, promise
+from harness import TRIGGER, Cluster, promise
 
 
-@known_issue(
-    harm="crash or hang",
-    text="`exec` with piped input aborts with no JSON if its caller's limit on"
-    " processes leaves it no thread.",
-)
-@pytest.mark.parametrize("call", [["exec", "--", "cat"]])
+@pytest.mark.parametrize("call", [["exec", "--", "cat"], ["put", "file", "file"]])
 def test_a_call_reports_that_it_has_no_thread(cluster: Cluster, call: list[str]) -> None:
     mount, (group, _) = cluster.container(), cluster.scene.cgroup("pids")
     Path("file").write_text("x")

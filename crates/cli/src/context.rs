@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use forklog_client::{Client, Endpoint};
 use forklog_cluster::LocalCluster;
-use forklog_core::Result;
 use forklog_core::retry::FOREVER;
+use forklog_core::{Error, Result};
 
 #[derive(clap::Args)]
 pub struct Context {
@@ -19,6 +19,12 @@ pub struct Context {
     /// The default timeout does not bound a wait in the cluster's queue.
     #[arg(skip)]
     pub is_timeout_given: bool,
+    /// Whether the URL comes from a source that beats that of the cluster's directory.
+    #[arg(skip)]
+    pub is_url_first: bool,
+    /// Whether the cluster's directory likewise beats the authority of `token`.
+    #[arg(skip)]
+    pub is_cluster_before_authority: bool,
     #[command(flatten)]
     pub endpoint: Endpoint,
     /// A TOML file of defaults for flags [default: $FORKLOG_CONFIG, ~/.config/forklog/config.toml]
@@ -29,6 +35,18 @@ pub struct Context {
 impl Context {
     pub fn client(&self) -> Result<Client> {
         Ok(self.endpoint.connect()?.with_timeout(self.timeout))
+    }
+
+    /// For a command that can act only on the local cluster, and must not mistake it for another.
+    pub fn require_local(&self) -> Result<()> {
+        if self.is_url_first && self.endpoint.names_another_cluster()? {
+            let urls = self.endpoint.urls().unwrap_or_default();
+            return Err(Error::invalid(format!(
+                "this acts on a local cluster, and {urls} is not it"
+            ))
+            .with_hint("name its directory with --cluster"));
+        }
+        Ok(())
     }
 
     pub fn local_cluster(&self) -> Result<LocalCluster> {

@@ -101,8 +101,14 @@ fn interpret(matches: &ArgMatches) -> Result<Cli, clap::Error> {
     cli.context.endpoint.is_token_file_typed =
         matches.value_source("token_file") == Some(clap::parser::ValueSource::CommandLine);
     // Both name the cluster, so a flag for one beats a variable for the other, and so on.
-    if matches.value_source("cluster") > matches.value_source("url") {
+    let (cluster, url) = (matches.value_source("cluster"), matches.value_source("url"));
+    if cluster > url {
         cli.context.endpoint.url = None;
+    }
+    cli.context.is_url_first = url > cluster;
+    if let Some(("token", given)) = matches.subcommand() {
+        cli.context.is_cluster_before_authority =
+            cluster > url.max(given.value_source("authority"));
     }
     Ok(cli)
 }

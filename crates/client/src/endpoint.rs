@@ -50,6 +50,14 @@ impl Endpoint {
         self.url.as_deref().filter(|urls| !urls.is_empty())
     }
 
+    /// Whether its URLs lead elsewhere than to the cluster in its directory.
+    pub fn names_another_cluster(&self) -> Result<bool> {
+        let Some(urls) = self.urls() else { return Ok(false) };
+        let own =
+            read(&self.cluster_dir()?.url_file()).and_then(|it| addresses(&it)).unwrap_or_default();
+        Ok(!addresses(urls)?.iter().all(|it| own.contains(it)))
+    }
+
     /// The token that the caller has named.
     pub fn token(&self) -> Result<Option<String>> {
         self.followed_file().map_or(Ok(variable("FORKLOG_TOKEN")), |file| read(file).map(Some))
@@ -119,6 +127,7 @@ impl ClusterDir {
         if self.url_file().metadata().is_err_and(|cause| cause.kind() == NotFound) {
             return Err(self.missing());
         }
+        crate::home::refuse_copy(&self.0)?;
         let own = self.token_file();
         let (token, file) = match token {
             Some(token) => (token.to_owned(), file),

@@ -2,6 +2,7 @@
 
 import contextlib
 import ipaddress
+import json
 import os
 import re
 import secrets
@@ -109,7 +110,24 @@ def _cluster_directory(given: StrPath | None) -> Path:
             f"there is no cluster in {directory}",
             "start one with `forklog cluster up`, or set FORKLOG_URL and FORKLOG_TOKEN",
         )
+    if (original := _original_of(directory)) is not None:
+        message = f"{directory} is a copy of the cluster in {original}, and is not running"
+        raise Unavailable(message, "start it with `forklog cluster up`")
     return directory
+
+
+def _original_of(directory: Path) -> str | None:
+    """A copy has the original's addresses. A move keeps the inode, and a copy does not."""
+    try:
+        home = json.loads((directory / "cluster.json").read_bytes())["home"]
+        path, inode = str(home["path"]), (home["device"], home["inode"])
+    except (OSError, ValueError, LookupError, TypeError):
+        # It has only a URL and a token, or an older release has made it.
+        return None
+    found = directory.stat()
+    return (
+        None if Path(path) == directory.resolve() or inode == (found.st_dev, found.st_ino) else path
+    )
 
 
 def _checked(url: str) -> str:

@@ -475,13 +475,13 @@ class DisposableSession:
             await asyncio.gather(*(it() for it in self.disturbance.forks - {self.hear_of_fork}))
         if self._main is not None and self.disturbance.failure is None:
             self._note_services(await self.workspace.services(defer=True))
-        elif self.disturbance.failure is None:
-            await self.hear_of_stalls()
+        elif self.disturbance.failure is None and (cause := await self.hear_of_stalls()):
+            self._record(Interrupted(cause, "do not score it"))
 
     async def hear_of_fork(self) -> None:
         """A fork that is lost might have been the winner, although nobody has called it since."""
         try:
-            await self.hear_of_stalls()
+            await self.hear_of_losses()
         except ForklogError as loss:
             self._record(loss)
 

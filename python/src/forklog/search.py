@@ -63,7 +63,7 @@ class Branch:
         self._sessions: list[DisposableSession] = first._sessions if first else [session]
         self._checkpoints: set[Checkpoint] = first._checkpoints if first else set()
         self._first: Branch = first or self
-        self._hosts, self._places = hosts, tuple[str, ...]()
+        self._hosts, self._places, self._processes = hosts, tuple[str, ...](), tuple[str, ...]()
         self._has_ended = False
         # A `merge` or a `restore` holds it. Other calls only pass through it.
         self._door = asyncio.Lock()
@@ -106,11 +106,14 @@ class Branch:
         if self._has_ended:
             # A merge that names the lease is refused if its pause has lost a write.
             await self.end()
-            return _Source(self.session.workspace.lease, self._hosts, self._places)
+            return self._source_at(self.session.workspace.lease)
         async with self.turn():
             await self._note_unsaved()
             with self.session.watching():
-                return _Source(await self.session.workspace.sync(), self._hosts, self._places)
+                return self._source_at(await self.session.workspace.sync())
+
+    def _source_at(self, at: Point | str) -> "_Source":
+        return _Source(at, self._hosts, self._places, self._processes)
 
     async def _checkpoint(self) -> Checkpoint:
         session = self.session
@@ -170,6 +173,7 @@ class Branch:
             if not drop_processes:
                 _refuse_to_drop(own.agents_processes, "a merge would end")
                 for it in _Source.of(own), *sources:
+                    _refuse_to_drop(it.agents_processes, "a merge would lack")
                     _refuse_to_lose(it.unsaved_places, "a merge would lose")
             return await self._merge(own, sources, runs_entrypoint, policy)
 
@@ -231,7 +235,8 @@ class Branch:
     async def _note_unsaved(self) -> None:
         """Its session records any failure of forklog's that these calls meet."""
         with contextlib.suppress(ForklogError, CannotStart, Ended, EntrypointEnded):
-            _, self._places = await self.session.survey()
+            processes, self._places = await self.session.survey()
+            self._processes = _of_agent(processes)
             await self._note_hosts()
 
     async def _end_all(self, keep: bool) -> None:
@@ -270,10 +275,11 @@ class _Source:
     at: Point | str
     hosts_history: HostsHistory
     unsaved_places: tuple[str, ...]
+    agents_processes: tuple[str, ...]
 
     @staticmethod
-    def of(checkpoint: Checkpoint) -> "_Source":
-        return _Source(checkpoint.at, checkpoint.hosts_history, checkpoint.unsaved_places)
+    def of(it: Checkpoint) -> "_Source":
+        return _Source(it.at, it.hosts_history, it.unsaved_places, it.agents_processes)
 
 
 async def _source_of(winner: Branch | Checkpoint) -> _Source:

@@ -115,6 +115,9 @@ pub struct UpArgs {
 
 impl Command {
     pub async fn run(self, cx: &Context) -> Result<Report> {
+        if !matches!(self, Self::Up(_) | Self::Status | Self::Drain(_) | Self::AddShards { .. }) {
+            cx.require_local()?;
+        }
         match self {
             Self::Up(args) => return args.up(cx).await,
             Self::Status => return status(cx).await,

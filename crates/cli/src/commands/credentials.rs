@@ -95,8 +95,12 @@ impl Command {
 }
 
 impl TokenArgs {
+    fn named_authority(&self, cx: &Context) -> Option<&PathBuf> {
+        self.authority.as_ref().filter(|_| !cx.is_cluster_before_authority)
+    }
+
     fn authority(&self, cx: &Context) -> Result<Authority> {
-        match &self.authority {
+        match self.named_authority(cx) {
             Some(dir) => Authority::open(dir),
             None if cx.endpoint.urls().is_none() => cx.local_cluster()?.authority(),
             None => {
@@ -126,7 +130,7 @@ impl TokenArgs {
     async fn change_keys(&self, cx: &Context) -> Result<Report> {
         let authority = self.authority(cx)?;
         if self.rotate_key { authority.rotate_token_key() } else { authority.retire_token_keys() }?;
-        match self.authority {
+        match self.named_authority(cx) {
             Some(_) => note("this takes effect on each node once `forklog certs` is run for it"),
             None => cx.local_cluster()?.spread_keys().await?,
         }

@@ -14,7 +14,7 @@ use forklog_protocol::api::{
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, read, write};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use super::flags::{Key, pair};
 use crate::context::{Context, seconds};
@@ -142,6 +142,24 @@ struct Remote<'a> {
     is_truncated: &'a AtomicBool,
 }
 
+/// A thread for work that blocks. Its owner gives it one piece at a time.
+struct Helper(std::sync::mpsc::Sender<Box<dyn FnOnce() + Send>>);
+
+impl Helper {
+    fn start() -> Result<Self> {
+        let (send, given) = std::sync::mpsc::channel::<Box<dyn FnOnce() + Send>>();
+        let thread =
+            std::thread::Builder::new().spawn(|| given.into_iter().for_each(|work| work()));
+        thread.map_err(|cause| Error::unavailable(format!("cannot start a thread: {cause}")))?;
+        Ok(Self(send))
+    }
+
+    fn give(&self, work: impl FnOnce() + Send + 'static) {
+        // The thread lasts as long as this sender.
+        let _ = self.0.send(Box::new(work));
+    }
+}
+
 /// Why a command is no longer followed.
 enum Stop {
     Remote(Error),
@@ -204,21 +222,25 @@ impl Remote<'_> {
     }
 
     async fn follow(&self) -> Result<ExecOutcome, Stop> {
+        // A caller that may start no thread hears of it before the command has started.
+        let printer = Helper::start()?;
+        let reader = self.call.stdin_open.then(Helper::start).transpose()?;
         let mut command = self.client.start(&self.call).await?;
         let earlier_input = command.earlier_input().cloned();
         // A repeat sends a file again from its start, but what is typed is always new.
         let writer = io::stdin().is_terminal().then(fresh_key);
         let source = InputSource { exact: self.has_given_key && writer.is_none(), writer };
         let input = CommandInput::new(&self.client, self.call.lease, &self.call.key, source);
-        let send = async { input.send(read_input(), earlier_input.clone(), true).await };
+        let send =
+            async { input.send(read_input(reader.as_ref()), earlier_input.clone(), true).await };
         let receive = async {
             loop {
                 let progress = command.next().await?;
                 if progress.stdout.dropped > 0 || progress.stderr.dropped > 0 {
                     self.is_truncated.store(true, Ordering::Relaxed);
                 }
-                print(progress.stdout, self.as_json).await?;
-                print(progress.stderr, true).await?;
+                print(&printer, progress.stdout, self.as_json).await?;
+                print(&printer, progress.stderr, true).await?;
                 if let Some(outcome) = progress.outcome {
                     if let Some(all) = progress.earlier_input.as_ref().or(earlier_input.as_ref()) {
                         input.agrees_with(all).await;
@@ -263,9 +285,10 @@ fn has_input() -> bool {
     rustix::fs::fstat(io::stdin()).is_ok_and(|input| Some(input.st_rdev) != null)
 }
 
-fn read_input() -> InputPieces {
+fn read_input(reader: Option<&Helper>) -> InputPieces {
     let (send, pieces) = mpsc::channel(READ_AHEAD_PIECES);
-    std::thread::spawn(move || {
+    let Some(reader) = reader else { return pieces };
+    reader.give(move || {
         let mut buffer = vec![0; PIECE_BYTES_MAX];
         loop {
             let piece =
@@ -282,7 +305,7 @@ fn read_input() -> InputPieces {
 }
 
 /// Writes output off the runtime's thread, since its reader may be slow.
-async fn print(output: NewBytes, to_stderr: bool) -> Result<(), Stop> {
+async fn print(printer: &Helper, output: NewBytes, to_stderr: bool) -> Result<(), Stop> {
     let NewBytes { dropped, bytes: mut data } = output;
     if dropped > 0 {
         data = [format!("\n[forklog left out {dropped} bytes]\n").as_bytes(), &data].concat();
@@ -299,7 +322,9 @@ async fn print(output: NewBytes, to_stderr: bool) -> Result<(), Stop> {
         }
         io::Result::Ok(())
     };
-    let written = tokio::task::spawn_blocking(write_all).await.unwrap_or_else(|it| Err(it.into()));
+    let (tell, written) = oneshot::channel();
+    printer.give(move || drop(tell.send(write_all())));
+    let written = written.await.unwrap_or_else(|gone| Err(io::Error::other(gone)));
     written.map_err(|cause| broken("write", &cause))
 }
 

@@ -2,40 +2,13 @@
 //!
 //! A copy names the original's processes, addresses and mounts. It must touch none of them.
 
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
+use forklog_client::Home;
 use forklog_core::{Error, Result};
-use serde::{Deserialize, Serialize};
 
 use crate::layout::Layout;
 use crate::{LAYOUT, LocalCluster, files};
-
-/// The directory that a layout was saved in.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Home {
-    path: PathBuf,
-    device: u64,
-    inode: u64,
-}
-
-impl Home {
-    pub fn of(dir: &Path) -> Result<Self> {
-        let path = dir.canonicalize().map_err(files::failed("open", dir))?;
-        let found = path.metadata().map_err(files::failed("open", dir))?;
-        Ok(Self { path, device: found.dev(), inode: found.ino() })
-    }
-
-    /// A move keeps the inode, and a copy does not.
-    fn has_inode_of(&self, other: &Self) -> bool {
-        (self.device, self.inode) == (other.device, other.inode)
-    }
-
-    /// A restart of the machine may give the device another number.
-    fn is_same_as(&self, other: &Self) -> bool {
-        self.has_inode_of(other) || (&self.path, self.inode) == (&other.path, other.inode)
-    }
-}
 
 impl LocalCluster {
     /// If its directory is a copy, gives it an address and a place for mounts of its own.

@@ -8,13 +8,12 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
+use forklog_client::Home;
 use forklog_core::limits::SHARDS_MAX;
 use forklog_core::{Error, Result};
 use forklog_protocol::Address;
 use forklog_standin::Profile;
 use serde::{Deserialize, Serialize};
-
-use crate::copies::Home;
 
 const VERSION: u32 = 1;
 /// More processes than this on one machine is a typing mistake.

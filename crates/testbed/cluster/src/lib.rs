@@ -13,7 +13,7 @@ mod secrets;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use forklog_client::{Client, ClusterDir, DEFAULT_TIMEOUT};
+use forklog_client::{Client, ClusterDir, DEFAULT_TIMEOUT, LAYOUT};
 use forklog_core::retry::retry;
 use forklog_core::{Error, Result};
 use forklog_protocol::node::{HostReport, HostStatus};
@@ -29,7 +29,6 @@ use layout::Layout;
 pub use layout::{Node, Options, flags_in};
 use process::Process;
 
-const LAYOUT: &str = "cluster.json";
 const NODES: &str = "nodes";
 const SECRETS: &str = "secrets";
 const STAND_IN_KEYS: &str = "stand-in-keys";

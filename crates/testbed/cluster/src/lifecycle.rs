@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use forklog_client::ClusterDir;
+use forklog_client::Home;
 use forklog_core::retry::{retry, retry_slow};
 use forklog_core::{Error, Result};
 use forklog_protocol::api::{AddShards, ClusterStatus, ListHosts};
@@ -11,7 +12,6 @@ use forklog_protocol::node::HostStatus;
 use futures::future::{join_all, try_join_all};
 use rustix::process::Signal;
 
-use crate::copies::Home;
 use crate::files::{self, Lock};
 use crate::layout::{Layout, Preparation, is_free};
 use crate::{Faults, LAYOUT, LocalCluster, NODES, Node, Options, SECRETS};
