@@ -96,11 +96,12 @@ def test_a_fork_whose_container_was_killed_disturbs_its_trial(cluster: Cluster) 
         async def work(state):
             (fork,) = await own().fork(1)
             namespace = await sh(fork, "readlink /proc/self/ns/pid")
+            assert namespace != os.readlink("/proc/self/ns/pid")
             await sh(fork, "sleep 999 > /dev/null 2>&1 &")
             for process in pathlib.Path("/proc").glob("[0-9]*"):
                 with contextlib.suppress(OSError):
                     ids = re.search("NSpid:(.*)", (process / "status").read_text())[1].split()
-                    if ids[1:] == ["1"] and os.readlink(process / "ns/pid") == namespace:
+                    if ids[-1] == "1" and os.readlink(process / "ns/pid") == namespace:
                         os.kill(int(process.name), 9)
             while not (await fork.workspace.services(defer=True)).interrupted:
                 await asyncio.sleep(0.05)

@@ -175,6 +175,7 @@ class DisposableSession:
         """It is told of each move of this session, and of its later forks."""
         self._patiences: dict[asyncio.Timeout, float] = {}
         workspace._mover.on_move, workspace._mover.on_leaving = self._go_on, self.hear_of_stalls
+        workspace._mover.while_saving = disturbance.saving
         workspace._mover.activate()
 
     @classmethod
@@ -533,10 +534,11 @@ class DisposableSession:
         """Kills only the first process, since Docker leaves a cancelled command's services running.
 
         The outcome then tells for how long outages had held it up. It may wait for the agent's own
-        save, so no length of this wait shows an outage. Only a failed call or the host's word does.
+        save, so the wait is bounded only while there is nothing left to save.
         """
         order = {"key": key, "signal": int(signal)}
         deadline = time.monotonic() + WRAPPER_WAIT
+        waits_since = deadline
         try:
             while not running.done():
                 order |= {"lease": self.workspace.lease, "id": key_or_fresh(None)}
@@ -552,6 +554,10 @@ class DisposableSession:
                         )
                     await self.hear_of_stalls()
                     self.disturbance.check()
+                    if (await self.client.unsaved(self.workspace.session)).bytes:
+                        waits_since = time.monotonic()
+                    elif time.monotonic() > waits_since + self.client._servers.timeout:
+                        raise Interrupted("a cancelled command does not end", "do not score it")
         except Exception as failure:
             self._record(failure)
         finally:

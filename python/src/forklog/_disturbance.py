@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import errno
 from collections.abc import Awaitable, Callable, Iterator
+from contextlib import AbstractContextManager
 
 from ._clock import Clock
 from ._stalls import STALL_MIN, Delay, Stalls
@@ -31,6 +32,11 @@ class Disturbance:
         self.on_failure: Callable[[Exception], object] | None = None
         self.downloaded_bytes = 0
         self.clock = Clock()
+        self.stop_frameworks_clock: Callable[[], AbstractContextManager[object]] = (
+            contextlib.nullcontext
+        )
+        """For a framework whose limits do not run by `clock`."""
+        self._saves, self._stopped = 0, contextlib.ExitStack()
         self._calls, self._leases = Stalls(), dict[str, float]()
         self.forks = set[Callable[[], Awaitable[None]]]()
         """For each fork that is running, a call that records what its host has to tell."""
@@ -64,6 +70,20 @@ class Disturbance:
             self._queued += seconds
         else:
             self._calls.add(seconds)
+
+    @contextlib.contextmanager
+    def saving(self) -> Iterator[None]:
+        """Docker has no saves, so those of `carry_on` count against no limit of the trial's."""
+        if not self._saves:
+            self._stopped.enter_context(self.clock.stopped())
+            self._stopped.enter_context(self.stop_frameworks_clock())
+        self._saves += 1
+        try:
+            yield
+        finally:
+            self._saves -= 1
+            if not self._saves:
+                self._stopped.close()
 
     def note_lease(self, lease: str, stalled: float) -> None:
         """Takes a host's word for how long a lease has been stalled in all."""

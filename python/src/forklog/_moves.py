@@ -16,6 +16,7 @@ import logging
 import math
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
+from contextlib import AbstractContextManager
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from . import _move_rule
@@ -57,8 +58,8 @@ class _Call:
     is_abandoned: bool = False
     """A move is replacing its lease, so whatever it now returns is void."""
     scope: asyncio.Timeout | None = None
-    checkpoint: Point | None = None
-    """That of a `put` with `carry_on`."""
+    saved: Known | None = None
+    """What the save that `carry_on` has added to it found."""
 
 
 @dataclasses.dataclass
@@ -82,6 +83,8 @@ class Mover:
         """Readies a new lease, before any waiting call goes on."""
         self.on_leaving: Callable[[], Awaitable[object]] | None = None
         """Has the last word with a healthy lease, while calls wait."""
+        self.while_saving: Callable[[], AbstractContextManager[object]] | None = None
+        """With it, a command's save for `carry_on` is a call of its own, and all run in this."""
         self._handles: list[tuple[str, AsyncProcess]] = []
         self._workspace = workspace
         self._history = History(workspace.lease, self._at_mount() if is_new else Known())
@@ -286,11 +289,13 @@ class Mover:
     async def _try(self, call: _Call, send: Callable[[str], Awaitable[T]]) -> T:
         try:
             async with asyncio.timeout(None) as call.scope:
-                lease, call.checkpoint = self._workspace.lease, None
+                lease, call.saved = self._workspace.lease, None
                 result = await send(lease)
-                # A host that died between the two would leave a `put` that had returned unsaved.
-                if call.kind is Kind.PUT and self.carry_on:
-                    call.checkpoint = await self._workspace._client.sync(lease)
+                # A host that died between the two would leave a call that had returned unsaved.
+                if self.carry_on and call.kind is Kind.PUT:
+                    call.saved = await self._save(lease, self._known.left_behind)
+                elif self.carry_on and self.while_saving and isinstance(result, Usage):
+                    call.saved = await self._save(lease, None)
         except Exception:
             if not call.is_abandoned:
                 raise
@@ -302,9 +307,9 @@ class Mover:
         raise _Abandoned
 
     def _note_return(self, call: _Call, sent: Send, result: object) -> None:
-        answer = Known(result if isinstance(result, Point) else call.checkpoint)
+        answer = call.saved or Known(result if isinstance(result, Point) else None)
         if isinstance(result, Usage):
-            answer = Known(result.checkpoint, result.left_behind)
+            answer = call.saved or Known(result.checkpoint, result.left_behind)
             self._notice = Notice.DRAINING if result.draining else self._notice
         key = result.key if isinstance(result, Unavailable | AsyncProcess) else None
         self._history.end(sent, answer, key)
@@ -315,7 +320,7 @@ class Mover:
 
     async def _keep_checkpoint(self) -> None:
         """With `carry_on`, makes one if a change has left none. The next call meets any failure."""
-        workspace, known, lease = self._workspace, self._known, self._workspace.lease
+        known, lease = self._known, self._workspace.lease
         is_whole = known.checkpoint is not None and known.left_behind is not None
         is_busy = self._moving or self._has(Kind.COMMAND) or self._has(Kind.PUT)
         if is_whole or is_busy or not self.carry_on or self._why_pinned():
@@ -323,11 +328,17 @@ class Mover:
         sent, answer = self._history.begin(Kind.READ), Known()
         try:
             with contextlib.suppress(ForklogError):
-                left = known.left_behind or await workspace._client._survey(lease)
-                checkpoint = await workspace._client.sync(lease)
-                answer = Known(checkpoint, left) if self._known is known else answer
+                saved = await self._save(lease, known.left_behind)
+                answer = saved if self._known is known else answer
         finally:
             self._history.end(sent, answer)
+
+    async def _save(self, lease: str, left: LeftBehind | None) -> Known:
+        """The survey comes first, since a process may write just before it ends."""
+        client = self._workspace._client
+        with (self.while_saving or contextlib.nullcontext)():
+            left = left or await client._survey(lease)
+            return Known(await client.sync(lease), left)
 
     # Deciding to move.
 

@@ -13,8 +13,9 @@ import math
 import os
 import re
 import shlex
+import time
 import traceback
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from pathlib import Path, PurePosixPath
 from signal import SIGALRM, SIGKILL
 from typing import Any, Literal, Self, Unpack, overload
@@ -23,6 +24,7 @@ import yaml
 from inspect_ai._eval.task import run as task_run
 from inspect_ai._eval.task.run import _task_run_sample_attempt
 from inspect_ai._eval.task.sandbox import sandboxenv_context
+from inspect_ai._util.working import SampleWait
 from inspect_ai.event import Event, SampleLimitEvent, ScoreEvent, SpanEndEvent
 from inspect_ai.log import transcript
 from inspect_ai.log._samples import sample_active
@@ -44,6 +46,7 @@ from inspect_ai.util import (
     sandboxenv,
     store,
 )
+from inspect_ai.util._limit import time_limit_tree
 from inspect_ai.util._sandbox.docker.config import COMPOSE_DOCKERFILE_YAML, COMPOSE_GENERIC_YAML
 
 from . import _compose
@@ -192,6 +195,7 @@ class ForklogSandbox(SandboxEnvironment):
             events.info({"move": move.model_dump(mode="json")}, source="forklog")
 
         session = await DisposableSession.start(container, labels, on_move=note)
+        session.disturbance.stop_frameworks_clock = _stopping_limits
         if (sample := sample_active()) is not None:
             # This ends the sample with the error, even if its solver catches that.
             session.disturbance.on_failure = sample.sentinel_failed
@@ -378,6 +382,26 @@ async def _sandbox_context(*arguments: Any, **options: Any) -> AsyncIterator[Non
 
 
 task_run.sandboxenv_context = _sandbox_context  # type: ignore[attr-defined]
+
+
+@contextlib.contextmanager
+def _stopping_limits() -> Iterator[None]:
+    """Inspect can leave a wait out of a working limit, but has no such call for a time limit."""
+    limits, limit, began = [], time_limit_tree.get(), time.monotonic()
+    while limit is not None:
+        limit._cancel_scope.deadline = math.inf
+        limits.append(limit)
+        limit = limit.parent
+    wait = SampleWait()
+    try:
+        yield
+    finally:
+        wait.close()
+        seconds = time.monotonic() - began
+        for limit in limits:
+            if limit._start_time is not None and limit._end_time is None:
+                limit._start_time += seconds
+                limit._refresh_deadline()
 
 
 async def _settle_scores(session: DisposableSession) -> None:

@@ -255,7 +255,7 @@ class AsyncWorkspace(Mount, _Pausing):
         on with it, and never starts it again. `ExecOptions` has the arguments.
         """
         self._mover.activate()
-        if self._terms.carry_on:
+        if self._terms.carry_on and self._mover.while_saving is None:
             options["sync"] = True
 
         async def send(lease: str) -> CompletedCommand:
