@@ -1,6 +1,6 @@
 # An overlay's cuts, gate and disk
 
-This entry covers how a lease runs on overlayfs, and how it is saved. Others cover [its layers](overlay-layers.md), [how its upper is read](reading-an-upper.md), and [the attempts that came before](overlay-data-path.md). [The manual](../docs/file-systems.md) says what users see.
+This entry covers how a lease runs on overlayfs, and how it is saved. Others cover [its layers](overlay-layers.md), [how its upper is read](reading-an-upper.md), and [the attempts that came before](overlay-data-path.md). [The manual](../docs/file-systems.md) says what users see. Since 0.9 a host also [counts some system calls](overlay-unmarked-calls.md), which replaces the rules here for asynchronous I/O and for moving mappings.
 
 ## Problem
 

@@ -49,7 +49,7 @@ async fn turns(overlay: &mut Overlay, name: &str, script: &str, count: usize) {
         };
         overlay.files.save().await.unwrap();
         let save = watch.lap();
-        assert!(!overlay.upper.has_changed());
+        assert!(!overlay.upper.has_changed(|| None));
         println!("{name}: read {read}, apply {apply}, save {save}, test {}", watch.lap());
     }
 }

@@ -34,5 +34,5 @@ pub use resources::{Limits, Resources};
 pub use save::{Held, Output, Touches};
 pub use state::{Damage, LastSave, WorkspaceState};
 pub use types::*;
-pub use upper::{Applied, Changes, Origins, Upper};
+pub use upper::{Applied, Changes, Look, Mapped, Origins, Upper};
 pub use workspace::Workspace;

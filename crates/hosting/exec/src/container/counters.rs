@@ -181,7 +181,7 @@ impl Counters {
 
 /// The directory of a `group`. In a pod, a `mount` may start at the pod's own cgroup while the group's
 /// name still starts at the machine's root, so this drops as many leading parts as it must.
-fn locate(mount: &Path, group: &str) -> PathBuf {
+pub fn locate(mount: &Path, group: &str) -> PathBuf {
     let mut tails = group.match_indices('/').map(|(at, _)| mount.join(&group[at + 1..]));
     tails.find(|dir| dir.is_dir()).unwrap_or_else(|| mount.join(group.trim_start_matches('/')))
 }

@@ -23,9 +23,9 @@ use super::bundle::{self, BUNDLE, Contents, INIT_FILE};
 use super::cgroups::{self, Claim};
 use super::children::{self, Children, Exits};
 use super::limits::ContainerLimits;
-use super::mounts;
 use super::runtime::Runtime;
 use super::tenancy::{Channel, Container, Exit};
+use super::{mounts, overlay};
 use crate::network::frames::FrameGate;
 use crate::process::ErrorLog;
 
@@ -104,7 +104,13 @@ impl Launcher {
         let init = container.process;
         // Nobody else has it yet, and the caller may be cancelled.
         let unfinished = scopeguard::guard(container, |it| it.kill());
-        if let Err(cause) = spawn_blocking(move || finish(init, &contents)).await? {
+        let on_overlay = self.lease.get().copied().filter(|_| self.shape.limits.is_on_overlay());
+        let (registry, id) = (self.registry.clone(), unfinished.id.clone());
+        let finish = move || {
+            on_overlay.map(|lease| overlay::announce(&registry, lease, &id, init)).transpose()?;
+            finish(init, &contents)
+        };
+        if let Err(cause) = spawn_blocking(finish).await? {
             self.discard(&unfinished).await;
             return Err(cause);
         }

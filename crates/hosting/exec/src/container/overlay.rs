@@ -5,11 +5,14 @@
 //! 1. The shim names its lease, and the host sends the lower layers and the disk.
 //! 2. The shim mounts them, and sends back what the host needs for its cuts.
 //! 3. The host answers once it is ready for programs to run.
+//!
+//! The host must also hear the system calls of each container, so the shim announces every new one.
 
 use std::ffi::CString;
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,17 +23,22 @@ use forklog_workspace::Upper;
 use futures::TryFutureExt;
 use rustix::io::Errno;
 use rustix::mount::{MountFlags, mount, mount_bind};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use serde::de::DeserializeOwned;
 use tokio::io::Interest;
 use tokio::net::UnixStream;
+use tokio::task::spawn_blocking;
 
 use super::bundle::WORKSPACE;
+use super::cgroups::{HYBRID_MOUNT_POINT, are_version_2};
+use super::counters::locate;
 use super::images::serve_shims;
 use crate::file_systems::attach;
 use crate::greeting;
 use crate::registry::address;
 
 const SOCKET: &str = "overlays";
+const CONTAINERS_SOCKET: &str = "overlaid";
 /// These are in the shim's own `/tmp`.
 const LOWER: &str = "/tmp/lower";
 const DISK: &str = "/tmp/disk";
@@ -45,6 +53,8 @@ const BUSY_ATTEMPTS: u32 = 200;
 const BUSY_PAUSE: Duration = Duration::from_millis(10);
 
 pub fn serve(overlays: Arc<Overlays>, mount_dir: &Path) -> io::Result<()> {
+    let watchers = overlays.clone();
+    serve_shims(mount_dir, CONTAINERS_SOCKET, move |shim| watch(watchers.clone(), shim))?;
     serve_shims(mount_dir, SOCKET, move |shim| {
         answer(overlays.clone(), shim)
             .inspect_err(|cause| tracing::warn!(%cause, "cannot give a shim its overlay"))
@@ -58,8 +68,47 @@ async fn answer(overlays: Arc<Overlays>, shim: UnixStream) -> io::Result<()> {
         overlay.parts().await.map_err(io::Error::other)?;
     greeting::send(&shim, &lower_directories, &[lower.as_fd(), disk.as_fd()])?;
     let ((), [root, processes, error_probe]) = receive(&shim).await?;
-    overlay.assembled(Assembly { root, processes }, error_probe).await.map_err(io::Error::other)?;
-    greeting::send(&shim, &(), &[])
+    let outcome = overlay.assembled(Assembly { root, processes }, error_probe).await;
+    send_outcome(&shim, outcome.map_err(io::Error::other))
+}
+
+async fn watch(overlays: Arc<Overlays>, shim: UnixStream) -> io::Result<()> {
+    let ((lease, id), [init]): ((_, String), _) = receive(&shim).await?;
+    let watch = move || {
+        overlays.of(lease).map_err(io::Error::other)?.watch_container(cgroup_of(&id, &init)?);
+        Ok(())
+    };
+    send_outcome(&shim, spawn_blocking(watch).await?)
+}
+
+/// The kernel's id for the cgroup in version 2 of the container `id`, whose only process is `init`. On a
+/// machine with both versions a runtime may have made none, and this then does. Blocks.
+fn cgroup_of(id: &str, init: &OwnedFd) -> io::Result<u64> {
+    let facts = fs::read_to_string(format!("/proc/self/fdinfo/{}", init.as_raw_fd()))?;
+    let init = facts.lines().find_map(|line| line.strip_prefix("Pid:")).unwrap_or_default().trim();
+    let top = Path::new(if are_version_2() { "/sys/fs/cgroup" } else { HYBRID_MOUNT_POINT });
+    let groups = fs::read_to_string(format!("/proc/{init}/cgroup"))?;
+    let group = groups.lines().find_map(|line| line.strip_prefix("0::"));
+    let Some(group) = group.filter(|_| top.join("cgroup.procs").exists()) else {
+        return Err(io::Error::other("an overlay needs cgroups of version 2 to be mounted"));
+    };
+    let current = locate(top, group);
+    if let Some(own) = current.ancestors().find(|it| it.ends_with(id)) {
+        return Ok(own.metadata()?.ino());
+    }
+    let own = current.join(id);
+    fs::create_dir(&own)?;
+    fs::write(own.join("cgroup.procs"), init)?;
+    Ok(own.metadata()?.ino())
+}
+
+fn send_outcome(shim: &UnixStream, outcome: io::Result<()>) -> io::Result<()> {
+    greeting::send(shim, &outcome.as_ref().map_err(ToString::to_string), &[]).and(outcome)
+}
+
+fn receive_outcome(host: impl AsFd) -> io::Result<()> {
+    let (outcome, []): (Result<(), String>, _) = greeting::receive(host)?;
+    outcome.map_err(io::Error::other)
 }
 
 async fn receive<T: DeserializeOwned, const N: usize>(
@@ -83,7 +132,14 @@ pub fn assemble(registry: &File, lease: LeaseId) -> io::Result<()> {
     let root = mount_overlay(WORKSPACE, format!("{layers},workdir={DISK}/{work},{OPTIONS}"))?;
     let (processes, error_probe) = (File::open("/proc")?, mount_error_probe()?);
     greeting::send(&host, &(), &[root.as_fd(), processes.as_fd(), error_probe.as_fd()])?;
-    greeting::receive(&host).map(|((), [])| ())
+    receive_outcome(&host)
+}
+
+/// Tells the host of the container `id`, which must have run nothing but its `init`. Blocks.
+pub fn announce(registry: &File, lease: LeaseId, id: &str, init: Pid) -> io::Result<()> {
+    let host = std::os::unix::net::UnixStream::connect(address(registry, CONTAINERS_SOCKET))?;
+    greeting::send(&host, &(lease, id), &[pidfd_open(init, PidfdFlags::empty())?.as_fd()])?;
+    receive_outcome(&host)
 }
 
 /// A host that dies in a cut leaves the disk frozen, where nothing could even kill its writers. Blocks.

@@ -2,8 +2,9 @@
 //!
 //! A freeze gives an instant at any time, but stops every writer for three of the kernel's grace periods,
 //! about 100 ms. So a cut first tries without one. It reads each changed inode only once the calls in
-//! flight on it have ended, and any later change moves a ctime, unless the [processes](super::processes)
-//! say otherwise. If no ctime has moved once all is read, then nothing has changed meanwhile.
+//! flight on it have ended, and any later change moves a ctime, unless a [process](super::processes) has
+//! a file mapped for stores or uses asynchronous I/O. If no ctime has moved once all is read, then nothing
+//! has changed meanwhile.
 //!
 //! A program can hold a lock of the disk's while it waits for this process to serve the lower layer. A
 //! thread that waits for that lock must not keep a killed host's FUSE devices open, so all of this runs
@@ -14,10 +15,11 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use forklog_workspace::{Changes, Upper};
+use forklog_workspace::{Changes, Mapped, Upper};
 use rustix::fs::{fstat, syncfs};
 use rustix::time::{ClockId, clock_gettime};
 
+use super::calls::Kind;
 use super::disk::Disk;
 use super::processes::Processes;
 use super::syncs::SyncWatch;
@@ -76,10 +78,10 @@ impl Cutter {
 
     /// Whether there is anything to cut, and if so, whether that would probably need a freeze. Blocks.
     pub fn look(&self) -> Outlook {
-        let is_calm = |it: &Processes| !it.seem_busy() && it.stamp_every_change();
-        let look = || match self.upper.has_changed() {
+        let is_calm = |it: &Processes| (!it.seem_busy() && self.is_all_stamped(it)).then_some(());
+        let look = || match self.upper.has_changed(|| self.mapped()) {
             false => Outlook::Unchanged,
-            true if self.holds_soon(is_calm) => Outlook::Calm,
+            true if self.find_soon(is_calm).is_some() => Outlook::Calm,
             true => Outlook::Busy,
         };
         self.apart(look).unwrap_or(Outlook::Busy)
@@ -90,7 +92,7 @@ impl Cutter {
     pub fn cut(&mut self) -> Option<io::Result<Option<Changes>>> {
         let cut = self.apart(|| {
             self.syncs.report_in_cut()?;
-            if !self.upper.has_changed() {
+            if !self.upper.has_changed(|| self.mapped()) {
                 return Ok((None, Duration::ZERO));
             } else if let Some(changes) = self.read_unfrozen() {
                 return Ok((Some(changes), Duration::ZERO));
@@ -106,7 +108,9 @@ impl Cutter {
     fn read_unfrozen(&self) -> Option<Changes> {
         outwait_tick();
         // A failure may only mean that something has moved. If not, the frozen reading meets it too.
-        let changes = self.upper.read_unfrozen(|| self.holds_soon(Processes::stamp_every_change));
+        let is_all_stamped =
+            || self.find_soon(|it| self.is_all_stamped(it).then_some(())).is_some();
+        let changes = self.upper.read_unfrozen(is_all_stamped);
         changes.filter(|changes| self.upper.still_shows(changes))
     }
 
@@ -115,10 +119,12 @@ impl Cutter {
         std::thread::sleep(self.next_freeze.saturating_duration_since(Instant::now()));
         // Writers need not wait for this part of the write-back.
         syncfs(&self.disk.top)?;
+        // In the freeze this could wait for a process that is waiting for the thaw.
+        let look = self.upper.look(|| self.mapped());
         self.outwait_fetches();
         let began = Instant::now();
         self.disk.freeze()?;
-        let changes = self.syncs.report_in_cut().and_then(|()| self.upper.read());
+        let changes = self.syncs.report_in_cut().and_then(|()| self.upper.read_frozen(&look));
         self.syncs.thaw()?;
         Ok((changes?, began.elapsed()))
     }
@@ -133,11 +139,22 @@ impl Cutter {
         }
     }
 
-    fn holds_soon(&self, is_so: impl Fn(&Processes) -> bool) -> bool {
-        let Some((processes, _)) = &self.assembly else { return false };
-        (0..LOOK_ATTEMPTS).any(|attempt| {
+    /// An asynchronous write goes on after its call has let go of the file's lock, and only a freeze waits
+    /// for it. Nothing says when the last has ended, so a lease that has ever made one is always frozen.
+    fn is_all_stamped(&self, processes: &Processes) -> bool {
+        self.disk.calls.count(Kind::Submission).is_ok_and(|count| count == 0)
+            && processes.mapped(&self.disk.calls).is_some_and(|it| it.is_empty())
+    }
+
+    fn mapped(&self) -> Option<Mapped> {
+        self.find_soon(|it| it.mapped(&self.disk.calls))
+    }
+
+    fn find_soon<T>(&self, find: impl Fn(&Processes) -> Option<T>) -> Option<T> {
+        let (processes, _) = self.assembly.as_ref()?;
+        (0..LOOK_ATTEMPTS).find_map(|attempt| {
             std::thread::sleep(LOOK_PAUSE * attempt);
-            is_so(processes)
+            find(processes)
         })
     }
 

@@ -1,7 +1,7 @@
 //! The disk that holds a lease's upper layer: an ext4 of its own, with no journal, on a loop device.
 //!
 //! A file system of its own can be frozen alone, is its own quota, and has a device whose count of
-//! written sectors tells of every sync call.
+//! written sectors tells of most sync calls.
 
 use std::fs::{self, File};
 use std::io;
@@ -19,6 +19,7 @@ use rustix::mount::{
     fsconfig_set_string, fsmount, fsopen,
 };
 
+use super::calls::Calls;
 use super::failures::DeviceFailures;
 use crate::attach::{BLOCK_BYTES, DISK_FILE_PREFIX, DiskImage, LoopDevice};
 
@@ -40,6 +41,8 @@ const WRITTEN_FIELD: usize = 6;
 pub struct Disk {
     pub top: OwnedFd,
     pub failures: DeviceFailures,
+    /// Those of the containers that work on it.
+    pub calls: Calls,
     device: LoopDevice,
     statistics: File,
     /// Another opening of the top directory, whose lock tells other hosts that this one is alive. No cut
@@ -53,7 +56,7 @@ impl Disk {
     pub fn new(image: &DiskImage, dir: &Path, tag: &str) -> io::Result<Self> {
         let file = image.copy_to(dir, tag)?;
         let device = LoopDevice::claim_uncached(file.as_fd())?;
-        let failures = DeviceFailures::watch(&device.open)?;
+        let (failures, calls) = (DeviceFailures::watch(&device.open)?, Calls::new()?);
         let statistics = File::open(device.path.replace("/dev/", "/sys/block/") + "/stat")?;
         let (before, settings) =
             (written_sectors(&statistics)?, device.path.replace("/dev/", "/sys/fs/ext4/"));
@@ -65,8 +68,15 @@ impl Disk {
         // Ext4 would otherwise build the bitmaps of 64 groups for each top directory, to hide the seeks of
         // a real disk. That takes more time and memory than all the rest of a new disk.
         let _ = fs::write(settings + "/mb_prefetch", "1");
-        let disk =
-            Self { top, failures, device, statistics, _claim: claim, is_abandoned: false.into() };
+        let disk = Self {
+            top,
+            failures,
+            calls,
+            device,
+            statistics,
+            _claim: claim,
+            is_abandoned: false.into(),
+        };
         // Mounting writes the superblock.
         if !was_mounted && disk.written_sectors()? == before {
             return Err(io::Error::other("the kernel keeps no statistics for loop devices"));
@@ -79,8 +89,8 @@ impl Disk {
         mount(&self.device.path)
     }
 
-    pub fn descriptors(&self) -> [BorrowedFd<'_>; 2] {
-        [self.top.as_fd(), self.statistics.as_fd()]
+    pub fn descriptors(&self) -> [BorrowedFd<'_>; 3] {
+        [self.top.as_fd(), self.statistics.as_fd(), self.calls.descriptor()]
     }
 
     /// The count moves before the call that caused the write returns.

@@ -126,6 +126,11 @@ impl Overlay {
         blocking(take).await.map_err(failed)
     }
 
+    /// Call it before a new container runs a program. `cgroup` is the id of its cgroup in version 2.
+    pub fn watch_container(&self, cgroup: u64) {
+        self.disk.calls.watch(cgroup);
+    }
+
     async fn make_layers(
         &self,
         lowers: &Arc<SharedLowers>,

@@ -16,10 +16,13 @@
 //! | `cuts` | reading the upper at one instant |
 //! | `processes` | when that needs no freeze |
 //! | `syncs` | hearing of sync calls and of lost writes |
+//! | `calls` | counting the system calls that leave no mark on the disk |
 //! | `failures` | hearing of the requests that the disk has failed |
+//! | `tracer` | the BPF programs with which those two listen |
 //! | `room` | noticing that the host's own disk is short of room |
 //! | `lease` | one lease's overlay, from its grant to its end |
 
+mod calls;
 mod cuts;
 mod disk;
 mod disks;
@@ -28,6 +31,7 @@ mod lease;
 mod processes;
 mod room;
 mod syncs;
+mod tracer;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};

@@ -1,23 +1,27 @@
-//! Tells whether a lease's processes can change a file without moving its ctime.
+//! Finds the files that a lease's processes can change without moving their ctimes.
 //!
-//! Two kinds of change can. A store to a mapped page that is dirty enters no kernel code at all, and an
-//! asynchronous write goes on after its call has let go of the file's lock. Both show among a process's
-//! mappings. One that is made after this look has begun is harmless, since its first use is stamped afresh,
-//! and a cut without a freeze accepts no ctime from that moment on.
+//! A store to a mapped page that is dirty enters no kernel code at all, and a direct read fills the mapped
+//! pages that it has pinned even after a freeze. A mapping that is made after this look has begun does no
+//! harm, since its first use is stamped afresh, and a cut trusts no ctime from that moment on.
 
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::fd::OwnedFd;
 
-use rustix::fs::{AtFlags, Dev, Dir, Mode, OFlags, major, minor, openat, statat};
+use forklog_core::Timestamp;
+use forklog_workspace::Mapped;
+use rustix::fs::{
+    AtFlags, Dev, Dir, Mode, OFlags, StatxFlags, major, minor, openat, statat, statx,
+};
+
+use super::calls::{Calls, Kind};
 
 /// The shim maps none of the overlay's files.
 const SHIM: u32 = 1;
 /// Looking at more would take as long as a freeze.
 const LOOKS_MAX: usize = 1024;
 const LISTINGS_MAX: usize = 4;
-const ASYNCHRONOUS_IO: &str = "/[aio]";
 
 /// The processes of a shim's PID namespace, which has its container's.
 pub struct Processes {
@@ -32,28 +36,29 @@ impl Processes {
         Self { proc, devices: devices.map(|it| format!("{:02x}:{:02x}", major(it), minor(it))) }
     }
 
-    /// Whether each change that they begin from now on moves a ctime. It is false if that cannot be told.
-    /// Blocks.
-    pub fn stamp_every_change(&self) -> bool {
-        let mut seen = BTreeSet::from([SHIM]);
+    /// The files that they have mapped for stores. It is `None` if that cannot be told. Blocks.
+    pub fn mapped(&self, calls: &Calls) -> Option<Mapped> {
+        let (mut seen, mut mapped) = (BTreeSet::from([SHIM]), Mapped::default());
+        // A list is read in pieces, between which a mapping can move to a part that has been passed.
+        let moves = calls.count(Kind::Move).ok()?;
         // A process can leave its memory to a new one, and end before it is looked at.
         for _ in 0..LISTINGS_MAX {
-            let Ok(mut unseen) = self.numbers_in(".") else { return false };
+            let mut unseen = self.numbers_in(".").ok()?;
             unseen.retain(|it| seen.insert(*it));
             if unseen.is_empty() {
-                return true;
+                return (calls.count(Kind::Move).ok()? == moves).then_some(mapped);
             }
-            let is_harmless = |process: &u32| match self.may_write_unseen(*process) {
-                Ok(may_write) => !may_write,
-                Err(_) => self
-                    .open(&process.to_string())
-                    .is_err_and(|it| it.kind() == ErrorKind::NotFound),
+            let is_read = |process: &u32| {
+                self.note_mappings(*process, &mut mapped).is_ok()
+                    || self
+                        .open(&process.to_string())
+                        .is_err_and(|it| it.kind() == ErrorKind::NotFound)
             };
-            if seen.len() > LOOKS_MAX || !unseen.iter().all(is_harmless) {
-                return false;
+            if seen.len() > LOOKS_MAX || !unseen.iter().all(is_read) {
+                return None;
             }
         }
-        false
+        None
     }
 
     /// A guess at whether they are changing files just now. Blocks.
@@ -70,45 +75,48 @@ impl Processes {
         let processes =
             self.numbers_in(".").unwrap_or_default().into_iter().filter(|it| *it != SHIM);
         let threads = processes.flat_map(|it| self.numbers_in(&format!("{it}/task"))).flatten();
-        let statuses =
-            threads.take(LOOKS_MAX).flat_map(|it| self.read(&format!("{it}/task/{it}/stat")));
-        { statuses }.any(|it| it.rsplit_once(") ").is_some_and(|it| it.1.starts_with(states)))
+        threads.take(LOOKS_MAX).any(|it| self.is_in(it, states))
     }
 
-    fn may_write_unseen(&self, process: u32) -> io::Result<bool> {
-        let (mut thread, mut mappings) = (process, self.read(&format!("{process}/maps"))?);
-        if mappings.is_empty() {
+    fn is_in(&self, thread: u32, states: &[char]) -> bool {
+        let status = self.read(&format!("{thread}/task/{thread}/stat")).unwrap_or_default();
+        status.rsplit_once(") ").is_some_and(|it| it.1.starts_with(states))
+    }
+
+    fn note_mappings(&self, process: u32, mapped: &mut Mapped) -> io::Result<()> {
+        let mut thread = process;
+        if self.is_in(process, &['Z']) {
             // Its first thread has ended, and so only another can show them.
             let others = self.numbers_in(&format!("{process}/task"))?;
-            let Some(other) = others.into_iter().find(|it| *it != process) else {
-                return Ok(false);
-            };
-            (thread, mappings) = (other, self.read(&format!("{other}/maps"))?);
+            let Some(other) = others.into_iter().find(|it| *it != process) else { return Ok(()) };
+            thread = other;
         }
-        // The list is read in pieces, between which a mapping can move to a part that has been passed.
-        if mappings.is_empty() || self.read(&format!("{thread}/maps"))? != mappings {
-            return Ok(true);
+        let mappings = self.read(&format!("{thread}/maps"))?;
+        if mappings.is_empty() {
+            // Linux stops showing them before it waits for the requests that may be using them.
+            return Err(io::Error::other("the process is ending"));
         }
         for line in mappings.lines() {
-            let fields = Vec::from_iter(line.split_whitespace().take(6));
-            let [range, rights, _, device, _, name] = fields[..] else { continue };
-            let is_shared_file =
-                rights.ends_with('s') && self.devices.iter().any(|it| it == device);
-            if name == ASYNCHRONOUS_IO
-                || is_shared_file && self.was_opened_to_write(thread, range)?
-            {
-                return Ok(true);
+            let fields = Vec::from_iter(line.split_whitespace().take(4));
+            let [range, rights, _, device] = fields[..] else { continue };
+            if rights.ends_with('s') && self.devices.iter().any(|it| it == device) {
+                mapped.extend(self.birth_if_opened_to_write(thread, range)?);
             }
         }
-        Ok(false)
+        Ok(())
     }
 
     /// `mprotect` makes a dirty page writable again with no fault, so a mapping's own rights do not count.
-    fn was_opened_to_write(&self, thread: u32, range: &str) -> io::Result<bool> {
+    fn birth_if_opened_to_write(&self, thread: u32, range: &str) -> io::Result<Option<Timestamp>> {
         let ends = Vec::from_iter(range.split('-').map(|it| it.trim_start_matches('0')));
         let link = format!("{thread}/map_files/{}", ends.join("-"));
-        let mode = statat(&self.proc, link, AtFlags::SYMLINK_NOFOLLOW)?.st_mode;
-        Ok(Mode::from_raw_mode(mode).contains(Mode::WUSR))
+        let mode = statat(&self.proc, &link, AtFlags::SYMLINK_NOFOLLOW)?.st_mode;
+        if !Mode::from_raw_mode(mode).contains(Mode::WUSR) {
+            return Ok(None);
+        }
+        let birth =
+            statx(&self.proc, &link, AtFlags::STATX_DONT_SYNC, StatxFlags::BTIME)?.stx_btime;
+        Ok(Some(Timestamp { seconds: birth.tv_sec, nanos: birth.tv_nsec }))
     }
 
     fn numbers_in(&self, path: &str) -> io::Result<Vec<u32>> {

@@ -1,8 +1,9 @@
 //! Hears of a lease's sync calls, and of the writes that its disk has lost.
 //!
-//! The kernel answers a sync call by itself, but only after it has written to the disk. So a count of
-//! written sectors that has moved stands for a sync call. Write-back and copy-ups move it too, which
-//! costs an early save and nothing else.
+//! The kernel answers a sync call by itself. One that may find nothing to write is [counted](super::calls)
+//! as it begins. The others return only after they have written to the disk, so a count of written sectors
+//! that has moved stands for a sync call. Write-back and copy-ups move it too, which costs an early save
+//! and nothing else.
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -11,6 +12,7 @@ use std::sync::{Arc, OnceLock};
 use forklog_workspace::Workspace;
 use parking_lot::Mutex;
 
+use super::calls::Kind;
 use super::disk::{Disk, THAW_SECTORS};
 use super::room::HostRoom;
 
@@ -23,6 +25,8 @@ pub struct SyncWatch {
     /// The count up to which the workspace has been told. The telling happens under this lock, so an
     /// output that finds no news can rely on the gate.
     told: Mutex<u64>,
+    /// The same for the counts of calls. It is locked only under that lock.
+    calls_told: Mutex<[u32; 2]>,
     /// The top directory of an empty overlay on the same disk, which is mounted as `volatile`. An `fsync`
     /// of it writes nothing, and fails if any write-back on the disk has ever failed.
     pub error_probe: OnceLock<OwnedFd>,
@@ -32,7 +36,15 @@ impl SyncWatch {
     pub fn new(disk: Arc<Disk>, room: Arc<HostRoom>, files: Workspace) -> Self {
         // No program runs before the overlay is mounted.
         let (told, compared) = (Mutex::new(u64::MAX), Mutex::new((u64::MAX, 0)));
-        Self { disk, room, compared, files, told, error_probe: OnceLock::new() }
+        Self {
+            disk,
+            room,
+            compared,
+            files,
+            told,
+            calls_told: Mutex::default(),
+            error_probe: OnceLock::new(),
+        }
     }
 
     /// Call it before the first program runs. What has been written so far is no sync call.
@@ -89,9 +101,11 @@ impl SyncWatch {
     fn tell(&self, note: fn(&Workspace)) -> io::Result<()> {
         let told = &mut *self.told.lock();
         let count = self.disk.written_sectors()?;
-        if count > *told {
+        let calls = [self.disk.calls.count(Kind::Sync)?, self.disk.calls.count(Kind::Submission)?];
+        let calls_told = &mut *self.calls_told.lock();
+        if count > *told || calls != *calls_told {
             note(&self.files);
-            *told = count;
+            (*told, *calls_told) = (count.max(*told), calls);
         }
         Ok(())
     }

@@ -9,13 +9,14 @@
 //! disk with what the last cut saw, and copies what differs. It touches only local disks.
 //! [`Upper::apply`] then gives that to the workspace, and may wait for the store.
 //!
-//! `clock` says when an unmoved ctime proves that an inode is unchanged, `table` gives the ctimes,
-//! `scan` and `blocks` read what has changed, `spool` holds that, and `apply` translates it.
+//! `clock` says when an unmoved ctime proves that an inode is unchanged, and `doubts` when it does not.
+//! `table` gives the ctimes, `scan` and `blocks` read what has changed, `spool` holds that, and `apply` translates it.
 
 mod apply;
 mod blocks;
 mod clock;
 mod disk;
+mod doubts;
 mod scan;
 mod spool;
 mod table;
@@ -32,11 +33,14 @@ use std::sync::atomic::Ordering::SeqCst;
 use bytes::Bytes;
 use forklog_core::{Timestamp, compute};
 use forklog_tree::{Extent, Ino, Kind};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use self::apply::Allocation;
 use self::clock::{Clock, Reading};
 use self::disk::{Disk, Handle};
+pub use self::doubts::{Look, Mapped};
+use self::scan::Way;
 use self::spool::Spool;
 use self::table::Table;
 use crate::Workspace;
@@ -57,6 +61,8 @@ pub struct Upper {
     clock: Clock,
     origins: Origins,
     state: State,
+    /// The numbers of the files that the next cut must read, whatever their ctimes.
+    doubts: Mutex<BTreeSet<u32>>,
     /// The extents that the last read has asked for, if it has.
     layouts: Option<HashMap<Ino, Vec<(u64, Extent)>>>,
     /// Counts the reads. Each uses the spool from its start, so only the latest can be applied.
@@ -142,6 +148,8 @@ pub struct Changes {
     seen: BTreeMap<u32, Known>,
     /// The numbers of the known inodes that have gone. New ones may have taken them.
     gone: BTreeSet<u32>,
+    /// The files that stay in doubt.
+    doubts: BTreeSet<u32>,
     /// If there are any, the read has been left unfinished for want of these files' extents.
     wanted_layouts: Vec<Ino>,
     began: Reading,
@@ -238,7 +246,17 @@ impl Upper {
     fn new(disk: Disk, spool: File, origins: Origins, state: State) -> io::Result<Self> {
         let (spool, clock, reads) = (Arc::new(spool), Clock::new()?, AtomicU64::default());
         let table = Table::open(&disk.0)?;
-        Ok(Self { disk, table, spool, clock, origins, state, layouts: None, reads })
+        Ok(Self {
+            disk,
+            table,
+            spool,
+            clock,
+            origins,
+            state,
+            doubts: Mutex::default(),
+            layouts: None,
+            reads,
+        })
     }
 
     /// The blocking methods use no others, and close whatever they open. So they can run on a thread
@@ -261,23 +279,41 @@ impl Upper {
     }
 
     /// Whether a cut could find anything. It sees every change that has finished, even while programs
-    /// run, provided that no page was mapped for stores when the last cut was read. Blocks.
-    pub fn has_changed(&self) -> bool {
+    /// run. If files are in doubt it reads them, and calls `mapped` to learn which of them stay so. Blocks.
+    pub fn has_changed(&self, mapped: impl FnOnce() -> Option<Mapped>) -> bool {
         let now = self.clock.now();
         let mut is_in_doubt = false;
         let has_moved = self.has_moved(self.state.known.values(), |ctime| {
             is_in_doubt |= self.state.read_at.may_recur(ctime, &now);
         });
-        has_moved
-            || self.state.read_at.was_set_before(&now)
-            || is_in_doubt
-                && !scan::read(self, Spool::new(None), false).is_ok_and(|it| it.is_empty())
+        let has_doubts = !self.doubts.lock().is_empty();
+        if has_moved || self.state.read_at.was_set_before(&now) {
+            return true;
+        } else if !is_in_doubt && !has_doubts {
+            return false;
+        }
+        let look = has_doubts.then(|| self.look(mapped));
+        let changes =
+            scan::read(self, Spool::new(None), look.as_ref().map_or(Way::Idle, Way::After));
+        let Some(same) = changes.ok().filter(Changes::is_empty) else { return true };
+        self.doubts.lock().retain(|it| same.doubts.contains(it));
+        false
+    }
+
+    /// `mapped` must give all the files that are mapped for stores for as long as it takes, or `None`.
+    pub fn look(&self, mapped: impl FnOnce() -> Option<Mapped>) -> Look {
+        Look { began: self.clock.now(), mapped: mapped() }
     }
 
     /// Finds and copies what has changed since the last cut. It blocks, but only for local disks.
-    /// The result is a true instant if the disk is frozen, or if no program runs.
+    /// The result is a true instant if no program runs.
     pub fn read(&self) -> io::Result<Changes> {
-        self.read_into_spool(false)
+        self.read_into_spool(Way::Idle)
+    }
+
+    /// As [`read`](Self::read), for a disk that has been frozen since a `look` at its programs.
+    pub fn read_frozen(&self, look: &Look) -> io::Result<Changes> {
+        self.read_into_spool(Way::After(look))
     }
 
     /// As [`read`](Self::read), for a disk that is not frozen. It first lets the calls end that are
@@ -289,14 +325,15 @@ impl Upper {
     /// then spoils this reading by its first store, and cannot go on to take more stores unseen.
     pub fn read_unfrozen(&self, stamps_every_change: impl FnOnce() -> bool) -> Option<Changes> {
         let began = self.clock.now();
-        let changes = stamps_every_change().then(|| self.read_into_spool(true))?.ok()?;
+        let changes =
+            stamps_every_change().then(|| self.read_into_spool(Way::Unfrozen(began)))?.ok()?;
         Some(Changes { began, ..changes })
     }
 
-    fn read_into_spool(&self, outwaits_calls: bool) -> io::Result<Changes> {
+    fn read_into_spool(&self, way: Way<'_>) -> io::Result<Changes> {
         let serial = self.reads.fetch_add(1, SeqCst) + 1;
         let spool = Spool::new(Some(self.spool.clone()));
-        Ok(Changes { serial, ..scan::read(self, spool, outwaits_calls)? })
+        Ok(Changes { serial, ..scan::read(self, spool, way)? })
     }
 
     /// Whether nothing has changed since the [unfrozen](Self::read_unfrozen) reading of `changes` began.
@@ -328,7 +365,8 @@ impl Upper {
         Ok(Applied::Whole)
     }
 
-    fn take_in(&mut self, Changes { seen, gone, ended, made, names, .. }: Changes) {
+    fn take_in(&mut self, Changes { seen, gone, doubts, ended, made, names, .. }: Changes) {
+        *self.doubts.get_mut() = doubts;
         let state = &mut self.state;
         for number in gone {
             state.known.remove(&number);

@@ -15,12 +15,23 @@ use bytes::Bytes;
 use forklog_tree::{Ino, Kind};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use super::clock::Reading;
 use super::disk::{self, Stat};
 use super::spool::{Attributes, Change, Spool};
-use super::{Changes, Child, Content, Id, Known, Name, Upper, blocks};
+use super::{Changes, Child, Content, Id, Known, Look, Name, Upper, blocks};
 
 /// A smaller copy of an inherited file is spooled whole, and compared with the tree when it is applied.
 const LARGE_COPY_BYTES: u64 = 16 << 20;
+
+/// What programs may be doing during a read.
+#[derive(Clone, Copy)]
+pub enum Way<'a> {
+    Idle,
+    /// They may have the mappings that this look has found.
+    After(&'a Look),
+    /// They may be in calls, and any change from this time on spoils the read.
+    Unfrozen(Reading),
+}
 
 struct Scan<'a> {
     upper: &'a Upper,
@@ -28,17 +39,18 @@ struct Scan<'a> {
     /// Those that have been read but for their names.
     directories: Vec<u32>,
     has_new_copies: bool,
-    outwaits_calls: bool,
+    way: Way<'a>,
 }
 
-pub fn read(upper: &Upper, spool: Spool, outwaits_calls: bool) -> io::Result<Changes> {
+pub fn read(upper: &Upper, spool: Spool, way: Way<'_>) -> io::Result<Changes> {
     let (state, began) = (&upper.state, upper.clock.now());
     let (mut moved, mut gone, mut names) = (Vec::new(), BTreeSet::new(), state.names);
+    let doubts = upper.doubts.lock().clone();
     upper.table.look_up(state.known.values().map(|it| (it.handle, it)), |known, ctime| {
+        let is_sure =
+            !state.read_at.may_recur(known.ctime, &began) && !doubts.contains(&known.handle.number);
         match ctime {
-            Some(ctime) if ctime == known.ctime && !state.read_at.may_recur(ctime, &began) => {
-                return;
-            }
+            Some(ctime) if ctime == known.ctime && is_sure => return,
             Some(_) => moved.push(known),
             None => drop(gone.insert(known.handle.number)),
         }
@@ -48,6 +60,7 @@ pub fn read(upper: &Upper, spool: Spool, outwaits_calls: bool) -> io::Result<Cha
         spool,
         seen: BTreeMap::new(),
         gone,
+        doubts: BTreeSet::new(),
         wanted_layouts: Vec::new(),
         began,
         ended: began,
@@ -55,8 +68,7 @@ pub fn read(upper: &Upper, spool: Spool, outwaits_calls: bool) -> io::Result<Cha
         made: state.made,
         names,
     };
-    let mut scan =
-        Scan { upper, changes, directories: Vec::new(), has_new_copies: false, outwaits_calls };
+    let mut scan = Scan { upper, changes, directories: Vec::new(), has_new_copies: false, way };
     for known in moved {
         // It has a name, so closing it on a frozen disk cannot be what deletes it.
         let inode = upper.disk.open(known.handle, known.kind)?;
@@ -89,10 +101,19 @@ impl<'a> Scan<'a> {
 
     /// Reads all of it but a directory's names.
     fn read_inode(&mut self, inode: OwnedFd, earlier: Option<&Known>) -> io::Result<Child> {
-        if self.outwaits_calls {
+        if let Way::Unfrozen(_) = self.way {
             disk::outwait_calls(&inode);
         }
         let stat = disk::stat(&inode, c"")?;
+        match self.way {
+            Way::Unfrozen(began) if !began.is_after(stat.ctime) => {
+                return Err(io::Error::other("an inode changed during the read"));
+            }
+            Way::After(look) if stat.kind == Kind::File && look.doubts(&stat) => {
+                self.changes.doubts.insert(stat.number);
+            }
+            _ => {}
+        }
         let (kind, xattrs) = (stat.kind, disk::xattrs_of(&inode, stat.kind)?);
         let (handle, id) = match earlier {
             Some(earlier) => (earlier.handle, earlier.id),

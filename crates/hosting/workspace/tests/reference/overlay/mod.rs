@@ -157,11 +157,11 @@ async fn every_cut_of_every_generation_saves_what_the_kernel_shows() {
                     let _ = Random { root: &overlay.root, rng }.operate();
                 }
                 let (kernel, when) = (shown_by_kernel(&overlay.root), (seed, generation, cut));
-                assert!(kernel == before || overlay.upper.has_changed(), "{when:?}");
+                assert!(kernel == before || overlay.upper.has_changed(|| None), "{when:?}");
                 // A read that is dropped must leave no trace.
                 drop(rng.random_ratio(1, 4).then(|| overlay.upper.read()));
                 overlay.save().await;
-                assert!(!overlay.upper.has_changed(), "{when:?}");
+                assert!(!overlay.upper.has_changed(|| None), "{when:?}");
                 assert_saved(&session, &kernel, &format!("{when:?}")).await;
             }
         }
@@ -206,7 +206,7 @@ async fn mounting_and_reading_make_no_record() {
     let session = FakeSession::new(&[("dir/file", b"old")]).await;
     let mut overlay = Overlay::resume(&session).await;
     overlay.sh("cat dir/file; ls -lR");
-    assert!(!overlay.upper.has_changed());
+    assert!(!overlay.upper.has_changed(|| None));
     overlay.save().await;
     assert_eq!(session.position(), Position(0));
 }
@@ -220,7 +220,7 @@ async fn changes_within_one_tick_of_the_clock_are_all_saved() {
     let (ino, _) = inode_at(&session, "file").await;
     for byte in 0..=u8::MAX {
         file.write_all_at(&[byte], 0).unwrap();
-        assert!(overlay.upper.has_changed());
+        assert!(overlay.upper.has_changed(|| None));
         overlay.cut().await;
         assert_eq!(overlay.files.read(ino.0, 0, 1).await.unwrap().concat(), [byte]);
     }
@@ -232,7 +232,7 @@ async fn a_read_stands_only_while_nothing_has_changed_since_it_began() {
     let overlay = Overlay::resume(&FakeSession::new(&[("dir/file", b"old")]).await).await;
     for change in ["echo 1 >dir/file", "echo 2 >dir/file", "touch dir/new", "rm -r dir"] {
         // The last change may be in this tick, and a read then rightly vouches for nothing.
-        let mut reads = std::iter::repeat_with(|| overlay.upper.read_unfrozen(|| true).unwrap());
+        let mut reads = std::iter::repeat_with(|| overlay.upper.read_unfrozen(|| true)).flatten();
         let changes = reads.find(|changes| overlay.upper.still_shows(changes)).unwrap();
         overlay.sh(change);
         assert!(!overlay.upper.still_shows(&changes), "{change}");
@@ -248,7 +248,7 @@ async fn a_change_behind_the_look_for_mappings_spoils_a_read() {
         overlay.sh("echo new >file; sleep 0.05");
         true
     };
-    assert!(!overlay.upper.still_shows(&overlay.upper.read_unfrozen(look).unwrap()));
+    assert!(!overlay.upper.read_unfrozen(look).is_some_and(|it| overlay.upper.still_shows(&it)));
 }
 
 #[tokio::test]

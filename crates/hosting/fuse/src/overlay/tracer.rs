@@ -1,0 +1,187 @@
+//! A BPF program at a tracepoint, with a table that it shares with this process. Both go with the process.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::sync::atomic::{AtomicU8, AtomicU32};
+
+use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags, openat};
+use rustix::mm::{MapFlags, ProtFlags, mmap};
+use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
+
+use crate::bpf::{self, Instruction, step};
+
+/// The codes of the instructions that the programs use.
+pub mod code {
+    pub const ADD: u8 = 0x07;
+    pub const ADD_REGISTER: u8 = 0x0f;
+    pub const ADD_TO_WORD: u8 = 0xc3;
+    pub const AND: u8 = 0x57;
+    pub const CALL: u8 = 0x85;
+    pub const COPY: u8 = 0xbf;
+    pub const EXIT: u8 = 0x95;
+    pub const LOAD_LONG: u8 = 0x79;
+    pub const LOAD_WORD: u8 = 0x61;
+    pub const MULTIPLY: u8 = 0x27;
+    pub const SET: u8 = 0xb7;
+    pub const SKIP: u8 = 0x05;
+    pub const SKIP_IF: u8 = 0x15;
+    pub const SKIP_IF_ABOVE: u8 = 0x25;
+    pub const SKIP_IF_BELOW: u8 = 0xa5;
+    /// It compares only the low 32 bits.
+    pub const SKIP_UNLESS: u8 = 0x56;
+    pub const STORE_BYTE: u8 = 0x72;
+    pub const SUBTRACT: u8 = 0x17;
+}
+
+/// The verdict that leaves an event to the machine's other tracers.
+pub const PASS_ON: u32 = 1;
+
+/// An element of a table.
+///
+/// # Safety
+///
+/// Any bytes must be a valid value, which the kernel may change at any time.
+pub unsafe trait Cell: Sync + 'static {}
+// SAFETY: it is an atomic integer.
+unsafe impl Cell for AtomicU8 {}
+// SAFETY: these are atomic integers.
+unsafe impl<const N: usize> Cell for [AtomicU32; N] {}
+
+/// Writes a tracer's program. It gives `None` if the tracepoint lacks a field.
+pub type Assembler = fn(&Tracepoint, table: &OwnedFd) -> Option<Vec<Instruction>>;
+
+/// A tracer that is started when it is first needed.
+pub struct LazyTracer<T: Cell> {
+    /// The tracepoint's directory among the kernel's events.
+    event: &'static str,
+    len: usize,
+    assemble: Assembler,
+    started: Mutex<Option<&'static Tracer<T>>>,
+}
+
+impl<T: Cell> LazyTracer<T> {
+    pub const fn new(event: &'static str, len: usize, assemble: Assembler) -> Self {
+        Self { event, len, assemble, started: Mutex::new(None) }
+    }
+
+    /// Blocks.
+    pub fn get(&self) -> io::Result<&'static Tracer<T>> {
+        let started = &mut *self.started.lock();
+        if let Some(tracer) = started {
+            return Ok(tracer);
+        }
+        let tracer = self.start().map_err(|cause| {
+            io::Error::other(format!("cannot trace the kernel's {}: {cause}", self.event))
+        })?;
+        Ok(started.insert(Box::leak(Box::new(tracer))))
+    }
+
+    fn start(&self) -> io::Result<Tracer<T>> {
+        const MAP_CREATE: u32 = 0;
+        const MAP_TYPE_ARRAY: u32 = 2;
+        const MAPPABLE: u32 = 1 << 10;
+        const PROG_TYPE_TRACEPOINT: u32 = 5;
+        let tracepoint = Tracepoint::find(self.event)?;
+        let (key_bytes, bytes, entries) = (4, self.len * size_of::<T>(), 1);
+        // SAFETY: the call takes only numbers.
+        let map = unsafe {
+            bpf::open(MAP_CREATE, &[MAP_TYPE_ARRAY, key_bytes, bytes as u32, entries, MAPPABLE])
+        }?;
+        let program = (self.assemble)(&tracepoint, &map).ok_or_else(unknown_form)?;
+        let program = bpf::load(PROG_TYPE_TRACEPOINT, &program)?;
+        let attachment = tracepoint.attach(&program)?;
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the mapping is new and never unmapped, and cells may be changed by the kernel.
+        let table = unsafe {
+            let start = mmap(std::ptr::null_mut(), bytes, access, MapFlags::SHARED, &map, 0)?;
+            std::slice::from_raw_parts(start.cast(), self.len)
+        };
+        Ok(Tracer { table, program, _attachment: attachment })
+    }
+}
+
+pub struct Tracer<T: Cell> {
+    pub table: &'static [T],
+    pub program: OwnedFd,
+    _attachment: OwnedFd,
+}
+
+impl<T: Cell> Tracer<T> {
+    /// How often the kernel has skipped the program, as it does on a core that is in other BPF work.
+    pub fn missed(&self) -> io::Result<u64> {
+        const GET_INFO: u32 = 15;
+        /// The place of `recursion_misses` among the words of a `bpf_prog_info`.
+        const MISSES_AT: usize = 26;
+        let mut info = [0u64; MISSES_AT + 1];
+        let fd_and_len = self.program.as_raw_fd() as u64 | (size_of_val(&info) as u64) << 32;
+        let mut fields = [fd_and_len, info.as_mut_ptr() as u64];
+        // SAFETY: the kernel writes that many bytes to `info`, whose zeroes ask for no further tables.
+        unsafe { bpf::call(GET_INFO, &raw mut fields) }?;
+        Ok(info[MISSES_AT])
+    }
+}
+
+/// The two steps that put the address of `table` in a register.
+pub fn load_address(register: u8, table: &OwnedFd) -> [Instruction; 2] {
+    const LOAD_WIDE: u8 = 0x18;
+    const VALUE_OF_MAP: u8 = 2;
+    [step(LOAD_WIDE, register, VALUE_OF_MAP, 0, table.as_raw_fd() as u32), step(0, 0, 0, 0, 0)]
+}
+
+pub struct Tracepoint {
+    /// The kernel's description of it and of its records.
+    format: String,
+}
+
+impl Tracepoint {
+    /// The machine need not have tracefs mounted, so this reads it through a mount that is attached nowhere.
+    fn find(event: &str) -> io::Result<Self> {
+        let settings = fsopen("tracefs", FsOpenFlags::FSOPEN_CLOEXEC)?;
+        fsconfig_create(&settings)?;
+        let top =
+            fsmount(&settings, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::MOUNT_ATTR_RDONLY)?;
+        let file = openat(top, format!("events/{event}/format"), OFlags::CLOEXEC, Mode::empty())?;
+        Ok(Self { format: io::read_to_string(File::from(file))? })
+    }
+
+    /// Where its records have the field with this declaration.
+    pub fn offset_of(&self, field: &str) -> Option<i16> {
+        self.after(&format!("field:{field};\toffset:"))?.parse().ok()
+    }
+
+    fn after(&self, label: &str) -> Option<&str> {
+        self.format.split_once(label)?.1.split([';', '\n']).next()
+    }
+
+    /// The event is for one core, but its program runs on all of them.
+    fn attach(&self, program: &OwnedFd) -> io::Result<OwnedFd> {
+        const TYPE_TRACEPOINT: u64 = 2;
+        const CLOSE_ON_EXEC: libc::c_ulong = 8;
+        const SET_BPF: libc::Ioctl = 0x4004_2408;
+        // These are the words of the first version of `perf_event_attr`.
+        let mut attributes = [0u64; 8];
+        attributes[0] = TYPE_TRACEPOINT | (size_of_val(&attributes) as u64) << 32;
+        attributes[1] =
+            self.after("ID: ").and_then(|it| it.parse().ok()).ok_or_else(unknown_form)?;
+        let (any_process, core, no_group) = (-1, rustix::thread::sched_getcpu(), -1);
+        // SAFETY: the first call reads `attributes` and makes a descriptor, and the second takes numbers.
+        unsafe {
+            let (open, attributes) = (libc::SYS_perf_event_open, &raw const attributes);
+            let event =
+                match libc::syscall(open, attributes, any_process, core, no_group, CLOSE_ON_EXEC) {
+                    -1 => return Err(io::Error::last_os_error()),
+                    fd => OwnedFd::from_raw_fd(fd as i32),
+                };
+            match libc::ioctl(event.as_raw_fd(), SET_BPF, program.as_raw_fd()) {
+                -1 => Err(io::Error::last_os_error()),
+                _ => Ok(event),
+            }
+        }
+    }
+}
+
+fn unknown_form() -> io::Error {
+    io::Error::other("its records have an unknown form")
+}
