@@ -10,7 +10,7 @@ from pathlib import Path
 
 from harness import Cluster, Scene, eventually, promise, sh, within
 
-from .leases import Disk, background, out, resume, start
+from .leases import ON_OVERLAY, Disk, background, out, resume, start
 from .test_faults import SHUT_DOWN
 
 
@@ -109,3 +109,21 @@ def test_no_program_is_blamed_for_a_disk_that_was_shut_down(cluster: Cluster) ->
     os.close(top)
     _, told = writer.communicate(b"\n")
     promise(writer.returncode == 125, told)
+
+
+def test_a_fork_that_moved_a_directory_leaves_no_stale_name(cluster: Cluster) -> None:
+    image = cluster.image(
+        "mkdir -p work/src work/far; echo old | tee work/src/a work/src/b; ln work/src/a work/far"
+    )
+    parent = resume(cluster, cluster.create(image, *ON_OVERLAY))
+    out(cluster, parent, "cat src/*; mv src lib")
+    child = resume(cluster, cluster.cli("fork", parent.lease))
+    # The other name of the moved file is still the same file.
+    assert out(cluster, child, "ls -lR . > /dev/null; echo new >> lib/a; cat far/a") == "old\nnew\n"
+    disk = Disk.of(child)
+    for mount in (child, parent):
+        cluster.call("pause", mount.lease)
+    eventually(disk.is_freed)
+    stranger = resume(cluster, cluster.create(image, *ON_OVERLAY))
+    result = cluster.exec(stranger, "ln src/b b; rm src/b; sed -i s/old/new/ b; cat b")
+    promise(result.out == "new\n", result)

@@ -2,8 +2,10 @@
 //!
 //! It has every name of each inode that differs from the base's, so that all the names of a hard link
 //! stay one file, and a whiteout for each name that is gone. It needs no extended attribute, because a
-//! directory that is new or has moved is shown whole. A file in there that has not changed is the
-//! base's own node, and shares its pages.
+//! directory that is new or has moved is shown whole.
+//!
+//! It never shows a node of the base, not even for an unchanged file of a moved directory. The kernel would
+//! keep that name for the base's inode after the delta had gone, and give it to other leases' overlays.
 
 use std::collections::{HashMap, HashSet};
 
@@ -43,24 +45,15 @@ impl Delta {
         let mut draft = Draft::default();
         let changed = draft.read_differences(base, state, survey).await?;
         draft.add_names(state, changed).await?;
-        let mut directories = HashMap::new();
-        // Each directory comes with the one that the base has at its path.
-        let mut todo = vec![(Ino::ROOT, Some(Ino::ROOT))];
-        while let Some((dir, under)) = todo.pop() {
-            let names = draft.names_of(base, state, dir, under).await?;
-            for (name, entry) in &names {
-                let Some(Entry { ino, kind: Kind::Directory }) = *entry else { continue };
-                let found = match under {
-                    Some(under) => base.lookup(under, name).await?,
-                    None => None,
-                };
-                draft.inos.insert(ino);
-                todo.push((ino, found.filter(|it| it.kind == Kind::Directory).map(|it| it.ino)));
-            }
-            directories.insert(dir, names.into());
-            consume_budget().await;
-        }
         draft.inos.insert(Ino::ROOT);
+        let directories = loop {
+            let (directories, unchanged) = draft.lay_out(base, state).await?;
+            if unchanged.is_empty() {
+                break directories;
+            }
+            // Their other names may be in directories that the delta has lacked so far.
+            draft.add_names(state, unchanged).await?;
+        };
         let mut inos = Box::<[_]>::from_iter(draft.inos);
         inos.sort_unstable();
         Ok(Self { inos, directories })
@@ -70,7 +63,7 @@ impl Delta {
         self.inos.get(index as usize).copied()
     }
 
-    /// `None` if the inode is as in the base.
+    /// `None` if this layer has no name for the inode.
     pub fn index_of(&self, ino: Ino) -> Option<u32> {
         self.inos.binary_search(&ino).ok().map(|index| index as u32)
     }
@@ -139,16 +132,46 @@ impl Draft {
         Ok(())
     }
 
+    /// The names of each directory, and the files among them that are not yet in `inos`.
+    async fn lay_out(
+        &mut self,
+        base: &Tree,
+        state: &Tree,
+    ) -> Result<(HashMap<Ino, Box<[Named]>>, Vec<Ino>)> {
+        let (mut directories, mut unchanged) = (HashMap::new(), Vec::new());
+        // Each directory comes with the one that the base has at its path.
+        let mut todo = vec![(Ino::ROOT, Some(Ino::ROOT))];
+        while let Some((dir, under)) = todo.pop() {
+            let names = self.names_of(base, state, dir, under).await?;
+            for (name, entry) in &names {
+                let Some(Entry { ino, kind }) = *entry else { continue };
+                if kind != Kind::Directory {
+                    unchanged.extend((!self.inos.contains(&ino)).then_some(ino));
+                    continue;
+                }
+                let found = match under {
+                    Some(under) => base.lookup(under, name).await?,
+                    None => None,
+                };
+                self.inos.insert(ino);
+                todo.push((ino, found.filter(|it| it.kind == Kind::Directory).map(|it| it.ino)));
+            }
+            directories.insert(dir, names.into());
+            consume_budget().await;
+        }
+        Ok((directories, unchanged))
+    }
+
     /// What `dir` must have so that, merged with the base's directory `under`, it is as in `state`.
     async fn names_of(
-        &mut self,
+        &self,
         base: &Tree,
         state: &Tree,
         dir: Ino,
         under: Option<Ino>,
     ) -> Result<Vec<Named>> {
-        let mut names = self.edited.remove(&dir).unwrap_or_default();
-        names.extend(self.kept.remove(&dir).unwrap_or_default());
+        let mut names = self.edited.get(&dir).cloned().unwrap_or_default();
+        names.extend(self.kept.get(&dir).into_iter().flatten().cloned());
         if under != Some(dir) {
             if !self.new.contains(&dir) {
                 let all = state.entries(dir, None, usize::MAX).await?;

@@ -217,8 +217,8 @@ impl LowerFiles {
 
 fn node_in(start: &Start, entry: Option<Entry>) -> FsResult<Node> {
     let Some(Entry { ino, .. }) = entry else { return Ok(Node::Whiteout) };
-    let index = start.layer()?.delta.index_of(ino);
-    Ok(index.map_or(Node::Base(ino), |index| Node::Delta { serial: start.serial, index }))
+    let index = start.layer()?.delta.index_of(ino).ok_or(Errno::STALE)?;
+    Ok(Node::Delta { serial: start.serial, index })
 }
 
 fn of_base(attr: Attr) -> Attr {
