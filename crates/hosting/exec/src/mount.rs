@@ -13,8 +13,8 @@ use rustix::process::geteuid;
 
 use crate::registry::registry_of;
 
-const FIXED_PATH_XATTR: &str = "user.forklog.at";
 /// The kernel checks no permission for these, so no mode that a command sets can hide them.
+const FIXED_PATH_XATTR: &str = "system.forklog.at";
 const LIVE_XATTR: &str = "system.forklog.live";
 const DAMAGE_XATTR: &str = "system.forklog.damage";
 const SYNC_XATTR: &str = "system.forklog.sync";

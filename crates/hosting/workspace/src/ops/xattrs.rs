@@ -12,12 +12,13 @@ use crate::{Errno, FsResult, Workspace, XattrMode};
 
 /// For all the names and values of one inode. ext4 allows one block, and Linux one such value.
 const XATTR_BYTES_MAX: i64 = 64 << 10;
-/// Of `system.`, only the two access control lists are known.
-const NAMESPACES: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
-/// Every inode has it, so that any path leads to its mount's lease. It is never listed or saved.
+/// They are ext4's. Of `system.`, only the two access control lists are known.
+const NAMESPACES: [&[u8]; 4] = [b"user.", b"trusted.", b"security.", b"gnu."];
+/// Every inode has it, so that any path leads to its mount's lease. It is never listed or saved. No path leads
+/// to a sealed lease, and an overlay cannot refuse a name, so there a program may set one of its own.
 const LEASE_XATTR: &[u8] = b"user.forklog.lease";
-/// The same holds for this one, which gives the path at which programs should see the workspace.
-const FIXED_PATH_XATTR: &[u8] = b"user.forklog.at";
+/// This gives the path at which programs should see the workspace.
+const FIXED_PATH_XATTR: &[u8] = b"system.forklog.at";
 /// Reading this fails once the lease is known to be lost. If an operation has failed for damage in the
 /// store, it gives the milliseconds since the last did.
 const LIVE_XATTR: &[u8] = b"system.forklog.live";
@@ -34,7 +35,8 @@ const EDITION_XATTR: &[u8] = b"system.forklog.edition";
 impl Workspace {
     pub async fn get_xattr(&self, ino: u64, name: &[u8]) -> FsResult<Bytes> {
         if name == LEASE_XATTR {
-            return self.lease().map(|lease| lease.to_string().into()).ok_or(Errno::NODATA);
+            let own = if self.is_sealed() { self.stored_xattr(ino, name).await? } else { None };
+            return own.or(self.lease().map(|it| it.to_string().into())).ok_or(Errno::NODATA);
         }
         if name == FIXED_PATH_XATTR {
             let path = self.query(|view| async move { Ok(view.live.tree.fixed_path().await?) });
@@ -62,11 +64,12 @@ impl Workspace {
             return Ok(format!("{edition} {}", self.getattr(ino).await?.size).into());
         }
         check_name(name)?;
+        self.stored_xattr(ino, name).await?.ok_or(Errno::NODATA)
+    }
+
+    async fn stored_xattr(&self, ino: u64, name: &[u8]) -> FsResult<Option<Bytes>> {
         let ino = Ino(ino);
-        self.query(|view| async move {
-            Ok(view.files_of(ino).tree.xattr(ino, name).await?.ok_or(Errno::NODATA)?)
-        })
-        .await
+        self.query(|view| async move { Ok(view.files_of(ino).tree.xattr(ino, name).await?) }).await
     }
 
     fn edition(&self, ino: Ino) -> u64 {
@@ -111,7 +114,7 @@ impl Workspace {
             return self.set_acl(ino.0, name, value, false).await;
         }
         check_name(name)?;
-        ensure(name != LEASE_XATTR && name != FIXED_PATH_XATTR, Errno::PERM)?;
+        ensure(name != LEASE_XATTR || self.is_sealed(), Errno::PERM)?;
         self.change(Touches::Metadata, |mut txn| async move {
             let mut inode = txn.inode(ino).await?;
             put_xattr(&mut txn, ino, name, value, mode).await?;
