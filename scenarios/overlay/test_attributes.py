@@ -2,9 +2,9 @@
 
 import pytest
 
-from harness import Cluster, promise
+from harness import Cluster, Scene, promise
 
-from .leases import ON_OVERLAY, compiled, out, resume, start
+from .leases import compiled, out, resume, start
 
 # `/program FILE NAME VALUE` sets one, and `/program FILE NAME` prints one.
 TOOL = compiled("""
@@ -28,3 +28,26 @@ def test_a_fork_has_attributes_of_every_name(cluster: Cluster, file_system: str)
     child = cluster.resume(cluster.cli("fork", mount.lease, f"--file-system={file_system}"))
     found = cluster.exec(child, f"for it in {names}; do /program file $it; echo; done")
     promise(found.out.split() == names.split(), found)
+
+
+@pytest.mark.parametrize("path", ["file", "/etc", "/"])
+def test_as_many_attributes_as_fit_stop_no_later_lease(cluster: Cluster, path: str) -> None:
+    mount = start(cluster, TOOL)
+    fill = f"touch file; n=100; while /program {path} user.a$n 12345678; do n=$((n + 1)); done"
+    last = int(out(cluster, mount, f"{fill}; echo $n")) - 1
+    cluster.call("pause", mount.lease)
+    found = cluster.exec(cluster.resume(mount.session), f"/program {path} user.a{last}")
+    promise(found.out == "12345678", found)
+
+
+def test_equal_attributes_count_against_the_quota(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runc", "--host-arg=--quota-mib=8")
+    mount = start(cluster, TOOL)
+    fill = 'v=$(printf %60000s); for it in $(seq {}); do touch $it; /program $it user.a "$v"; done'
+    # Those that have gone, or are set again, count no longer.
+    for _ in range(2):
+        out(cluster, mount, f"rm -f 1?; {fill.format(100)}", "--sync")
+    cluster.exec(mount, fill.format(200))
+    ended = cluster.run("--json", "sync", mount.lease)
+    promise(ended.code != 0 and ended.kind == "fenced", ended)
+    assert out(cluster, resume(cluster, mount.session, "--takeover"), "ls 100") == "100\n"

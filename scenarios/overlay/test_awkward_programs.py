@@ -1,6 +1,6 @@
 """Programs and accidents after which an overlay must go on working, and within its quota."""
 
-from harness import TRIGGER, Cluster, Scene, known_issue, promise
+from harness import TRIGGER, Cluster, Scene, promise
 from harness.labs import with_programs
 from harness.processes import kill_and_await, listening_shim
 
@@ -28,11 +28,6 @@ int main(int count, char **words) {
 }""")
 
 
-@known_issue(
-    harm="security",
-    text="On an overlay, a program that gives many files the same large attributes makes its"
-    " session grow far past its quota, and can fill its host's disk.",
-)
 def test_repeated_attributes_count_against_the_quota(scene: Scene) -> None:
     cluster = scene.up("--runtime=runc", "--host-arg=--quota-mib=16")
     mount = start(cluster, SETS_ATTRIBUTES)
@@ -43,11 +38,6 @@ def test_repeated_attributes_count_against_the_quota(scene: Scene) -> None:
     promise(grown < 32 << 20, grown)
 
 
-@known_issue(
-    harm="crash or hang",
-    text="Once a file has as many attributes as an overlay takes, no later overlay of that session"
-    " or of its forks can run a command.",
-)
 def test_a_file_full_of_attributes_stops_no_later_overlay(cluster: Cluster) -> None:
     mount = start(cluster, SETS_ATTRIBUTES)
     out(cluster, mount, f"/program 1 {999 if TRIGGER else 5} 8 1")
@@ -59,11 +49,6 @@ def test_a_file_full_of_attributes_stops_no_later_overlay(cluster: Cluster) -> N
     promise(done.code == 0 or (done.kind == "invalid" and "attribute" in done.out), done)
 
 
-@known_issue(
-    harm="crash or hang",
-    text="If the shim of an overlay that has used up its quota is killed, every later command is"
-    " `unavailable` until the session is paused and resumed.",
-)
 def test_a_full_overlay_gets_a_new_shim(scene: Scene) -> None:
     cluster = scene.up("--runtime=runc", "--host-arg=--quota-mib=16")
     mount = start(cluster)
@@ -76,11 +61,6 @@ def test_a_full_overlay_gets_a_new_shim(scene: Scene) -> None:
     promise(done.kind in ("ok", "fenced"), done)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="On an overlay, `O_DIRECT` in units of 512 bytes gives `EINVAL` for every new or changed"
-    " file, although it works on FUSE and under Docker.",
-)
 def test_an_overlay_takes_direct_writes_of_one_sector(cluster: Cluster) -> None:
     mount, size = start(cluster, with_programs("dd")), 512 if TRIGGER else 4096
     done = cluster.exec(mount, f"/bin/dd if=/dev/zero of=data bs={size} count=8 oflag=direct")

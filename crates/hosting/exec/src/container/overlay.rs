@@ -64,10 +64,13 @@ pub fn serve(overlays: Arc<Overlays>, mount_dir: &Path) -> io::Result<()> {
 async fn answer(overlays: Arc<Overlays>, shim: UnixStream) -> io::Result<()> {
     let (lease, []) = receive(&shim).await?;
     let overlay = overlays.of(lease).map_err(io::Error::other)?;
-    let Parts { lower, lower_directories, disk } =
+    let Parts { lower, lower_directories, disk, needs_error_probe } =
         overlay.parts().await.map_err(io::Error::other)?;
-    greeting::send(&shim, &lower_directories, &[lower.as_fd(), disk.as_fd()])?;
-    let ((), [root, processes, error_probe]) = receive(&shim).await?;
+    greeting::send(&shim, &(lower_directories, needs_error_probe), &[lower.as_fd(), disk.as_fd()])?;
+    let (root, processes, error_probe) = match needs_error_probe {
+        true => receive(&shim).await.map(|((), [root, all, probe])| (root, all, Some(probe)))?,
+        false => receive(&shim).await.map(|((), [root, all])| (root, all, None))?,
+    };
     let outcome = overlay.assembled(Assembly { root, processes }, error_probe).await;
     send_outcome(&shim, outcome.map_err(io::Error::other))
 }
@@ -121,7 +124,8 @@ async fn receive<T: DeserializeOwned, const N: usize>(
 pub fn assemble(registry: &File, lease: LeaseId) -> io::Result<()> {
     let host = std::os::unix::net::UnixStream::connect(address(registry, SOCKET))?;
     greeting::send(&host, &lease, &[])?;
-    let ([delta, base], [lower, disk]): ([String; 2], _) = greeting::receive(&host)?;
+    let (([delta, base], needs_error_probe), [lower, disk]): (([String; 2], bool), _) =
+        greeting::receive(&host)?;
     [LOWER, DISK, CONTROL, ERROR_PROBE].into_iter().try_for_each(fs::create_dir)?;
     mount_bind(WORKSPACE, CONTROL)?;
     crate::mount::ask_instead(CONTROL.as_ref());
@@ -130,8 +134,9 @@ pub fn assemble(registry: &File, lease: LeaseId) -> io::Result<()> {
     let (upper, work) = (Upper::UPPER_DIR, Upper::WORK_DIR);
     let layers = format!("lowerdir={LOWER}/{delta}:{LOWER}/{base},upperdir={DISK}/{upper}");
     let root = mount_overlay(WORKSPACE, format!("{layers},workdir={DISK}/{work},{OPTIONS}"))?;
-    let (processes, error_probe) = (File::open("/proc")?, mount_error_probe()?);
-    greeting::send(&host, &(), &[root.as_fd(), processes.as_fd(), error_probe.as_fd()])?;
+    let mut made = vec![root, File::open("/proc")?];
+    made.extend(needs_error_probe.then(mount_error_probe).transpose()?);
+    greeting::send(&host, &(), &Vec::from_iter(made.iter().map(File::as_fd)))?;
     receive_outcome(&host)
 }
 
@@ -149,8 +154,8 @@ pub fn abandon() {
     }
 }
 
-/// An empty overlay on the lease's disk. A `volatile` one can be mounted only once, so each shim's has
-/// directories of its own.
+/// An empty overlay on the lease's disk. A `volatile` one can be mounted only once, and a shim may die
+/// before the host has it, so each has directories of its own.
 fn mount_error_probe() -> io::Result<File> {
     let name = format!("{DISK}/probe-{}", rand::random::<u32>());
     let [lower, upper, work] = ["lower", "upper", "work"].map(|it| format!("{name}-{it}"));

@@ -22,6 +22,7 @@ const CONFIGURE: libc::Ioctl = 0x4C0A;
 /// The device is free again once nothing has it open or mounted, even after a crash.
 const AUTOCLEAR: u32 = 4;
 const DIRECT_IO: u32 = 16;
+const SECTOR_BYTES: u32 = 512;
 /// Everyone who asks at once is offered the same device, and all but one lose it.
 const ATTEMPTS: usize = 1000;
 /// The losers wait until the winner has it, which takes milliseconds, so a machine would set up only one
@@ -56,7 +57,14 @@ impl LoopDevice {
 
     /// Its writes bypass the file's cache. They would otherwise dirty a second page for each that they
     /// clean, and a container that is short of memory would be killed for writing.
+    ///
+    /// Programs' direct I/O must be in whole sectors, so it has the usual ones, unless the file's own disk
+    /// has larger ones. The kernel would then fall back to the cache.
     pub fn claim_uncached(backing_file: BorrowedFd<'_>) -> io::Result<Self> {
+        let usual = Self::configure(backing_file, AUTOCLEAR | DIRECT_IO, SECTOR_BYTES)?;
+        if fs::read(usual.path.replace("/dev/", "/sys/block/") + "/loop/dio")?.starts_with(b"1") {
+            return Ok(usual);
+        }
         Self::configure(backing_file, AUTOCLEAR | DIRECT_IO, super::BLOCK_BYTES as u32)
     }
 

@@ -21,6 +21,10 @@ use super::survey::{FEW_INODES, Survey};
 const OVERLAYFS_OWN: &[u8] = b"trusted.overlay.";
 /// Each lease copies this much at most before it is ready.
 const COPIED_BYTES_MAX: u64 = 1 << 20;
+/// Ext4 has one block for an inode's attributes, where overlayfs keeps its own too. Half is sure to be free.
+const XATTR_BYTES_MAX: usize = 2048;
+/// What each takes of it beside its name and value, with their padding.
+const XATTR_OVERHEAD_BYTES: usize = 24;
 /// Leaves room in a system call's path for the way to the overlay.
 const PATH_BYTES_MAX: usize = 2048;
 
@@ -46,9 +50,11 @@ impl Xattrs {
             if own.is_empty() {
                 continue;
             }
+            let sizes = own.iter().map(|(name, it)| XATTR_OVERHEAD_BYTES + name.len() + it.len());
+            let fits = sizes.sum::<usize>() <= XATTR_BYTES_MAX;
             let find = files.inspect(|files| async move { copyable(files.tree(), ino).await });
             match find.await? {
-                Some((path, bytes)) if copied + bytes <= COPIED_BYTES_MAX => {
+                Some((path, bytes)) if fits && copied + bytes <= COPIED_BYTES_MAX => {
                     copied += bytes;
                     restored.extend(own.into_iter().map(|(name, it)| (path.clone(), name, it)));
                 }

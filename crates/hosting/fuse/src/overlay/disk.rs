@@ -21,6 +21,7 @@ use rustix::mount::{
 
 use super::calls::Calls;
 use super::failures::DeviceFailures;
+use super::reserve;
 use crate::attach::{BLOCK_BYTES, DISK_FILE_PREFIX, DiskImage, LoopDevice};
 
 /// Without it, a file whose attributes fill more than a block could not be copied up.
@@ -68,6 +69,7 @@ impl Disk {
         // Ext4 would otherwise build the bitmaps of 64 groups for each top directory, to hide the seeks of
         // a real disk. That takes more time and memory than all the rest of a new disk.
         let _ = fs::write(settings + "/mb_prefetch", "1");
+        reserve::take(top.as_fd())?;
         let disk = Self {
             top,
             failures,

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::cuts::{Assembly, Cutter, Outlook};
 use super::disk::Disk;
+use super::reserve;
 use super::room::HostRoom;
 use super::syncs::SyncWatch;
 use crate::attach::unnamed_file;
@@ -37,6 +38,8 @@ pub struct Parts {
     /// The layers in that mount, from the top down.
     pub lower_directories: [String; 2],
     pub disk: OwnedFd,
+    /// Only the first shim makes one, since the host keeps it.
+    pub needs_error_probe: bool,
 }
 
 pub struct Overlay {
@@ -99,23 +102,32 @@ impl Overlay {
     pub async fn parts(&self) -> Result<Parts> {
         let (layers, mut cutter, disk) =
             (self.layers().await?, self.lock().await?, self.disk.clone());
+        let needs_error_probe = !self.is_in_use();
         blocking(move || {
             cutter.set_assembly(None).map_err(failed)?;
+            if !needs_error_probe {
+                reserve::release(disk.top.as_fd());
+            }
             let (lower, disk) = (layers.mount().map_err(failed)?, disk.mount().map_err(failed)?);
-            Ok(Parts { lower, lower_directories: layers.dirs(), disk })
+            Ok(Parts { lower, lower_directories: layers.dirs(), disk, needs_error_probe })
         })
         .await
     }
 
     /// Takes what the shim has mounted. No program may run before this returns. [`SyncWatch`] says what
     /// the `error_probe` is.
-    pub async fn assembled(&self, assembly: Assembly, error_probe: OwnedFd) -> Result<()> {
+    pub async fn assembled(&self, assembly: Assembly, error_probe: Option<OwnedFd>) -> Result<()> {
         let (layers, mut cutter, syncs) =
             (self.layers().await?, self.lock().await?, self.syncs.clone());
         let git_hook = self.git_hook.get().expect("it comes with the layers").clone();
+        let disk = self.disk.clone();
         let take = move || {
             git_hook.note_mounted(assembly.root.as_fd())?;
-            if syncs.error_probe.get().is_none() {
+            if syncs.error_probe.get().is_some() {
+                // The shim has its overlay, and must not fail if the next one's room is short.
+                let _ = reserve::take(disk.top.as_fd());
+            } else {
+                let error_probe = error_probe.ok_or(io::ErrorKind::InvalidInput)?;
                 layers.restore_xattrs(assembly.root.as_fd())?;
                 cutter.upper.note_mounted()?;
                 syncs.begin()?;
@@ -139,14 +151,16 @@ impl Overlay {
     ) -> Result<Arc<Layers>> {
         let granted = self.files.granted()?;
         let layers = lowers.give(self.lease, &self.files, granted).await?;
-        let layers = Arc::new(layers.map_err(|unfit| {
-            Error::invalid(format!("the session cannot be on an overlay: {unfit}"))
-                .with_hint("fork it with --file-system fuse")
-        })?);
+        let layers = Arc::new(layers.map_err(unfit)?);
         let (top, below) = (self.disk.top.try_clone().map_err(failed)?, layers.clone());
         let spool = blocking(move || unnamed_file(&dir, "spool-")).await.map_err(failed)?;
         let origins = Arc::new(move |node| below.ino_of_node(node));
-        let upper = Upper::create(top, spool, origins, &self.files).await.map_err(failed)?;
+        let upper = Upper::create(top, spool, origins, &self.files).await.map_err(|cause| {
+            match cause.kind() {
+                io::ErrorKind::StorageFull => unfit("its root has too many extended attributes"),
+                _ => failed(cause),
+            }
+        })?;
         let git_hook = OverlayHook::new(&control, layers.clone(), self.disk.top.as_fd());
         let _ = self.git_hook.set(git_hook.map_err(failed)?);
         let cutter = Cutter::new(upper, self.disk.clone(), self.syncs.clone(), layers.clone());
@@ -238,6 +252,11 @@ impl Overlay {
             blocking(move || (disk.abandon(), drop(cutter), drop(disk))).await;
         });
     }
+}
+
+fn unfit(why: impl std::fmt::Display) -> Error {
+    Error::invalid(format!("the session cannot be on an overlay: {why}"))
+        .with_hint("fork it with --file-system fuse")
 }
 
 /// A lease that is on an overlay. It has a FUSE mount too, which shows none of its files. Its shim asks

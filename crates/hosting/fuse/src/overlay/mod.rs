@@ -19,6 +19,7 @@
 //! | `calls` | counting the system calls that leave no mark on the disk |
 //! | `failures` | hearing of the requests that the disk has failed |
 //! | `tracer` | the BPF programs with which those two listen |
+//! | `reserve` | keeping room on the disk for the next shim |
 //! | `room` | noticing that the host's own disk is short of room |
 //! | `lease` | one lease's overlay, from its grant to its end |
 
@@ -29,6 +30,7 @@ mod disks;
 mod failures;
 mod lease;
 mod processes;
+mod reserve;
 mod room;
 mod syncs;
 mod tracer;
