@@ -95,6 +95,10 @@ impl Disk {
         [self.top.as_fd(), self.statistics.as_fd(), self.calls.descriptor()]
     }
 
+    pub fn used_inodes(&self) -> u64 {
+        rustix::fs::fstatvfs(&self.top).map_or(0, |it| it.f_files.saturating_sub(it.f_ffree))
+    }
+
     /// The count moves before the call that caused the write returns.
     pub fn written_sectors(&self) -> io::Result<u64> {
         written_sectors(&self.statistics)

@@ -3,6 +3,8 @@
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::PathBuf;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -12,11 +14,13 @@ use forklog_workspace::{Applied, Health, Mounted, Upper, Workspace};
 use tokio::sync::{Mutex, OwnedMappedMutexGuard, OwnedMutexGuard, SetOnce};
 use tokio::time::{Instant, sleep};
 
+use super::Overlays;
 use super::cuts::{Assembly, Cutter, Outlook};
 use super::disk::Disk;
 use super::reserve;
 use super::room::HostRoom;
 use super::syncs::SyncWatch;
+use super::turns::{CutTurns, LARGE_CUT_INODES, Turn};
 use crate::attach::unnamed_file;
 use crate::connection::Connection;
 use crate::git_hook::OverlayHook;
@@ -52,18 +56,20 @@ pub struct Overlay {
     /// It is there from when the layers are until the lease's end.
     cutter: Arc<Mutex<Option<Cutter>>>,
     last_cut: parking_lot::Mutex<Instant>,
+    turns: Arc<CutTurns>,
+    inodes_at_last_cut: AtomicU64,
 }
 
 impl Overlay {
     pub(super) fn start(
+        host: &Overlays,
         lease: LeaseId,
         files: Workspace,
         disk: Disk,
-        room: Arc<HostRoom>,
-        lowers: Arc<SharedLowers>,
-        dir: PathBuf,
         control: Arc<Connection>,
     ) -> Arc<Self> {
+        let (lowers, dir) = (host.lowers.clone(), host.disks.dir.clone());
+        let room = HostRoom::share(&mut host.room.lock(), &dir, host.cache.as_ref());
         let disk = Arc::new(disk);
         let syncs = Arc::new(SyncWatch::new(disk.clone(), room, files.clone()));
         let (layers, cutter, last_cut) = (SetOnce::new(), Arc::default(), Instant::now().into());
@@ -76,6 +82,8 @@ impl Overlay {
             git_hook: OnceLock::new(),
             cutter,
             last_cut,
+            turns: host.turns.clone(),
+            inodes_at_last_cut: AtomicU64::default(),
         });
         let overlay = this.clone();
         tokio::spawn(async move {
@@ -217,8 +225,10 @@ impl Overlay {
         if !self.is_in_use() {
             return Ok(());
         }
+        let _turn = self.take_turn_if_large().await;
         loop {
             let mut cutter = self.lock().await?;
+            self.inodes_at_last_cut.store(self.disk.used_inodes(), Relaxed);
             let git_hook = self.git_hook.get().expect("it comes with the cutter");
             let mending = git_hook.prepare_cut().await;
             let (cut, mut cutter) = blocking(move || ((cutter.cut(), mending).0, cutter)).await;
@@ -234,6 +244,14 @@ impl Overlay {
                 return Ok(());
             }
         }
+    }
+
+    async fn take_turn_if_large(&self) -> Option<Turn> {
+        if self.disk.used_inodes() < self.inodes_at_last_cut.load(Relaxed) + LARGE_CUT_INODES {
+            return None;
+        }
+        // The host's cores can be changed while it runs.
+        Some(self.turns.take(std::thread::available_parallelism().map_or(1, usize::from)).await)
     }
 
     /// The disk may no longer have what programs wrote, so the session goes back to its last save.

@@ -15,6 +15,7 @@
 //! | `disks` | making disks ahead, and freeing those of a dead host |
 //! | `cuts` | reading the upper at one instant |
 //! | `processes` | when that needs no freeze |
+//! | `turns` | bounding the large cuts that run at once |
 //! | `syncs` | hearing of sync calls and of lost writes |
 //! | `calls` | counting the system calls that leave no mark on the disk |
 //! | `failures` | hearing of the requests that the disk has failed |
@@ -34,6 +35,7 @@ mod reserve;
 mod room;
 mod syncs;
 mod tracer;
+mod turns;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -49,6 +51,7 @@ use self::disks::Disks;
 pub(crate) use self::lease::OverlayMount;
 pub use self::lease::{Overlay, Parts};
 use self::room::HostRoom;
+use self::turns::CutTurns;
 use crate::connection::Connection;
 use crate::context::MountContext;
 use crate::layers::SharedLowers;
@@ -60,6 +63,7 @@ pub struct Overlays {
     pub(crate) disks: Arc<Disks>,
     cache: Option<forklog_cache::Disk>,
     room: Mutex<Weak<HostRoom>>,
+    turns: Arc<CutTurns>,
     leases: Mutex<HashMap<LeaseId, Weak<Overlay>>>,
 }
 
@@ -70,7 +74,14 @@ impl Overlays {
         MountArgs { disk_dir, cache_disk: cache, .. }: MountArgs,
     ) -> Arc<Self> {
         let disks = Disks::new(context, disk_dir);
-        Arc::new(Self { lowers, disks, cache, room: Mutex::default(), leases: Mutex::default() })
+        Arc::new(Self {
+            lowers,
+            disks,
+            cache,
+            room: Mutex::default(),
+            turns: Arc::default(),
+            leases: Mutex::default(),
+        })
     }
 
     pub fn of(&self, lease: LeaseId) -> Result<Arc<Overlay>> {
@@ -86,16 +97,7 @@ impl Overlays {
         disk: Disk,
         control: Arc<Connection>,
     ) -> Arc<Overlay> {
-        let room = HostRoom::share(&mut self.room.lock(), &self.disks.dir, self.cache.as_ref());
-        let overlay = Overlay::start(
-            lease,
-            files,
-            disk,
-            room,
-            self.lowers.clone(),
-            self.disks.dir.clone(),
-            control,
-        );
+        let overlay = Overlay::start(self, lease, files, disk, control);
         let leases = &mut *self.leases.lock();
         leases.retain(|_, it| it.strong_count() > 0);
         leases.insert(lease, Arc::downgrade(&overlay));

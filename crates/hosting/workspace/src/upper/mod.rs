@@ -46,6 +46,9 @@ use self::table::Table;
 use crate::Workspace;
 use crate::pieces::WHOLE_FILE;
 
+/// The known inodes are packed anew by a cut that reads more than one in so many.
+const REPACK_SHARE: usize = 64;
+
 /// Gives the tree's inode for a node of the overlay's lower layer, and never waits. A copy of a node
 /// for which it gives none counts as a new inode.
 pub type Origins = Arc<dyn Fn(u64) -> Option<Ino> + Send + Sync>;
@@ -391,7 +394,11 @@ impl Upper {
         for number in gone {
             state.known.remove(&number);
         }
-        state.known.extend(seen);
+        // Inserting in order leaves the map's nodes half empty. Appending packs them, but moves them all.
+        match seen.len() > state.known.len() / REPACK_SHARE {
+            true => state.known.append(&mut { seen }),
+            false => state.known.extend(seen),
+        }
         state.xattr_bytes = xattr_bytes;
         (state.read_at, state.made, state.names, self.layouts) = (ended, made, names, None);
     }
