@@ -8,6 +8,6 @@
 
 **Fix.** It has sectors of 512 bytes, unless the kernel would then stop bypassing the cache. That is so if the host's own disk has larger ones, on which Docker refuses such I/O too.
 
-**Test.** `test_direct_io_works_in_sectors_of_512_bytes` in `scenarios/overlay/test_disks.py`.
+**Test.** `test_an_overlay_takes_direct_writes_of_one_sector` in `scenarios/overlay/test_awkward_programs.py`.
 
 **Cost.** None measured.

@@ -1,8 +1,8 @@
-"""A lease's disk takes what a usual one does, and being full does not keep it from a new shim."""
+"""A lease's disk gets a new shim however it has been filled, and however often."""
 
 import pytest
 
-from harness import Cluster, Scene, promise, within
+from harness import Scene, promise, within
 from harness.processes import kill_and_await
 
 from .leases import Disk, out, start
@@ -24,10 +24,3 @@ def test_a_full_disk_gets_new_shims(scene: Scene, lack: str) -> None:
         # One command is told that the lease's processes have been lost.
         promise(within(20, lambda: cluster.exec(mount, "true", "--timeout=10").code == 0))
     out(cluster, mount, "rm fill/*; echo text > file", "--sync")
-
-
-def test_direct_io_works_in_sectors_of_512_bytes(cluster: Cluster) -> None:
-    mount = start(cluster)
-    script = "dd if=/bin/busybox of=file bs=512 count=3 oflag=direct; dd if=file iflag=direct"
-    result = cluster.exec(mount, f"({script}) | cmp -n 1536 - /bin/busybox")
-    promise(result.code == 0, result)

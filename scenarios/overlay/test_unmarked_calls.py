@@ -152,7 +152,7 @@ def test_a_direct_read_into_a_mapping_is_saved(scene: Scene) -> None:
     scene.cleanup.callback(released.set)
 
     def hold(request: Request) -> None:
-        if request.method == "GET" and "/packs/" in request.path and not is_held.is_set():
+        if request.method == "GET" and "/packs/" in request.path:
             is_held.set()
             released.wait(PATIENCE * 2)
 
