@@ -1,0 +1,24 @@
+"""A server's death costs no caller its turn."""
+
+from harness import TRIGGER, Scene, eventually, known_issue, promise
+
+from .callers import Team, leaders
+
+
+@known_issue(
+    harm="other",
+    text="After the only server's restart, a free place goes to whichever queued caller asks first,"
+    " and not to the oldest.",
+)
+def test_a_restart_keeps_the_queues_order(scene: Scene) -> None:
+    cluster = scene.up("--host-arg=--capacity=1")
+    red = Team(cluster)
+    (lease,) = red.resume().listed().leases
+    older, younger = (red.resume(wait={}).in_queue() for _ in range(2))
+    if TRIGGER:
+        cluster.call("cluster", "kill", "server-0")
+        cluster.call("cluster", "restart", "server-0")
+        eventually(lambda: leaders(cluster) == ["server-0"])
+    red.pause(lease)
+    # The older caller is backing off from its failed calls meanwhile.
+    promise(younger.ask_for(3).kind != "ok", (older, younger))
