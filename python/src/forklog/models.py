@@ -52,11 +52,6 @@ class Resumed(Model):
     ended: bool = False
 
 
-class RolledBack(Resumed):
-    parent: Point | None
-    """What its session was forked from."""
-
-
 class LeftBehind(Model):
     """What a lease has that no save keeps, and that its session would lack on another host."""
 
@@ -70,6 +65,23 @@ class LeftBehind(Model):
     """A failure that its processes have met, of which a new lease would not tell."""
     commands: int = 0
     """How many commands the lease has been given."""
+
+
+class Moved(Model):
+    """How the cluster has judged a move that its task must not notice."""
+
+    cause: str
+    left_behind: LeftBehind
+    repeats: bool
+    """Whether the commands that were under way may have begun, and have been undone."""
+    outage_seconds: float
+    """For how long the old lease was stalled in all, unless it went back to a checkpoint."""
+
+
+class RolledBack(Resumed):
+    parent: Point | None
+    """What its session was forked from."""
+    moved: Moved | None = None
 
 
 class Move(Model):
@@ -240,6 +252,7 @@ class SessionInfo(Model):
     """How its commands start, if it adds anything to its image. Only `show` gives it."""
     created: int
     touched: int
+    past_outage_seconds: float = 0.0
 
 
 class LeaseEnd(Model):

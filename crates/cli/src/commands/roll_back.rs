@@ -44,16 +44,13 @@ impl RollBackArgs {
         let (ttl_ms, host_timeout_ms) = (times.ttl_ms(), times.host_timeout_ms());
         let roll_back = async |key| {
             let call = RollBack {
-                lease,
                 to,
                 same_session,
                 host,
-                owner: None,
                 fsync,
                 ttl_ms,
                 host_timeout_ms,
-                key,
-                wait: None,
+                ..RollBack::move_of(lease, key)
             };
             if !queues {
                 return client.call_saving(&call, to.session).await;

@@ -69,6 +69,8 @@ pub enum ErrorCode {
     Saving,
     /// The session is not as the call's `only_if` says.
     ConditionFailed,
+    /// An `unnoticed` move was refused, because the session's task could tell. The message says how.
+    Obstacle,
 }
 
 /// A call's place in the queue of a full cluster. Nothing has changed yet.

@@ -39,6 +39,10 @@ pub struct Attempt {
     /// earlier calls that had the key, and not only this series.
     #[serde(default)]
     pub last_refusal: Option<u32>,
+    /// Random, and the same on all of one client's calls. An `unnoticed` move undoes saved writes only
+    /// if every `exec` and `put` of the lease has had the `caller` of that move.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub caller: Option<u64>,
 }
 
 impl Attempt {
@@ -153,8 +157,13 @@ impl<'a, C: Call> Series<'a, C> {
         let (copy, oldest_awaited) = Awaited::next(sent);
         for _ in 0..QUOTES_MAX {
             let last_refusal = Some(sent.lock().last_refusal);
-            let attempt =
-                Some(Attempt { series, number: copy.number, oldest_awaited, last_refusal });
+            let attempt = Some(Attempt {
+                series,
+                number: copy.number,
+                oldest_awaited,
+                last_refusal,
+                caller: None,
+            });
             match send(Wire::Json.encode(&Attempted { call: self.call, attempt })).await {
                 Err(Error { last_refusal: Some(number), .. }) => sent.lock().last_refusal = number,
                 reply => return reply,

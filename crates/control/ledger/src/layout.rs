@@ -14,13 +14,14 @@ use forklog_protocol::api::Point;
 use crate::Row;
 use crate::bases::{Base, BaseName};
 use crate::builds::Built;
+use crate::callers::Called;
 use crate::contents::{self, Digests, Hint};
 use crate::endings::Ending;
 use crate::families::{Dirty, ShardCount};
 use crate::history::{Links, NamedChunks, Record};
 use crate::hosts::{Heard, Name};
 use crate::keys::{Digest, Outcome, Scope};
-use crate::leases::{Lost, Released, Terms};
+use crate::leases::{GrantedTerms, Lost, Released, Terms};
 use crate::limits::Asked;
 use crate::mirrors::{Mirror, Mirrored, Proxy};
 use crate::origins::{LocalFiles, Origin, PulledName};
@@ -29,7 +30,9 @@ use crate::places::Placed;
 use crate::private::{Event, Owned, Pending, Private};
 use crate::quotas::QuotaRow;
 use crate::repair::Repaired;
+use crate::roll_backs::{Replaces, Undone};
 use crate::sessions::{Labelled, Session};
+use crate::stalls::PastStalls;
 use crate::startup::RecordedStartup;
 use crate::unrenewed::{Unrenewed, Watch, Watcher};
 use crate::uploads::{Mention, Upload};
@@ -90,7 +93,12 @@ pub const TERMS: u8 = 10;
 pub const ASKED: u8 = 11;
 pub const ENDING: u8 = 12;
 pub const STARTUP: u8 = 13;
+pub const UNDONE: u8 = 14;
+pub const GRANTED_TERMS: u8 = 15;
+pub const CALLED: u8 = 16;
+pub const PAST_STALLS: u8 = 17;
 pub const UNRENEWED: u8 = 18;
+pub const REPLACES: u8 = 19;
 
 pub struct Key(Vec<u8>);
 
@@ -266,6 +274,9 @@ rows! {
     Private: |session: SessionId| Key::of_session(session).tag(PRIVATE);
     Unrenewed: |session: SessionId| Key::of_session(session).tag(UNRENEWED);
     Terms: |session: SessionId| Key::of_session(session).tag(TERMS);
+    Called: |session: SessionId| Key::of_session(session).tag(CALLED);
+    PastStalls: |session: SessionId| Key::of_session(session).tag(PAST_STALLS);
+    Replaces: |session: SessionId| Key::of_session(session).tag(REPLACES);
     Asked: |session: SessionId| Key::of_session(session).tag(ASKED);
     RecordedStartup: |session: SessionId| Key::of_session(session).tag(STARTUP);
     Owned: |(session, upload): (SessionId, UploadId)|
@@ -273,6 +284,9 @@ rows! {
     Released: |lease: LeaseId| Key::of_session(lease.session).tag(RELEASED).number(lease.epoch.0);
     Lost: |lease: LeaseId| Key::of_session(lease.session).tag(LOST).number(lease.epoch.0);
     Ending: |lease: LeaseId| Key::of_session(lease.session).tag(ENDING).number(lease.epoch.0);
+    Undone: |lease: LeaseId| Key::of_session(lease.session).tag(UNDONE).number(lease.epoch.0);
+    GrantedTerms: |lease: LeaseId|
+        Key::of_session(lease.session).tag(GRANTED_TERMS).number(lease.epoch.0);
     Outcome: |(scope, key): (Scope, Digest)| match scope {
         Scope::Shard => Key::new(SHARD_KEYS).bytes(&key.0),
         Scope::Session(session) => Key::of_session(session).tag(OUTCOME).bytes(&key.0),

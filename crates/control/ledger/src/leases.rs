@@ -6,7 +6,7 @@ use forklog_core::limits::HOST_TIMEOUT_MIN;
 use forklog_core::{Change, ChunkRef, Edits, Epoch, Error, LeaseId, Position, Result};
 use forklog_core::{EndCause, SessionId, Timestamp, UploadId};
 use forklog_log::Txn;
-use forklog_protocol::api::{Owner, Point};
+use forklog_protocol::api::{At, Owner, Point, When};
 use forklog_protocol::node::{Abandon, HostRun};
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,7 @@ use crate::places::Placed;
 use crate::private::{self, Event};
 use crate::sessions::Session;
 use crate::uploads::{self, Hold, Purpose, Upload};
-use crate::{Reader, Writer, endings, families, places};
+use crate::{Reader, Writer, endings, families, places, roll_backs, sessions};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holder {
@@ -49,7 +49,14 @@ pub struct Terms {
     pub host_timeout_ms: Option<u64>,
 }
 
+/// What one lease was asked for, once its session's [`Terms`] no longer say so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct GrantedTerms(Terms);
+
 impl Terms {
+    /// The time to live of a lease whose time is over.
+    pub const EXPIRED: Option<u64> = Some(0);
+
     /// For how long the lease's host may be silent.
     pub fn host_timeout(&self) -> Duration {
         self.host_timeout_ms.map_or(HOST_TIMEOUT_MIN, Duration::from_millis)
@@ -65,6 +72,34 @@ pub async fn terms(from: &impl Reader, session: SessionId) -> Result<Terms> {
     Ok(from.row(session).await?.unwrap_or_default())
 }
 
+/// What `lease` was asked for, whatever has happened to it and its session since.
+pub async fn granted_terms(from: &impl Reader, lease: LeaseId) -> Result<Terms> {
+    let mut found = from.row::<GrantedTerms>(lease).await?.map(|it| it.0);
+    if found.is_none() && sessions::get(from, lease.session).await?.lease() == lease {
+        found = Some(terms(from, lease.session).await?);
+    }
+    // Before format 7 an expiry left no trace of the time to live.
+    let terms = found.unwrap_or_default();
+    Ok(Terms { ttl_ms: terms.ttl_ms.filter(|_| terms.ttl_ms != Terms::EXPIRED), ..terms })
+}
+
+/// Call it before the session's terms stop being those that `lease` was granted.
+async fn keep_terms(txn: &mut Txn, lease: LeaseId) -> Result<()> {
+    let granted = terms(txn, lease.session).await?;
+    let is_worth_a_row = lease.epoch >= FIRST_EPOCH && granted != Terms::default();
+    if is_worth_a_row && txn.row::<GrantedTerms>(lease).await?.is_none() {
+        txn.set(lease, &GrantedTerms(granted));
+    }
+    Ok(())
+}
+
+/// Marks the time to live of a current lease as over.
+pub async fn expire(txn: &mut Txn, lease: LeaseId) -> Result<()> {
+    keep_terms(txn, lease).await?;
+    let expired = Terms { ttl_ms: Terms::EXPIRED, ..terms(txn, lease.session).await? };
+    set_terms(txn, lease.session, expired).await
+}
+
 pub async fn set_terms(txn: &mut Txn, session: SessionId, new: Terms) -> Result<()> {
     match terms(txn, session).await? {
         old if old == new => {}
@@ -77,6 +112,7 @@ pub async fn set_terms(txn: &mut Txn, session: SessionId, new: Terms) -> Result<
 /// As [`set_terms`], for a new lease. Forks inherit the owner of a session's last mount, so the one
 /// before is kept in case this lease never has any.
 pub async fn begin_terms(txn: &mut Txn, lease: LeaseId, new: Terms, now: Timestamp) -> Result<()> {
+    keep_terms(txn, before(lease)).await?;
     let former = terms(txn, lease.session).await?.owner;
     // A first lease seldom needs a row, which spares a spawn one for each child.
     if former != new.owner.filter(|_| lease.epoch > FIRST_EPOCH) {
@@ -101,8 +137,21 @@ impl Session {
     }
 
     fn lease_before(&self) -> LeaseId {
-        LeaseId { session: self.id, epoch: Epoch(self.epoch.0.saturating_sub(1)) }
+        before(self.lease())
     }
+}
+
+fn before(lease: LeaseId) -> LeaseId {
+    LeaseId { epoch: Epoch(lease.epoch.0.saturating_sub(1)), ..lease }
+}
+
+/// Whether nobody has been given a mount of the session since `lease`.
+pub async fn is_last_used(from: &impl Reader, session: &Session, lease: LeaseId) -> Result<bool> {
+    let mut later = session.lease();
+    while later.epoch > lease.epoch && endings::was_never_mounted(from, later).await? {
+        later = before(later);
+    }
+    Ok(later == lease)
 }
 
 pub fn fenced(lease: LeaseId) -> Error {
@@ -198,6 +247,7 @@ pub async fn withdraw(txn: &mut Txn, session: &mut Session) -> Result<()> {
     endings::record(txn, session, endings::Cause::NeverMounted);
     if session.holder.is_some() {
         let owner = owner_before(txn, session.lease()).await?;
+        keep_terms(txn, session.lease()).await?;
         set_terms(txn, session.id, Terms::of_owner(owner)).await?;
     }
     if let Some(holder) = session.holder.take() {
@@ -247,8 +297,17 @@ pub async fn may_lack_writes(
     Ok(from.row::<Lost>(last).await?.is_some())
 }
 
+/// The retained point that `at` names, once any holder has saved. The head stands for a lease only while
+/// it has all of that lease's writes, so read it in the transaction that uses the point.
+pub async fn resolve(from: &impl Reader, at: At) -> Result<Point> {
+    let point = sessions::get(from, at.session).await?.resolve(at.when)?;
+    let When::Lease(epoch) = at.when else { return Ok(point) };
+    refusal_of_writes(from, LeaseId { session: at.session, epoch }).await?.map_or(Ok(point), Err)
+}
+
 /// Why a call that needs every write of `lease` cannot have them: the lease has ended without its final
-/// save, or was never granted. It is `None` for a deleted session, which that call finds out itself.
+/// save, has been rolled back, or was never granted. It is `None` for a deleted session, which that call
+/// finds out itself.
 pub async fn refusal_of_writes(from: &impl Reader, lease: LeaseId) -> Result<Option<Error>> {
     let Some(session) = from.row::<Session>(lease.session).await? else { return Ok(None) };
     if !(FIRST_EPOCH..=session.epoch).contains(&lease.epoch) {
@@ -256,8 +315,16 @@ pub async fn refusal_of_writes(from: &impl Reader, lease: LeaseId) -> Result<Opt
     }
     // A release is recorded with the holder's end, so this order of reading cannot miss one.
     let is_current = session.holder.is_some() && session.epoch == lease.epoch;
-    if is_current || released(from, lease).await?.is_some() {
+    if is_current {
         return Ok(None);
+    } else if let Some(end) = released(from, lease).await? {
+        let undone = || Error {
+            position: Some(end),
+            cause: Some(EndCause::RolledBack),
+            ..Error::fenced(format!("a roll-back has undone the writes of lease {lease}"))
+                .with_hint(format!("{}@{end} has them", lease.session))
+        };
+        return Ok(roll_backs::has_undone(from, lease, end).await?.then(undone));
     }
     let fenced = fenced_at(from, lease).await?;
     let saved = fenced.position.map_or("saved".into(), |it| it.to_string());

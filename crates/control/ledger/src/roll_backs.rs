@@ -3,13 +3,61 @@
 //! Such a record names that point's root and tail, as a fork's first record does. So it reads and
 //! stores no tree, and every time and inode number is kept.
 
-use forklog_core::{Result, Timestamp};
+use forklog_core::{Epoch, LeaseId, Position, Result, SessionId, Timestamp};
 use forklog_log::Txn;
 use forklog_protocol::api::Point;
+use serde::{Deserialize, Serialize};
 
 use crate::history::{self, Cause, Link, Links, Record};
+use crate::layout::{Key, UNDONE};
 use crate::sessions::Session;
-use crate::{Writer, private};
+use crate::{Reader, Row, Writer, private};
+
+const ROWS_AT_ONCE: usize = 256;
+
+/// After the lease of this epoch, its session went back to this position. The roll-back's own record
+/// says so too, but it may be trimmed, and nothing leads to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Undone {
+    epoch: Epoch,
+    back_to: Position,
+}
+
+/// Whether the session has gone back to a position before `end`, at which `lease` ended.
+pub(crate) async fn has_undone(from: &impl Reader, lease: LeaseId, end: Position) -> Result<bool> {
+    let mut rest = Key::of_session(lease.session).tag(UNDONE).range();
+    rest.start = Undone::key(lease).into();
+    loop {
+        let page = from.rows::<Undone>(rest.clone(), ROWS_AT_ONCE).await?;
+        if page.iter().any(|it| it.back_to < end) {
+            return Ok(true);
+        }
+        let Some(last) = page.get(ROWS_AT_ONCE - 1) else { return Ok(false) };
+        rest.start = Undone::key(LeaseId { epoch: last.epoch.next(), ..lease }).into();
+    }
+}
+
+/// A roll-back made the session. These are the numbers of the one that it replaced, and of the first in
+/// that line, since those in between may be deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Replaces {
+    last: u64,
+    first: u64,
+}
+
+pub async fn note_heir(txn: &mut Txn, heir: SessionId, old: SessionId) -> Result<()> {
+    let first = txn.row::<Replaces>(old).await?.map_or(old.number, |it| it.first);
+    txn.set(heir, &Replaces { last: old.number, first });
+    Ok(())
+}
+
+/// Whether roll-backs have put `later` in the place of `old`, which is of its family.
+pub async fn is_heir(from: &impl Reader, later: SessionId, old: SessionId) -> Result<bool> {
+    Ok(from
+        .row::<Replaces>(later)
+        .await?
+        .is_some_and(|it| [it.last, it.first].contains(&old.number)))
+}
 
 /// Gives a session that nobody holds the files of one of its own retained positions again.
 pub async fn return_to(
@@ -18,6 +66,7 @@ pub async fn return_to(
     to: Point,
     now: Timestamp,
 ) -> Result<()> {
+    txn.set(session.lease(), &Undone { epoch: session.epoch, back_to: to.position });
     take_files(txn, session, to, Cause::RolledBack(to.position), now).await.map(drop)
 }
 

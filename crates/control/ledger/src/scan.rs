@@ -149,6 +149,11 @@ impl Kind {
                     | layout::ENDING
                     | layout::STARTUP
                     | layout::TERMS
+                    | layout::GRANTED_TERMS
+                    | layout::UNDONE
+                    | layout::REPLACES
+                    | layout::CALLED
+                    | layout::PAST_STALLS
                     | layout::UNRENEWED
                     | layout::ASKED => Self::Note(session),
                     layout::PRIVATE => Self::Private(session),

@@ -235,6 +235,8 @@ impl Front {
             host_timeout_ms: None,
             key: fresh_key(),
             wait: None,
+            unnoticed: None,
+            only_if: None,
         };
         unless_held(client.roll_back_in_turn(&call, |_| true).await)
     }

@@ -211,6 +211,11 @@ impl forklog_host::Sandboxes for Registry {
         crate::shim::last_survey::ask(&crate::LeaseMount { lease, mount_dir }).await
     }
 
+    async fn survey_for_move(&self, lease: LeaseId) -> Option<forklog_host::Survey> {
+        let mount_dir = self.dir.parent()?.to_owned();
+        crate::shim::last_survey::ask_for_move(&crate::LeaseMount { lease, mount_dir }).await
+    }
+
     async fn kill(&self, lease: LeaseId) {
         kill(ending(&self.dir, lease)).await;
     }

@@ -75,7 +75,7 @@ async fn pause_all(host: Arc<Shared>) {
     // A hand-over that is under way passes the deadline on, and its successor pauses them.
     let (_call, leases) = (host.calls.read().await, host.table.leases());
     // A lease that cannot be paused has been lost, and its own task reports that.
-    join_all(leases.iter().map(|lease| lease.flush(AfterFlush::Pause, None))).await;
+    join_all(leases.iter().map(|lease| lease.flush(&host, AfterFlush::Pause, None))).await;
 }
 
 #[cfg(test)]

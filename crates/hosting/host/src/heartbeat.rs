@@ -96,7 +96,7 @@ async fn pause(host: Arc<Shared>, lease: LeaseId) {
     if let Ok(_call) = host.calls.try_read()
         && let Some(lease) = host.table.get(lease)
     {
-        let _ = lease.flush(AfterFlush::Pause, None).await;
+        let _ = lease.flush(&host, AfterFlush::Pause, None).await;
     }
 }
 

@@ -1,27 +1,28 @@
 //! Starting a host, answering its calls and stopping it.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use forklog_core::{Env, Epoch, Error, LeaseId, Outages, Position, Result, Store};
 use forklog_protocol::api::{Draining, Owner};
 use forklog_protocol::node::{
     Files, Flush, HostMemory, HostReport, HostRun, HostStatus, Mount, Offer, Power, Prepare, Probe,
-    Rehearse, Revoke, SetDraining,
+    Rehearse, Revoke, SetDraining, ShimCall,
 };
 use forklog_protocol::{Address, Router, Servers};
 use forklog_tree::{Chunks, Tree};
 use forklog_workspace::{Limits, Mounter, Resources, Waits, Workspace};
 use futures::FutureExt;
-use futures::future::{OptionFuture, join_all};
+use futures::future::{BoxFuture, OptionFuture, join_all};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, RwLockReadGuard, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::door::CallUnderWay;
 use crate::drains::{self, Drains};
 use crate::hand_over::{self, HandOvers, HostState, Standstill};
 use crate::hints::{Hints, Peers};
@@ -70,6 +71,8 @@ pub struct Parts {
 #[derive(Clone)]
 pub struct Host(Arc<Shared>);
 
+type StallCounter = Box<dyn Fn(LeaseId) -> BoxFuture<'static, Duration> + Send + Sync>;
+
 pub(crate) struct Shared {
     pub config: Config,
     pub run: HostRun,
@@ -88,6 +91,7 @@ pub(crate) struct Shared {
     /// As the last answer to a heartbeat said.
     pub hosts_in_cluster: AtomicU32,
     pub signs: Signs,
+    stall_counter: OnceLock<StallCounter>,
     /// Cancelled once a server has answered a heartbeat.
     pub known: CancellationToken,
     pub stopped: CancellationToken,
@@ -152,6 +156,7 @@ impl Host {
             standstills: Arc::default(),
             hand_overs: Mutex::new(hand_overs.clone()),
             signs: Signs::new(run, u64::from(hand_overs.successors) << 40, store),
+            stall_counter: OnceLock::new(),
             known: CancellationToken::new(),
             stopped: CancellationToken::new(),
             tenures: TaskTracker::new(),
@@ -254,6 +259,23 @@ impl Host {
         workspace.flatten().ok_or_else(|| Error::lease_ended(id))
     }
 
+    /// Call it before a lease's shim hears of a remote call, and keep the result until that is answered.
+    /// It waits while a move is being judged, and fails if the lease has then begun to end.
+    pub async fn let_call_in(&self, id: LeaseId, call: &ShimCall) -> Result<Option<CallUnderWay>> {
+        let lease = self.0.table.get(id).ok_or_else(|| Error::lease_ended(id))?;
+        let under_way = lease.door.enter().await;
+        self.live_workspace(id).await?.add_callers(call.callers()?);
+        Ok(call.is_turn().then_some(under_way))
+    }
+
+    /// `counter` says for how long a lease has been stalled in all, which its release then reports.
+    pub fn count_stalls_with<F>(&self, counter: impl Fn(LeaseId) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Duration> + Send + 'static,
+    {
+        let _ = self.0.stall_counter.set(Box::new(move |lease| counter(lease).boxed()));
+    }
+
     /// A draining host is given no new sessions, and keeps those that it has.
     pub fn set_draining(&self, draining: bool) {
         self.0.draining.send_replace(draining);
@@ -333,7 +355,7 @@ impl Host {
         let pause = async |lease: &Arc<Lease>| {
             tokio::select! {
                 biased;
-                is_paused = lease.pause_to_stop(patience) => is_paused,
+                is_paused = lease.pause_to_stop(&self.0, patience) => is_paused,
                 () = give_up.clone() => false,
             }
         };
@@ -394,7 +416,8 @@ impl Host {
     }
 
     /// Takes each step of a mount that can fail.
-    async fn rehearse(self, Rehearse { host, session, files }: Rehearse) -> Result<()> {
+    async fn rehearse(self, call: Rehearse) -> Result<()> {
+        let Rehearse { host, session, files, keeps_seat } = call;
         self.0.check_is(&host)?;
         let _call = self.0.admit()?;
         self.0.table.check_is_open()?;
@@ -407,7 +430,8 @@ impl Host {
         }
         let_in?;
         self.0.check_owner(&files).await?;
-        self.0.mounter.reserve().await
+        self.0.mounter.reserve().await?;
+        if keeps_seat { self.0.table.keep_seat(session, self.0.config.capacity) } else { Ok(()) }
     }
 
     async fn mount(self, Mount { host, grants }: Mount) -> Result<Vec<String>> {
@@ -426,7 +450,7 @@ impl Host {
         let _ = timeout(MOUNT_IN_TRANSIT, table.heard_of(lease)).await;
         let never_held = || Error::fenced(format!("this host does not hold lease {lease}"));
         match table.get_or_end(lease, Told::No { was_mounted: false }, never_held) {
-            Ok(lease) => lease.flush(then, ticket).await,
+            Ok(lease) => lease.flush(&self.0, then, ticket).await,
             Err(ending) => answer_after(lease, ending, then),
         }
     }
@@ -450,6 +474,11 @@ impl Shared {
             lease.revoke(lost());
         }
         Ok(())
+    }
+
+    pub async fn stalled(&self, id: LeaseId) -> Duration {
+        let counted = self.stall_counter.get().map(|counter| counter(id));
+        OptionFuture::from(counted).await.unwrap_or_default()
     }
 
     /// The time that is left until a drain's deadline.

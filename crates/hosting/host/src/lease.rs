@@ -11,20 +11,22 @@ use std::time::Duration;
 
 use forklog_core::retry::{FOREVER, retry_while};
 use forklog_core::{Error, ErrorKind, LeaseId, Outages, Position, Result, Service};
-use forklog_protocol::api::LeftBehind;
+use forklog_protocol::api::{LeftBehind, Unnoticed};
 use forklog_protocol::node::{
-    AfterFlush, CallBack, ConfirmLease, Grant, MountReport, Release, Ticket,
+    AfterFlush, CallBack, ConfirmLease, Grant, MountReport, Occasion, Release, Ticket,
 };
-use forklog_workspace::{Mounted, Waits, Workspace};
+use forklog_workspace::{Mounted, Output, Waits, Workspace};
 use futures::FutureExt;
 use futures::future::join_all;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::door::{Door, Shut};
 use crate::endings;
 use crate::hand_over::Frozen;
 use crate::host::Shared;
+use crate::sandboxes::Survey;
 use crate::table::{Ending, Told};
 
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(5);
@@ -32,9 +34,12 @@ const CONFIRM_TIMEOUT: Duration = Duration::from_secs(5);
 const KILL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The machine may be about to go, so the last save waits no longer than this for a survey.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The lease's calls wait for the survey of a move.
+const MOVE_SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Lease {
     pub id: LeaseId,
+    pub door: Door,
     grant: Grant,
     life: watch::Sender<Life>,
     /// Held while the lease's leader is being asked whether it is still current.
@@ -53,10 +58,17 @@ enum Life {
     Mounting,
     Open(Open),
     /// It is ending, and its last writes are to be saved.
-    Pausing(Open),
+    Pausing(Open, Purpose),
     /// It is ending, and nothing more can be saved.
     Lost(Error),
     Ended(Ending),
+}
+
+#[derive(Clone)]
+enum Purpose {
+    Pause,
+    /// An unnoticed move has the survey that has let it go ahead.
+    Move(Option<LeftBehind>),
 }
 
 #[derive(Clone)]
@@ -79,7 +91,7 @@ impl Open {
 impl Life {
     fn open(&self) -> Option<&Open> {
         match self {
-            Self::Open(open) | Self::Pausing(open) => Some(open),
+            Self::Open(open) | Self::Pausing(open, _) => Some(open),
             Self::Mounting | Self::Lost(_) | Self::Ended(_) => None,
         }
     }
@@ -97,9 +109,17 @@ impl Lease {
     pub fn start(host: &Arc<Shared>, grant: Grant, inherited: Option<Frozen>) -> Arc<Self> {
         let life = watch::Sender::new(Life::Mounting);
         let (id, (confirming, is_end_committed, all_saved)) = (grant.lease, Default::default());
-        let flushes = Arc::default();
-        let lease =
-            Arc::new(Self { id, grant, life, confirming, flushes, is_end_committed, all_saved });
+        let (door, flushes) = Default::default();
+        let lease = Arc::new(Self {
+            id,
+            door,
+            grant,
+            life,
+            confirming,
+            flushes,
+            is_end_committed,
+            all_saved,
+        });
         host.tenures.spawn(lease.clone().tenure(host.clone(), inherited));
         lease
     }
@@ -161,20 +181,34 @@ impl Lease {
         let _ = tokio::join!(confirm, servers.outages().watch(service, call_back));
     }
 
-    pub async fn flush(&self, then: AfterFlush, ticket: Option<Ticket>) -> Result<Position> {
+    pub async fn flush(
+        &self,
+        host: &Shared,
+        then: AfterFlush,
+        ticket: Option<Ticket>,
+    ) -> Result<Position> {
         let _waiting = self.flushes.clone();
         let saved = match (self.opened().await, then) {
             (Err(_), _) => None,
-            // A command may have reported `fenced` already, and no sync may succeed after that.
-            (Ok(_), AfterFlush::CarryOn) if !self.is_live() => None,
-            (Ok(open), AfterFlush::CarryOn) => open.workspace.save().await.ok(),
             (Ok(open), AfterFlush::Fork) => open.workspace.save_for_fork(ticket).await.ok(),
+            // A command may have reported `fenced` already, and no sync may succeed after that.
+            (Ok(_), _) if !self.is_live() => None,
+            (Ok(open), AfterFlush::CarryOn) => open.workspace.save().await.ok(),
+            (Ok(open), AfterFlush::CheckMove { carry_on }) => {
+                drop(self.clear_for_move(host, &open, carry_on).await?);
+                open.workspace.save().await.ok()
+            }
+            (Ok(open), AfterFlush::MoveUnnoticed { carry_on }) => {
+                let (found, _shut) = self.clear_for_move(host, &open, carry_on).await?;
+                self.begin_pause(Purpose::Move(Some(found)));
+                None
+            }
+            (Ok(_), AfterFlush::Move) => {
+                self.begin_pause(Purpose::Move(None));
+                None
+            }
             (Ok(_), AfterFlush::Pause) => {
-                self.life.send_modify(|life| {
-                    if let Life::Open(open) = life {
-                        *life = Life::Pausing(open.clone());
-                    }
-                });
+                self.begin_pause(Purpose::Pause);
                 None
             }
         };
@@ -186,16 +220,51 @@ impl Lease {
         }
     }
 
+    /// Fails unless the lease could move without its task noticing. That stays so while the door is shut.
+    async fn clear_for_move(
+        &self,
+        host: &Shared,
+        open: &Open,
+        carry_on: bool,
+    ) -> Result<(LeftBehind, Shut<'_>)> {
+        let clear = async {
+            if !*host.draining.borrow() {
+                return Err("its host is not draining".into());
+            }
+            let shut = self.door.shut().await.ok_or("a call is under way")?;
+            let surveys = join_all(host.sandboxes.iter().map(|it| it.survey_for_move(self.id)));
+            let surveys = timeout(MOVE_SURVEY_TIMEOUT, surveys).await.unwrap_or_default();
+            let survey = surveys.into_iter().flatten().next();
+            let Survey { left_behind, unfinished } = survey.ok_or("it could not be surveyed")?;
+            left_behind.obstacle(carry_on).or(unfinished).map_or(Ok((left_behind, shut)), Err)
+        };
+        let reason: String = match clear.await {
+            Ok(cleared) => return Ok(cleared),
+            Err(reason) => reason,
+        };
+        // The reason tells of the container, so it must pass a sealed lease's gate.
+        open.workspace.release(Output::Piece).await.map_err(as_fenced)?;
+        Err(Unnoticed::refusal(self.id.session, &reason))
+    }
+
+    fn begin_pause(&self, purpose: Purpose) {
+        self.life.send_modify(|life| {
+            if let Life::Open(open) = life {
+                *life = Life::Pausing(open.clone(), purpose);
+            }
+        });
+    }
+
     /// Pauses it, and gives whether that succeeded. The last save is waited for however long it takes,
     /// and the release for `patience`, since no write depends on that.
-    pub async fn pause_to_stop(&self, patience: Duration) -> bool {
+    pub async fn pause_to_stop(&self, host: &Shared, patience: Duration) -> bool {
         let overdue = async {
             self.all_saved.cancelled().await;
             sleep(patience).await;
         };
         tokio::select! {
             biased;
-            paused = self.flush(AfterFlush::Pause, None) => paused.is_ok(),
+            paused = self.flush(host, AfterFlush::Pause, None) => paused.is_ok(),
             () = overdue => false,
         }
     }
@@ -326,11 +395,11 @@ impl Lease {
                 // A process that waits in a frozen mount could not finish dying.
                 open.thaw();
             }
-            () = self.until(|life| matches!(life, Life::Pausing(_)).then_some(())) => {}
+            () = self.until(|life| matches!(life, Life::Pausing(..)).then_some(())) => {}
         }
-        let left_behind = self.survey_if_drained(&host).await;
+        let release = self.describe_end(&host).await;
         self.stop_commands(&host).await;
-        let ending = self.save_and_release(&host, &open.workspace, left_behind).await;
+        let ending = self.save_and_release(&host, &open.workspace, release).await;
         match &ending {
             // Every trial ends so when its session is deleted, and only a server knows the cause.
             Err(cause) if cause.kind == ErrorKind::Fenced => {
@@ -387,11 +456,24 @@ impl Lease {
         Ok(Open { workspace, mount })
     }
 
-    /// A client goes on elsewhere by itself only if it is told that the pause has ended nothing.
-    async fn survey_if_drained(&self, host: &Shared) -> Option<LeftBehind> {
-        if !*host.draining.borrow() || self.life.borrow().loss().is_some() {
-            return None;
-        }
+    /// What the release will say, if there is one. Call it while the lease's processes still run.
+    async fn describe_end(&self, host: &Shared) -> Release {
+        let purpose = match &*self.life.borrow() {
+            Life::Pausing(_, purpose) => Some(purpose.clone()),
+            _ => None,
+        };
+        let (occasion, left_behind) = match purpose {
+            Some(Purpose::Move(found)) => (Occasion::Move, found),
+            Some(Purpose::Pause) if *host.draining.borrow() => {
+                (Occasion::Drain, self.last_survey(host).await)
+            }
+            Some(Purpose::Pause) | None => (Occasion::Pause, None),
+        };
+        Release { lease: self.id, occasion, left_behind, stalled: host.stalled(self.id).await }
+    }
+
+    /// A session goes on elsewhere by itself only if the pause is known to have ended nothing.
+    async fn last_survey(&self, host: &Shared) -> Option<LeftBehind> {
         let surveys = join_all(host.sandboxes.iter().map(|sandboxes| sandboxes.survey(self.id)));
         timeout(SURVEY_TIMEOUT, surveys).await.ok()?.into_iter().flatten().next()
     }
@@ -410,12 +492,11 @@ impl Lease {
         &self,
         host: &Shared,
         workspace: &Workspace,
-        left_behind: Option<LeftBehind>,
+        release: Release,
     ) -> Ending {
         if let Some(cause) = self.life.borrow().loss() {
             return Err(cause);
         }
-        let release = Release { lease: self.id, is_draining: *host.draining.borrow(), left_behind };
         workspace.offer_release(release.clone());
         let position = workspace.close().await?;
         self.all_saved.cancel();

@@ -2,6 +2,7 @@
 //!
 //! It knows nothing of sockets, object stores or kernels: those come in through [`Parts`].
 
+mod door;
 mod drains;
 mod endings;
 mod hand_over;
@@ -14,9 +15,10 @@ mod signs_of_life;
 mod store_watch;
 mod table;
 
+pub use door::CallUnderWay;
 pub use forklog_workspace::Limits;
 pub use hand_over::{HOST_STATE_FORMAT, HostState, Standstill};
 pub use hints::Peers;
 pub use host::{Config, Host, Parts};
-pub use sandboxes::Sandboxes;
+pub use sandboxes::{Sandboxes, Survey};
 pub use store_watch::watch_store;

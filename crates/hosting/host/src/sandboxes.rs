@@ -3,6 +3,15 @@
 use async_trait::async_trait;
 use forklog_core::{LeaseId, Result};
 use forklog_protocol::api::{LeftBehind, Limits};
+use serde::{Deserialize, Serialize};
+
+/// What a move would take from a lease that is given no new calls.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Survey {
+    pub left_behind: LeftBehind,
+    /// Why some caller still needs this very lease.
+    pub unfinished: Option<String>,
+}
 
 #[async_trait]
 pub trait Sandboxes: Send + Sync + 'static {
@@ -16,6 +25,11 @@ pub trait Sandboxes: Send + Sync + 'static {
     /// What a lease that is about to be marked has which no save keeps, if that can be told. No remote
     /// command starts afterwards.
     async fn survey(&self, _lease: LeaseId) -> Option<LeftBehind> {
+        None
+    }
+
+    /// As [`Self::survey`], for a move that may yet be refused. It changes nothing.
+    async fn survey_for_move(&self, _lease: LeaseId) -> Option<Survey> {
         None
     }
 

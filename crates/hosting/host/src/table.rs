@@ -8,11 +8,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use forklog_core::{Error, ErrorCode, LeaseId, Position, Result, SessionId, ShardId};
 use forklog_protocol::node::Grant;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::lease::{Lease, paused};
 
@@ -20,6 +22,8 @@ use crate::lease::{Lease, paused};
 const ENDINGS_MAX: usize = 1 << 14;
 /// With this many endings that no server has taken, the host takes no new leases.
 const UNTOLD_MAX: usize = 4 * ENDINGS_MAX;
+/// A move has saved before it asks for a seat, so its pause and its commit take far less than this.
+const SEAT_KEPT_FOR: Duration = Duration::from_secs(10);
 
 /// The position at which a lease was released with every write saved, or why it was not.
 pub type Ending = Result<Position>;
@@ -52,6 +56,8 @@ struct Entries {
     held: BTreeMap<LeaseId, Arc<Lease>>,
     /// The keys of `held` that count against the capacity. The others may yet be refused.
     seated: BTreeSet<LeaseId>,
+    /// The sessions that are moving here, each with the time until which it counts too.
+    expected: BTreeMap<SessionId, Instant>,
     ended: BTreeMap<LeaseId, Ending>,
     /// The keys of `ended` that servers know of, oldest first.
     ended_order: VecDeque<LeaseId>,
@@ -132,12 +138,19 @@ impl Table {
     /// Counts the lease against `capacity`. For one that is not held, it only says whether it would fit.
     pub fn seat(&self, id: LeaseId, capacity: u32) -> Result<()> {
         let mut entries = self.entries.lock();
-        if !entries.has_room_for(id.session, capacity as usize) {
-            return Err(Error::unavailable("the host is full").with_code(ErrorCode::NoRoom));
-        }
+        entries.check_room_for(id.session, capacity as usize)?;
         if entries.held.contains_key(&id) {
             entries.seated.insert(id);
+            entries.expected.remove(&id.session);
         }
+        Ok(())
+    }
+
+    /// Counts a session that is about to move here, so that two moves do not pause for one seat.
+    pub fn keep_seat(&self, session: SessionId, capacity: u32) -> Result<()> {
+        let mut entries = self.entries.lock();
+        entries.check_room_for(session, capacity as usize)?;
+        entries.expected.insert(session, Instant::now() + SEAT_KEPT_FOR);
         Ok(())
     }
 
@@ -222,9 +235,14 @@ impl Entries {
     }
 
     /// A session's leases share one place, since all but the newest are about to be revoked.
-    fn has_room_for(&self, session: SessionId, capacity: usize) -> bool {
-        let others = self.seated.iter().map(|it| it.session).filter(|it| *it != session);
-        self.seated.len() < capacity || BTreeSet::from_iter(others).len() < capacity
+    fn check_room_for(&mut self, session: SessionId, capacity: usize) -> Result<()> {
+        let now = Instant::now();
+        self.expected.retain(|_, until| *until > now);
+        let all = self.seated.iter().map(|it| it.session).chain(self.expected.keys().copied());
+        let has_room = self.seated.len() + self.expected.len() < capacity
+            || BTreeSet::from_iter(all.filter(|it| *it != session)).len() < capacity;
+        let full = || Error::unavailable("the host is full").with_code(ErrorCode::NoRoom);
+        has_room.then_some(()).ok_or_else(full)
     }
 
     fn knows(&self, id: LeaseId) -> bool {

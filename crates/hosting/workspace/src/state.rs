@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::{Error, Position, Result, Snapshot};
+use forklog_protocol::node::Callers;
 use forklog_tree::{Chunks, Extent, Ino, Layered, Map, Tree};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +30,7 @@ pub struct WorkspaceState {
     growth: Growth,
     orphans: Vec<StoredOrphan>,
     pub damage: Option<Damage>,
+    pub(crate) callers: Callers,
 }
 
 /// The operations that have failed for damage in the store.
@@ -65,13 +67,31 @@ impl WorkspaceState {
             orphans.push(StoredOrphan { ino, keys, extents, bytes: *bytes, linkable: *linkable });
         }
         let View { last_number, growth, .. } = *view;
-        Ok(Self { position, snapshot, next_pack, last_number, growth, orphans, damage: None })
+        Ok(Self {
+            position,
+            snapshot,
+            next_pack,
+            last_number,
+            growth,
+            orphans,
+            damage: None,
+            callers: Callers::Nobody,
+        })
     }
 
     /// Those of a workspace that nobody has used yet.
     pub(crate) fn at(position: Position, snapshot: Snapshot) -> Self {
         let (next_pack, last_number, growth, orphans) = Default::default();
-        Self { position, snapshot, next_pack, last_number, growth, orphans, damage: None }
+        Self {
+            position,
+            snapshot,
+            next_pack,
+            last_number,
+            growth,
+            orphans,
+            damage: None,
+            callers: Callers::Nobody,
+        }
     }
 
     pub(crate) fn view(&self, chunks: &Chunks) -> Result<View> {

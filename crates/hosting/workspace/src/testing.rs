@@ -183,7 +183,7 @@ impl FakeSession {
     }
 
     async fn append(&self, call: Append) -> Result<Position> {
-        let Append { lease, after, change, tickets, release } = call;
+        let Append { lease, after, change, tickets, release, .. } = call;
         let mut next = self.log.lock().states[after.0 as usize].clone();
         let fits = !matches!(&change, Change::Edits(edits) if !next.has_room_for(edits));
         next.apply(change.clone());
@@ -231,7 +231,7 @@ impl FakeSession {
         if self.log.lock().check(lease).is_ok() {
             self.abandoned.lock().push((lease, was_mounted));
         }
-        self.release(Release { lease, is_draining: false, left_behind: None }).map(drop)
+        self.release(Release::new(lease)).map(drop)
     }
 
     async fn check_stored(&self, state: &Snapshot) -> Result<()> {

@@ -9,15 +9,16 @@ use forklog_cache::HostCache;
 use forklog_core::retry::{FOREVER, retry};
 use forklog_core::{Env, LeaseId, Result};
 use forklog_host::{Host, Limits, Parts};
-use forklog_protocol::api::{Done, Owner};
+use forklog_protocol::api::Owner;
 use forklog_protocol::node::ToShim;
-use forklog_protocol::{Address, Router, Servers, Wire};
+use forklog_protocol::{Address, Router, Servers};
 use forklog_server::{Collection, Node, Server};
 use forklog_tree::Chunks;
 use forklog_workspace::{Health, Mounted, Mounter, Workspace};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use crate::shims::{self, Containers};
 use crate::world::{Life, Process, World};
 
 pub const OWNER: Owner = Owner { uid: 1000, gid: 1000 };
@@ -37,6 +38,7 @@ pub struct Fleet {
     pub shape: Shape,
     /// The servers whose addresses a process is not given at its start.
     pub unlisted: Mutex<Vec<Address>>,
+    pub containers: Arc<Containers>,
     host_capacity: u32,
     members: Mutex<BTreeMap<String, Member>>,
     mounts: Mounts,
@@ -64,12 +66,13 @@ impl Fleet {
     }
 
     pub fn with_capacity(world: &Arc<World>, shape: Shape, host_capacity: u32) -> Arc<Self> {
-        let (unlisted, members, mounts) = Default::default();
+        let (unlisted, containers, members, mounts) = Default::default();
         let fleet = Arc::new(Self {
             world: world.clone(),
             shape,
             host_capacity,
             unlisted,
+            containers,
             members,
             mounts,
         });
@@ -223,7 +226,7 @@ impl Fleet {
             chunks: Chunks::new(Arc::new(cache.clone()), cache_bytes),
             store: process.store(),
             mounter: Arc::new(NoKernel { mounts: self.mounts.clone(), process: process.clone() }),
-            sandboxes: Vec::new(),
+            sandboxes: vec![self.containers.clone()],
             peers: Some(Arc::new(cache.clone())),
         };
         let (name, machine, limits) = (name.to_owned(), name.to_owned(), Limits::default());
@@ -243,15 +246,9 @@ impl Fleet {
         );
         let mut router = Router::default();
         host.register(&mut router);
-        // It stands in for the shim, which answers whenever its host takes the lease to be live.
-        let relay = host.clone();
-        router.on(move |call: ToShim| {
-            let host = relay.clone();
-            async move {
-                host.live_workspace(call.lease).await?;
-                call.call.reply(Wire::Json.encode(&Done {}))
-            }
-        });
+        let (relay, containers) = (host.clone(), self.containers.clone());
+        host.count_stalls_with(move |lease| std::future::ready(containers.of(lease).stalled));
+        router.on(move |call: ToShim| shims::answer(relay.clone(), call));
         cache.serve(&mut router);
         process.listen(Arc::new(router));
         host

@@ -8,6 +8,7 @@ mod checker;
 pub mod fleet;
 mod history;
 mod overload;
+pub mod shims;
 mod workload;
 pub mod world;
 

@@ -406,8 +406,13 @@ fn a_refusal_is_recorded_if_a_server_sent_the_call_to_two_leaders() {
         let other = Address(rig.fleet.server_names().find(|it| *it != leader).unwrap().into());
         let net = Process::new(&world, "caller").net();
         let refusal = async |series, base: &str| {
-            let attempt =
-                Some(Attempt { series, number: 0, oldest_awaited: 0, last_refusal: None });
+            let attempt = Some(Attempt {
+                series,
+                number: 0,
+                oldest_awaited: 0,
+                last_refusal: None,
+                caller: None,
+            });
             let call = Attempted { call: DeleteBase::of(base), attempt };
             net.call(&other, &call).await.unwrap_err()
         };

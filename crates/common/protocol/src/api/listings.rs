@@ -19,7 +19,7 @@ pub struct ListSessions {
 }
 call!(ListSessions => SessionPage, "list", Json, Read);
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SessionPage {
     pub sessions: Vec<SessionInfo>,
     /// Absent on the last page. An earlier page may be short, or even empty.
@@ -34,7 +34,7 @@ pub struct Show {
 }
 call!(Show => SessionInfo, "show", Json, Read, |c| [c.session.family]);
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SessionInfo {
     pub session: SessionId,
     pub base: BaseId,
@@ -57,6 +57,9 @@ pub struct SessionInfo {
     pub created: i64,
     /// When it was last resumed, written, paused, forked or merged into.
     pub touched: i64,
+    /// For how long its leases that have been paused were stalled in all. A fork starts with none.
+    #[serde(default)]
+    pub past_outage_seconds: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -92,7 +95,8 @@ pub struct LeaseInfo {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub draining: bool,
     pub ended: Option<LeaseEnd>,
-    /// What a draining host found as it paused the lease, once no more commands could start.
+    /// What a draining host found as it paused the lease, once no more commands could start. A lease
+    /// that was `rolled_back` has it only if an `unnoticed` move paused it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub left_behind: Option<super::LeftBehind>,
     /// Those that are running and the last 32 that have ended, oldest first. It is null if the lease
@@ -244,7 +248,7 @@ pub struct Graph {
 }
 call!(Graph => GraphPage, "graph", Json, Read, |c| [c.session.family]);
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct GraphPage {
     pub sessions: Vec<SessionInfo>,
     /// The forks and merges that lead into those sessions.

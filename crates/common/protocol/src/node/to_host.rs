@@ -42,12 +42,14 @@ pub struct Prepare {
 }
 call!(Prepare => (), "mount/prepare", Binary, Host);
 
-/// Sent before a takeover ends a lease. It fails if a [`Mount`] of these files would, and grants nothing.
+/// Sent before a takeover or a move ends a lease. It fails if a [`Mount`] of these files would, and grants nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Rehearse {
     pub host: HostRun,
     pub session: SessionId,
     pub files: Files,
+    /// The session's old lease is about to be paused for this mount, so its seat is kept for a while.
+    pub keeps_seat: bool,
 }
 call!(Rehearse => (), "mount/rehearse", Binary, Host);
 
@@ -110,6 +112,22 @@ pub enum AfterFlush {
     Fork,
     /// Release the lease and unmount.
     Pause,
+    /// As `Pause`, for a session that goes on under another lease and so keeps its place.
+    Move,
+    /// Refuses as [`Self::MoveUnnoticed`] would now, and otherwise only saves.
+    CheckMove {
+        carry_on: bool,
+    },
+    /// As `Move`, unless the lease's task could tell. Then it is `Held`, and the lease goes on.
+    MoveUnnoticed {
+        carry_on: bool,
+    },
+}
+
+impl AfterFlush {
+    pub fn ends_lease(self) -> bool {
+        matches!(self, Self::Pause | Self::Move | Self::MoveUnnoticed { .. })
+    }
 }
 
 /// Asks a silent host for its heartbeat, which may only have been lost on its way.

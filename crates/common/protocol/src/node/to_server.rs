@@ -146,8 +146,31 @@ pub struct Append {
     pub tickets: Vec<Ticket>,
     /// The last record of a pause carries its lease's release, so that both take one commit.
     pub release: Option<Release>,
+    /// It covers every call whose writes the record may have.
+    pub callers: Callers,
 }
 call!(Append => Appended, "host/append", Binary, Host, |c| [c.lease.session.family]);
+
+/// Who has sent a lease commands and puts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Callers {
+    #[default]
+    Nobody,
+    Only(u64),
+    /// More than one, or one that does not say who it is.
+    Unknown,
+}
+
+impl Callers {
+    #[must_use]
+    pub fn and(self, more: Self) -> Self {
+        match (self, more) {
+            (Self::Nobody, all) | (all, Self::Nobody) => all,
+            _ if self == more => self,
+            _ => Self::Unknown,
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Appended {
@@ -158,7 +181,7 @@ pub struct Appended {
 
 impl Append {
     pub fn new(lease: LeaseId, after: Position, change: Change) -> Self {
-        Self { lease, after, change, tickets: Vec::new(), release: None }
+        Self { lease, after, change, tickets: Vec::new(), release: None, callers: Callers::Nobody }
     }
 }
 
@@ -208,9 +231,24 @@ call!(Abandon => (), "host/abandon", Binary, Host, |c| [c.lease.session.family])
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Release {
     pub lease: LeaseId,
-    /// It is only recorded, as the cause of the lease's end.
-    pub is_draining: bool,
-    /// It is recorded with that cause. A host that is not draining makes no survey.
+    pub occasion: Occasion,
+    /// It is recorded with the lease's end. Only a draining host makes a survey.
     pub left_behind: Option<crate::api::LeftBehind>,
+    /// For how long the lease has been stalled in all.
+    pub stalled: Duration,
 }
 call!(Release => Position, "host/release", Binary, Host, |c| [c.lease.session.family]);
+
+impl Release {
+    pub fn new(lease: LeaseId) -> Self {
+        Self { lease, occasion: Occasion::Pause, left_behind: None, stalled: Duration::ZERO }
+    }
+}
+
+/// Why a host releases a lease. It is only recorded, as the cause of the lease's end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Occasion {
+    Pause,
+    Drain,
+    Move,
+}

@@ -7,12 +7,12 @@ use bytes::Bytes;
 use forklog_core::{Error, LeaseId, Result, Snapshot};
 use serde::{Deserialize, Serialize};
 
-use super::{RefuseExec, RefusePut, SessionStart};
+use super::{Callers, RefuseExec, RefusePut, SessionStart};
 use crate::api::{
     Channel, ControlCommand, Done, Exec, ExecProgress, ForwardPort, Get, KillCommand, Limits,
     ListBackground, ListProcesses, Put, ReadOutput, StartServices, WriteInput,
 };
-use crate::{Attempted, Call, Wire, call};
+use crate::{Attempt, Attempted, Call, Wire, call};
 
 /// A client's call, whose rights have been checked, for the lease's shim.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -144,6 +144,24 @@ shim_calls! {
 }
 
 impl ShimCall {
+    /// On whose behalf it changes the lease's files.
+    pub fn callers(&self) -> Result<Callers> {
+        #[derive(Deserialize)]
+        struct Numbered {
+            attempt: Option<Attempt>,
+        }
+        if !matches!(self, Self::Exec(_) | Self::Put(_)) {
+            return Ok(Callers::Nobody);
+        }
+        let Numbered { attempt } = Wire::Json.decode(self.body())?;
+        Ok(attempt.and_then(|it| it.caller).map_or(Callers::Unknown, Callers::Only))
+    }
+
+    /// Whether its caller would notice if the lease moved before it had its answer.
+    pub fn is_turn(&self) -> bool {
+        matches!(self, Self::Exec(_) | Self::ReadOutput(_) | Self::Put(_) | Self::Get(_))
+    }
+
     /// Makes a reply of the JSON with which a shim has answered this call.
     pub fn reply(&self, json: Bytes) -> Result<ShimReply> {
         match self {

@@ -79,7 +79,13 @@ impl Routes {
 
 /// For a caller that does not number its copies, each one is a series.
 pub(super) fn first(node: &Node) -> Attempt {
-    Attempt { series: node.env.random(), number: 0, oldest_awaited: 0, last_refusal: None }
+    Attempt {
+        series: node.env.random(),
+        number: 0,
+        oldest_awaited: 0,
+        last_refusal: None,
+        caller: None,
+    }
 }
 
 /// A server that follows a shard to its next leader has itself sent a second copy.

@@ -61,7 +61,7 @@ impl SlowWire {
 pub fn copy<C: Clone>(call: &C, series: u64, number: u32, oldest_awaited: u32) -> Attempted<C> {
     Attempted {
         call: call.clone(),
-        attempt: Some(Attempt { series, number, oldest_awaited, last_refusal: None }),
+        attempt: Some(Attempt { series, number, oldest_awaited, last_refusal: None, caller: None }),
     }
 }
 
@@ -102,7 +102,8 @@ async fn a_refusal_stops_the_earlier_calls_with_its_key() {
         assert_eq!(refusal().await.kind, Held);
         // This one was sent with the first refusal's number, and given up before the second.
         let last_refusal = rig.call(call.clone()).await.unwrap_err().last_refusal;
-        let attempt = Some(Attempt { series: 7, number: 0, oldest_awaited: 0, last_refusal });
+        let attempt =
+            Some(Attempt { series: 7, number: 0, oldest_awaited: 0, last_refusal, caller: None });
         let quoting = Attempted { call: call.clone(), attempt };
         assert!(refusal().await.is_final());
 
@@ -218,7 +219,13 @@ async fn a_create_that_found_no_base_is_not_applied_once_the_name_has_one() {
             limits: Default::default(),
             key: format!("k{series}"),
         },
-        attempt: Some(Attempt { series, number, oldest_awaited: number, last_refusal: None }),
+        attempt: Some(Attempt {
+            series,
+            number,
+            oldest_awaited: number,
+            last_refusal: None,
+            caller: None,
+        }),
     };
     for series in 0..12 {
         assert_eq!(rig.refused(copy(series, 1)).await, NotFound);

@@ -42,7 +42,7 @@ async fn a_zombie_is_fenced_for_good_but_its_repeat_gets_the_first_answer() {
     assert_eq!(rig.refused(lost).await, Fenced);
     assert_eq!(rig.refused(Save { lease }).await, Fenced);
     assert_eq!(rig.refused(Pause { lease }).await, Fenced);
-    assert_eq!(rig.refused(Release { lease, is_draining: false, left_behind: None }).await, Fenced);
+    assert_eq!(rig.refused(Release::new(lease)).await, Fenced);
     assert_eq!(rig.refused(zombie.folded().await).await, Fenced);
     assert_eq!(rig.ok(saved).await.position, Position(1));
     assert!(rig.host("a", |host| host.grants.is_empty()), "a heartbeat tells it");
@@ -178,10 +178,7 @@ async fn a_record_and_the_release_that_it_carries_are_applied_together_or_not_at
     let (session, other) = (rig.session().await, rig.mount(rig.session().await).await.lease);
     let mut mount = rig.mount(session).await;
     let (lease, record) = (mount.lease, mount.upload("one", 10).await);
-    let releasing = |lease| Append {
-        release: Some(Release { lease, is_draining: false, left_behind: None }),
-        ..record.clone()
-    };
+    let releasing = |lease| Append { release: Some(Release::new(lease)), ..record.clone() };
     assert_eq!(rig.refused(releasing(other)).await, Invalid);
     assert_eq!(rig.refused(Append { after: Position(9), ..releasing(lease) }).await, Invalid);
     rig.ok(ConfirmLease { lease }).await;
@@ -202,7 +199,7 @@ async fn a_lease_that_its_host_has_lost_is_ended_by_a_sync() {
     let lease = rig.mount(session).await.lease;
     rig.host("a", |host| host.grants.clear());
     assert_eq!(rig.refused(Save { lease }).await, Fenced);
-    assert_eq!(rig.refused(Release { lease, is_draining: false, left_behind: None }).await, Fenced);
+    assert_eq!(rig.refused(Release::new(lease)).await, Fenced);
     assert_eq!(rig.refused(Pause { lease }).await, Fenced);
 }
 

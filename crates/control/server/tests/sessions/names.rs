@@ -19,7 +19,13 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 fn copy<C: Clone>(call: &C, series: u64, number: u32) -> Attempted<C> {
     Attempted {
         call: call.clone(),
-        attempt: Some(Attempt { series, number, oldest_awaited: 0, last_refusal: None }),
+        attempt: Some(Attempt {
+            series,
+            number,
+            oldest_awaited: 0,
+            last_refusal: None,
+            caller: None,
+        }),
     }
 }
 

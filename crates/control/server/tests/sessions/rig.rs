@@ -375,14 +375,16 @@ impl Wires {
         let saved = self.hosts.lock().get_mut(name).and_then(|host| {
             host.flushes += 1;
             let position = host.grants.get(&lease)?.position;
-            host.grants.retain(|other, _| *other != lease || then != AfterFlush::Pause);
+            host.grants.retain(|other, _| *other != lease || !then.ends_lease());
             Some(position)
         });
         match saved {
             None => Err(Error::fenced("no such mount")),
             // A real host has saved everything by now, and says so whatever becomes of the release.
-            Some(position) if then == AfterFlush::Pause => {
-                match self.ask(&Release { lease, is_draining: false, left_behind: None }).await {
+            Some(position) if then.ends_lease() => {
+                let occasion =
+                    if then == AfterFlush::Pause { Occasion::Pause } else { Occasion::Move };
+                match self.ask(&Release { occasion, ..Release::new(lease) }).await {
                     Err(error) if error.kind == ErrorKind::Fenced => Ok(position),
                     released => released,
                 }

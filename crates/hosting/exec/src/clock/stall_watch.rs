@@ -118,6 +118,8 @@ impl StallWatch {
         let watch = Self { host, counts: Arc::new(counts.into()), file, runtime, neighbours };
         // The time since the hand-over belongs only to the leases that were handed over.
         watch.look(&mut watch.counts.lock(), Duration::ZERO);
+        let counter = watch.clone();
+        watch.host.count_stalls_with(move |lease| counter.clone().total_of(lease));
         let (looker, runtime) = (watch.clone(), Handle::current());
         std::thread::Builder::new().name("stall-watch".into()).spawn(move || {
             let _runtime = runtime.enter();
@@ -340,16 +342,26 @@ impl StallWatch {
         (causes, sync_held)
     }
 
+    async fn total_of(self, lease: LeaseId) -> Duration {
+        self.await_late_look().await;
+        let counts = self.counts.lock();
+        counts.leases.get(&lease).map(|it| it.all.total + it.calls_held).unwrap_or_default()
+    }
+
     async fn answer(self, mut caller: UnixStream) -> io::Result<()> {
         let question = timeout(ANSWER_TIMEOUT, receive(&mut caller)).await??;
-        // A host that has just been thawed may get here first, but only the looker knows why it is late.
+        self.await_late_look().await;
+        send(&mut caller, &self.read(&question)).await
+    }
+
+    /// A host that has just been thawed may get here first, but only the looker knows why it is late.
+    async fn await_late_look(&self) {
         let looked_at = self.counts.lock().looked_at;
         while now().saturating_sub(looked_at) >= STALL_MIN
             && self.counts.lock().looked_at == looked_at
         {
             sleep(LOOK_INTERVAL / 10).await;
         }
-        send(&mut caller, &self.read(&question)).await
     }
 
     fn read(&self, &Question { lease, streams }: &Question) -> Reading {

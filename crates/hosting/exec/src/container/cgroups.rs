@@ -178,6 +178,10 @@ impl<S: Sandboxes> Sandboxes for CgroupSweeper<S> {
         self.sandboxes.survey(lease).await
     }
 
+    async fn survey_for_move(&self, lease: LeaseId) -> Option<forklog_host::Survey> {
+        self.sandboxes.survey_for_move(lease).await
+    }
+
     async fn kill(&self, lease: LeaseId) {
         self.sandboxes.kill(lease).await;
         self.is_wanted.notify_one();

@@ -75,6 +75,13 @@ impl Background {
         self.0.iter().filter_map(describe).collect()
     }
 
+    pub fn has_unread_outcome(&mut self) -> bool {
+        self.prune();
+        let is_unread = |it: &Attention| !it.is_answered.load(Ordering::Relaxed);
+        let mut wanted = self.0.iter().filter(|(_, command)| !command.killed.is_cancelled());
+        wanted.any(|(_, command)| command.attention.get().is_some_and(is_unread))
+    }
+
     /// Forgets the ended commands that nobody is waiting for.
     fn prune(&mut self) {
         let has_ended = |command: &Command| command.state.borrow().outcome.is_some();

@@ -353,6 +353,20 @@ impl Commands {
         self.containers.report(&Event::CommandEnded(outcome.and_then(Result::ok)));
     }
 
+    /// Why some command's caller still needs this lease.
+    pub fn unfinished(&self) -> Option<&'static str> {
+        let table = &mut *self.table.lock();
+        // A background command's caller may have gone, so that one counts only while it is asked about.
+        let is_awaited = |key| table.by_key[key].attention.get().is_none();
+        if table.running > 0 {
+            Some("a call is under way")
+        } else if table.unsent.keys().any(is_awaited) || table.background.has_unread_outcome() {
+            Some("a command's outcome has yet to be read")
+        } else {
+            None
+        }
+    }
+
     fn usage(&self) -> Usage {
         let container = self.containers.current();
         let cpu = container.as_ref().map(|it| &it.counters.cpu);

@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use forklog_core::{LeaseId, Result};
+use forklog_host::Survey;
 use forklog_protocol::api::{Channel, Done, ForwardPort, Limits, ListProcesses};
 use forklog_protocol::node::{CheckStream, OpenChannel, SessionStart};
 use forklog_protocol::stream::Stream;
@@ -259,6 +260,13 @@ impl Shim {
         router.on(move |super::last_survey::LastSurvey {}| {
             closed.is_closed.store(true, std::sync::atomic::Ordering::SeqCst);
             surveyor.clone().list_processes()
+        });
+        let (surveyor, running, puts) = (services.clone(), commands.clone(), files.puts.clone());
+        router.on(move |super::last_survey::SurveyForMove {}| {
+            let is_putting = puts.has_unfinished().then_some("a call is under way");
+            let unfinished = running.unfinished().or(is_putting).map(String::from);
+            let listed = surveyor.clone().list_processes();
+            async move { Ok(Survey { left_behind: listed.await?.left_behind, unfinished }) }
         });
         router.on(move |call| services.clone().answer(call));
         let checker = ports.clone();

@@ -61,8 +61,9 @@ mod tests {
     #[test]
     fn a_refusal_for_which_there_is_no_room_is_final_too() {
         let mut refusals = Refusals::default();
-        let copy =
-            |series| Some(Attempt { series, number: 0, oldest_awaited: 0, last_refusal: None });
+        let copy = |series| {
+            Some(Attempt { series, number: 0, oldest_awaited: 0, last_refusal: None, caller: None })
+        };
         let key = blake3::hash(b"key");
         for series in 0..64 {
             refusals.record(key, copy(series), Error::not_found("x".repeat(1 << 20)));

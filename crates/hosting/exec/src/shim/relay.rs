@@ -120,6 +120,7 @@ impl Relay {
 
     async fn answer(self: Arc<Self>, call: ToShim) -> Result<ShimReply> {
         let lease = call.lease;
+        let _under_way = self.host.let_call_in(lease, &call.call).await?;
         let gate = OutputGate::of(&self.host, lease).await?;
         let ask_again = AskAgain::for_call(&call.call)?;
         let is_sealed = call.limits.is_sealed();

@@ -7,8 +7,8 @@ use proptest::prelude::*;
 use crate::*;
 
 /// One held lease with an unlinked file, and one that was paused.
-const VERSION_7: &str = "\
-    07dedf8cc292bd9dcbf10101000000\
+const VERSION_8: &str = "\
+    08dedf8cc292bd9dcbf10101000000\
     0001000101020001030000010100082323f4f5fc7251e17e82957e36cb807a5f1688\
     1cb4df5cb23762af8e56e0c97b692b0001e807e80700010100082323f4f5fc7251e17e82957e36cb807a5f16881c\
     b4df5cb23762af8e56e0c97b692b000000000000000000\
@@ -16,11 +16,11 @@ const VERSION_7: &str = "\
     62af8e56e0c97b692b01010301010001220101ed0300000200000080c49fd50c00f089e2b30dfb8ab83ff089e2b3\
     0dfb8ab83f000110020180808018010604030000000001250100a403000000080800f089e2b30deeb0b13ff089e2\
     b30d81adb63ff089e2b30dfb8ab83f01000900756e6c696e6b65641000\
-    000666726f7a656e01000101010000000000000001000300";
+    0001050666726f7a656e01000101010000000000000001000300";
 
-fn version_7() -> Vec<u8> {
-    let byte = |at| u8::from_str_radix(&VERSION_7[at..at + 2], 16).unwrap();
-    (0..VERSION_7.len()).step_by(2).map(byte).collect()
+fn version_8() -> Vec<u8> {
+    let byte = |at| u8::from_str_radix(&VERSION_8[at..at + 2], 16).unwrap();
+    (0..VERSION_8.len()).step_by(2).map(byte).collect()
 }
 
 #[tokio::test(start_paused = true)]
@@ -122,11 +122,11 @@ async fn a_successor_that_no_server_hears_shows_at_once_that_it_is_alive() {
 }
 
 #[test]
-fn version_7_is_read_and_any_other_is_refused() {
-    let host_state = HostState::decode(&version_7()).unwrap();
+fn version_8_is_read_and_any_other_is_refused() {
+    let host_state = HostState::decode(&version_8()).unwrap();
     assert_eq!(host_state.leases(), ["l-0-1-1-2".parse().unwrap()]);
-    assert_eq!(host_state.encode(), version_7());
-    for other in [6, 8] {
+    assert_eq!(host_state.encode(), version_8());
+    for other in [7, 9] {
         let refusal = HostState::decode(&[other]).unwrap_err();
         assert!(refusal.message.contains(&format!("format {other}")), "{refusal}");
     }
@@ -135,7 +135,7 @@ fn version_7_is_read_and_any_other_is_refused() {
 proptest! {
     #[test]
     fn damage_is_an_error_or_another_state(at: prop::sample::Index, junk: Vec<u8>) {
-        let mut bytes = version_7();
+        let mut bytes = version_8();
         let at = at.index(bytes.len());
         bytes.splice(at..=at, junk);
         if let Ok(host_state) = HostState::decode(&bytes) {

@@ -213,7 +213,9 @@ impl Log {
         tickets: Vec<Ticket>,
         last: Option<&LastRecord>,
     ) -> Result<()> {
-        let mut append = Append { tickets, ..Append::new(self.lease, self.position, change) };
+        let callers = *self.shared.callers.lock();
+        let mut append =
+            Append { tickets, callers, ..Append::new(self.lease, self.position, change) };
         if let Some(last) = last {
             last.attach_to(&mut append);
         }

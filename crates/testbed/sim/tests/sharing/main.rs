@@ -4,6 +4,7 @@
 
 mod faults;
 mod stalls;
+mod teams;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,16 +13,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_client::{Client, plain_spawn};
-use forklog_core::{BaseId, ErrorCode, ErrorKind, NamespaceName, Result, SessionId, StorePacks};
+use forklog_core::{BaseId, ErrorCode, ErrorKind, NamespaceName, Result, SessionId};
 use forklog_protocol::Caller;
-use forklog_protocol::api::{
-    BeginImport, FinishImport, ImportBegun, Quota, Resume, Resumed, SetQuota, ShowQuota, Wait,
-};
+use forklog_protocol::api::{Quota, Resume, Resumed, SetQuota, ShowQuota, Wait};
 use forklog_sim::fleet::{Fleet, Shape};
 use forklog_sim::world::{Process, World};
-use forklog_tree::testing::store_files;
-use forklog_tree::{Chunks, PackWriter};
 use futures::future::join_all;
+use teams::import;
 use tokio::time::{Instant, sleep, timeout};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -67,15 +65,6 @@ fn with_seeds(seeds: Range<u64>, places: usize, scenario: impl AsyncFn(&Rig)) {
             }
         });
     }
-}
-
-async fn import(client: &Client, process: &Process) -> BaseId {
-    let begin = BeginImport { source: "dir".into(), name: None, from: None, key: "key".into() };
-    let Ok(ImportBegun::Open { upload, .. }) = client.call(&begin).await else { panic!() };
-    let chunks = Chunks::new(Arc::new(StorePacks::new(process.store())), 1 << 20);
-    let root = store_files(&PackWriter::new(chunks, upload), &[("file", b"x")]).await.unwrap();
-    client.call(&FinishImport { upload, root, key: begin.key }).await.unwrap();
-    BaseId(upload.family)
 }
 
 impl Rig {

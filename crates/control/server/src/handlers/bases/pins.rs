@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use forklog_core::{FamilyId, Result, Snapshot, UploadId};
+use forklog_ledger::finish;
 use forklog_ledger::pins::{self, Held, Standing};
-use forklog_ledger::{finish, sessions};
 use forklog_log::Txn;
 use forklog_protocol::api::{At, Point};
 use forklog_protocol::call;
@@ -73,7 +73,7 @@ impl ShardLeader {
 async fn hold_at(leader: Arc<ShardLeader>, HoldAt { at, user }: HoldAt) -> Result<Held> {
     leader.settle(at, AfterFlush::CarryOn).await?;
     let txn = leader.begin_on(at.session).await?;
-    match sessions::get(&txn, at.session).await.and_then(|session| session.resolve(at.when)) {
+    match forklog_ledger::leases::resolve(&txn, at).await {
         Ok(point) => pin_point(&leader, txn, point, user).await,
         Err(refusal) => finish(txn, Err(refusal)).await,
     }

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use forklog_core::{Error, Position, Result, UploadId};
 use forklog_ledger::endings::{self, Cause};
+use forklog_ledger::leases::{self, Terms};
 use forklog_ledger::sessions::Session;
-use forklog_ledger::{Reader, finish, leases, rotation};
+use forklog_ledger::{Reader, callers, finish, rotation, stalls};
 use forklog_log::Txn;
 use forklog_protocol::node::{
-    Abandon, Append, Appended, ConfirmLease, Fold, Release, RotateUpload,
+    Abandon, Append, Appended, ConfirmLease, Fold, Occasion, Release, RotateUpload,
 };
 
-use super::lifetimes::EXPIRED;
 use crate::{Routes, ShardLeader};
 
 /// A fork sends the slot as soon as it is staged. This is for one that is held up, or has gone.
@@ -31,7 +31,7 @@ async fn append(leader: Arc<ShardLeader>, call: Append) -> Result<Appended> {
 
 async fn commit(
     leader: &Arc<ShardLeader>,
-    Append { lease, after, change, tickets, release }: Append,
+    Append { lease, after, change, tickets, release, callers }: Append,
 ) -> Result<Position> {
     // The caller's right to a family is checked for the record's lease alone.
     if release.as_ref().is_some_and(|it| it.lease != lease) {
@@ -43,6 +43,7 @@ async fn commit(
     // A save under one lease is a sign of life for the host's others too.
     if let Ok((_, holder)) = leases::current(&txn, lease).await {
         leader.node.liveness.with(|detector, now| detector.on_call(now, holder.host.run));
+        callers::add(&mut txn, lease, callers).await?;
     }
     if let (Ok(_), Some(release)) = (&outcome, release) {
         let released = stage_release(leader, &mut txn, release).await;
@@ -87,14 +88,17 @@ async fn release(leader: Arc<ShardLeader>, call: Release) -> Result<Position> {
 async fn stage_release(
     leader: &ShardLeader,
     txn: &mut Txn,
-    Release { lease, is_draining, left_behind }: Release,
+    Release { lease, occasion, left_behind, stalled }: Release,
 ) -> Result<Position> {
-    if let Some(session) = txn.row::<Session>(lease.session).await?.filter(|it| it.lease() == lease)
-    {
-        if leases::terms(txn, lease.session).await?.ttl_ms == EXPIRED {
-            endings::record(txn, &session, Cause::Expired);
-        } else if is_draining {
-            endings::record_with(txn, &session, Cause::Drained, left_behind);
+    let is_current = |it: &Session| it.lease() == lease && it.holder.is_some();
+    if let Some(session) = txn.row::<Session>(lease.session).await?.filter(is_current) {
+        stalls::add(txn, lease, stalled).await?;
+        let has_expired = leases::terms(txn, lease.session).await?.ttl_ms == Terms::EXPIRED;
+        match occasion {
+            _ if has_expired => endings::record(txn, &session, Cause::Expired),
+            Occasion::Drain => endings::record_with(txn, &session, Cause::Drained, left_behind),
+            Occasion::Move => endings::record_with(txn, &session, Cause::RolledBack, left_behind),
+            Occasion::Pause => {}
         }
     }
     let outcome = leases::release(txn, lease, leader.node.env.now()).await;

@@ -46,7 +46,6 @@ const BATCH_TIMEOUT: Duration = Duration::from_secs(2);
 const READS_AT_ONCE: usize = 128;
 /// No shard has this number, so no answer of a real one ends a stall that is counted under it.
 const UNKNOWN_SHARD: ShardId = ShardId(u16::MAX);
-pub(super) const EXPIRED: Option<u64> = Some(0);
 
 /// One call for all of a batch's leases in a shard, since each call waits for the store with a task of
 /// its own.
@@ -166,7 +165,7 @@ async fn read_terms(
     unrenewed::unmark(view, lease).await?;
     // This leader may have first heard of the lease meanwhile, and have found the mark.
     let is_in_time = is_in_time && leader.holders.restart_ttl(lease);
-    Ok((is_in_time && ttl_ms != EXPIRED).then_some(Renewed { lease, ttl_ms, draining }))
+    Ok((is_in_time && ttl_ms != Terms::EXPIRED).then_some(Renewed { lease, ttl_ms, draining }))
 }
 
 /// A pause waits for as long as its host cannot save, so each host has turns of its own.
@@ -240,6 +239,5 @@ async fn pause(leader: Arc<ShardLeader>, turns: Arc<Turns>, lease: LeaseId) {
 /// Gives the lease's host.
 async fn mark_expired(txn: &mut Txn, lease: LeaseId) -> Result<HostRun> {
     let (_, holder) = leases::current(txn, lease).await?;
-    let terms = Terms { ttl_ms: EXPIRED, ..leases::terms(txn, lease.session).await? };
-    leases::set_terms(txn, lease.session, terms).await.map(|()| holder.host)
+    leases::expire(txn, lease).await.map(|()| holder.host)
 }

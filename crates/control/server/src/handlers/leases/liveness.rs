@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use forklog_core::limits::{HOST_TIMEOUT_MIN, LEASE_TERM, SIGN_OF_LIFE_AFTER};
 use forklog_core::{ErrorKind, LeaseId, Result};
-use forklog_ledger::leases;
+use forklog_ledger::leases::{self, Terms};
 use forklog_ledger::sessions::Session;
 use forklog_liveness::{Assessment, Lease, ProbeOutcome, Probes, Status};
 use forklog_protocol::node::{Heartbeat, HostRun};
@@ -15,7 +15,6 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::lifetimes::EXPIRED;
 use crate::ShardLeader;
 pub(crate) use crate::handlers::hosts::gossip::revocations::revoke;
 use crate::handlers::hosts::heartbeats;
@@ -184,7 +183,7 @@ impl ShardLeader {
         // No heartbeat may ever have shown the lease to this leader.
         self.holders.learn_ttl(lease, terms.ttl_ms);
         let unheard = self.holders.last_heard(lease).elapsed();
-        Ok(terms.ttl_ms == EXPIRED && unheard >= SIGN_OF_LIFE_AFTER + terms.host_timeout())
+        Ok(terms.ttl_ms == Terms::EXPIRED && unheard >= SIGN_OF_LIFE_AFTER + terms.host_timeout())
     }
 
     /// What callers are shown as `live`. By it they foresee whether the session would be `Held`.

@@ -10,4 +10,5 @@ pub(crate) mod resumes;
 pub(crate) mod roll_backs;
 pub(crate) mod saves;
 pub(crate) mod settling;
-pub(crate) mod unrenewed;
+pub(crate) mod unnoticed;
+mod unrenewed;

@@ -77,6 +77,7 @@ async fn resume(
     let terms =
         Terms { ttl_ms: call.ttl_ms, owner: call.owner, host_timeout_ms: call.host_timeout_ms };
     let mut request = Request::new(leader, call_key, attempt, wanted, terms, call.fsync).await;
+    request.only_if = call.only_if.clone();
     let _flight = leader.in_flight.enter(&call_key).await?;
     // A call that can no longer apply must not wait its turn.
     if call.only_if.is_some() && !call_key.is_used(&leader.shard).await? {

@@ -1,4 +1,7 @@
 //! `roll-back`: one commit ends a lease, records the files of a checkpoint, and acquires them.
+//!
+//! A move needs every write of its lease, and only the holder can say that there will be no more. So it
+//! pauses the lease before that commit, once a new host is known to take the session.
 
 use std::sync::Arc;
 
@@ -10,14 +13,16 @@ use forklog_ledger::sessions::{self, Session};
 use forklog_ledger::{Reader, finish, roll_backs, startup};
 use forklog_log::Txn;
 use forklog_protocol::Attempt;
-use forklog_protocol::api::{Limits, Point, RollBack, RolledBack, Wait, When};
-use forklog_protocol::node::HostRun;
+use forklog_protocol::api::{Limits, Point, Resumed, RollBack, RolledBack, Unnoticed, When};
+use forklog_protocol::node::{AfterFlush, HostRun};
 
-use super::lifetimes::EXPIRED;
 use super::liveness::revoke;
 use super::mounting::{Plan, Request};
 use super::resumes::unless_refused;
+use super::{saves, unnoticed};
 use crate::handlers::limits;
+use crate::handlers::sessions::labels::check_condition;
+use crate::sharing::Admission;
 use crate::soft_state::Wanted;
 use crate::{Routes, ShardLeader};
 
@@ -27,10 +32,11 @@ const GENERATIONS_MAX: usize = 256;
 pub fn register(routes: &mut Routes) {
     routes.on_attempt(
         |it: &RollBack| Scope::Session(it.lease.session),
-        |leader, mut call, attempt| async move {
-            let (wait, session) = (call.wait.take(), call.lease.session);
-            let key = IdempotencyKey::new(Scope::Session(session), &call.key, &call)?;
-            let answer = Box::pin(roll_back(&leader, call, key, wait, attempt));
+        |leader, call, attempt| async move {
+            let session = call.lease.session;
+            let named = RollBack { wait: None, unnoticed: None, only_if: None, ..call.clone() };
+            let key = IdempotencyKey::new(Scope::Session(session), &call.key, &named)?;
+            let answer = Box::pin(roll_back(&leader, call, key, attempt));
             unless_refused(&leader, session, key, attempt, answer).await
         },
     );
@@ -40,67 +46,37 @@ async fn roll_back(
     leader: &Arc<ShardLeader>,
     call: RollBack,
     call_key: IdempotencyKey,
-    wait: Option<Wait>,
     attempt: Attempt,
 ) -> Result<RolledBack> {
     check(&call)?;
-    let (id, wanted) = (call.lease.session, Wanted::hosts(call.host.as_slice()));
-    let last = leases::terms(&leader.shard, id).await?;
-    let terms = Terms {
-        ttl_ms: call.ttl_ms.or(last.ttl_ms.filter(|_| last.ttl_ms != EXPIRED)),
-        owner: call.owner.or(last.owner),
-        host_timeout_ms: call.host_timeout_ms.or(last.host_timeout_ms),
-    };
+    let wanted = Wanted::hosts(call.host.as_slice());
+    let terms = terms_of_heir(leader, &call).await?;
     let mut request = Request::new(leader, call_key, attempt, wanted, terms, call.fsync).await;
+    request.only_if = call.only_if.clone();
     let _flight = leader.in_flight.enter(&call_key).await?;
-    // A mistake must not wait its turn.
-    let mut has_own_place = true;
-    if !call_key.is_used(&leader.shard).await? {
-        let checked = async {
-            let view = leader.shard.view();
-            let session = sessions::get(&view, id).await?;
-            check_lease(&view, &session, &call).await?;
-            sessions::get(&view, call.to.session).await?.resolve(call.to.when)?;
-            Ok(session.lease() == call.lease)
+    let mounted = async {
+        let admission = match call_key.is_used(&leader.shard).await? {
+            true => Box::pin(request.admit(call.lease.session, None, call.wait)).await?,
+            false => Box::pin(prepare(&mut request, &call, attempt.caller)).await?,
         };
-        has_own_place = match checked.await {
-            Err(refusal) => return leader.confirmed(Err(refusal)).await,
-            Ok(is_so) => is_so,
-        };
-    }
-    // The place of a session that has been resumed since is its new holder's, so this queues as a fork.
-    let unchanged = Limits::default();
-    let as_fork = (!has_own_place).then_some((1, &unchanged));
-    let admission = Box::pin(request.admit(id, as_fork, wait)).await?;
-    leader.settle_unless_repeated(&call_key, call.to).await?;
-    let _admitted = leader.node.mounts.admit(1).await?;
-
-    // This says which sessions to lock. Its error must not hide a key's first answer.
-    let origin = Origin::find(&leader.shard.view(), &call).await;
-    let mut locked = Vec::from([id, call.to.session]);
-    locked.extend(origin.iter().flat_map(|it| it.start).map(|start| start.session));
-    locked.sort_unstable();
-    locked.dedup();
-    let mut txn = leader.begin_on(locked[0]).await?;
-    for session in &locked[1..] {
-        forklog_ledger::lock(&mut txn, *session).await?;
-    }
-    let plan = match (request.lookup(&mut txn).await.transpose(), origin) {
-        (Some(repeat), _) => repeat,
-        (None, Ok(origin)) => plan(&mut request, &mut txn, &call, origin).await,
-        (None, Err(error)) => Err(error),
+        commit(&mut request, &call, attempt.caller, admission).await
     };
-    let mount = match request.carry_out(txn, plan, admission).await {
-        Ok((_, mut mounts)) => mounts.remove(0),
+    let mount = match mounted.await {
+        Ok(mount) => mount,
         Err(error) => {
             if error.queued.is_some() && !call.same_session && leader.node.hosts.has_full(wanted) {
-                make_room(leader, call.lease).await?;
+                make_room(leader, &call).await?;
             }
             return Err(error);
         }
     };
-    let parent = leader.shard.row::<Session>(mount.session).await?.and_then(|it| it.parent);
-    Ok(RolledBack { mount, parent })
+    let view = leader.shard.view();
+    let parent = view.row::<Session>(mount.session).await?.and_then(|it| it.parent);
+    let moved = match &call.unnoticed {
+        Some(asked) => Some(unnoticed::describe(&view, call.lease, asked).await?),
+        None => None,
+    };
+    Ok(RolledBack { mount, parent, moved })
 }
 
 fn check(call: &RollBack) -> Result<()> {
@@ -110,19 +86,141 @@ fn check(call: &RollBack) -> Result<()> {
             .with_hint("fork it instead"));
     } else if call.same_session && to.session != own {
         return Err(Error::invalid(format!("{own} can return only to a position of its own")));
+    } else if call.unnoticed.is_some() && !(call.same_session && call.is_move()) {
+        return Err(Error::invalid("an unnoticed move has `same_session`, and its lease as `to`"));
     }
     limits::check_ttl(call.ttl_ms).and(limits::check_host_timeout(call.host_timeout_ms))
+}
+
+async fn terms_of_heir(leader: &ShardLeader, call: &RollBack) -> Result<Terms> {
+    let old = match leases::granted_terms(&leader.shard.view(), call.lease).await {
+        // The key of a call that has succeeded may outlive its session.
+        Err(error) if error.kind == ErrorKind::NotFound => Terms::default(),
+        granted => granted?,
+    };
+    Ok(Terms {
+        ttl_ms: call.ttl_ms.or(old.ttl_ms),
+        owner: call.owner.or(old.owner),
+        host_timeout_ms: call.host_timeout_ms.or(old.host_timeout_ms),
+    })
+}
+
+/// Does all that comes before the lock for a call that is no repeat: it takes the call's turn, has the
+/// holder of `to` save, and pauses the lease of a move.
+async fn prepare<'a>(
+    request: &mut Request<'a>,
+    call: &RollBack,
+    caller: Option<u64>,
+) -> Result<Admission<'a>> {
+    let (leader, lease) = (request.leader, call.lease);
+    let for_host = match &call.unnoticed {
+        Some(asked) => unnoticed::is_healthy(leader, lease, asked).await?.then_some(asked),
+        None => None,
+    };
+    // A mistake must not wait its turn.
+    let checked = async {
+        let view = leader.shard.view();
+        let session = sessions::get(&view, lease.session).await?;
+        check_lease(&view, &session, call).await?;
+        sessions::get(&view, call.to.session).await?.resolve(call.to.when)?;
+        if let (Some(asked), None) = (&call.unnoticed, for_host) {
+            unnoticed::judge(&view, lease, asked, caller).await?;
+        }
+        leases::is_last_used(&view, &session, lease).await
+    };
+    let has_own_place = match checked.await {
+        Err(refusal) => return leader.confirmed(Err(refusal)).await,
+        Ok(is_so) => is_so,
+    };
+    // The place of a session that has been resumed since is its new holder's, so this queues as a fork.
+    let unchanged = Limits::default();
+    let as_fork = (!has_own_place).then_some((1, &unchanged));
+    let admission = request.admit(lease.session, as_fork, call.wait).await;
+
+    if let Some(&Unnoticed { carry_on, .. }) = for_host {
+        let stay = |cause| unnoticed::instead_of_waiting(lease, cause);
+        let admission = admission.map_err(stay)?;
+        // The host is asked twice, so that a lease which cannot move takes no seat elsewhere.
+        if flush_unless_ended(leader, lease, AfterFlush::CheckMove { carry_on }).await? {
+            rehearse(request, call).await.map_err(stay)?;
+            flush_unless_ended(leader, lease, AfterFlush::MoveUnnoticed { carry_on }).await?;
+        }
+        return Ok(admission);
+    }
+    let admission = admission?;
+    if call.unnoticed.is_none() {
+        leader.settle(call.to, AfterFlush::Fork).await?;
+        if call.is_move() {
+            match rehearse(request, call).await {
+                Ok(true) => _ = saves::flush(leader.clone(), lease, AfterFlush::Move).await?,
+                Ok(false) => {}
+                Err(error) => return admission.conclude(Err(error)),
+            }
+        }
+    }
+    Ok(admission)
+}
+
+/// Tries all that could refuse a move, while its lease still works. False if the lease has ended.
+async fn rehearse(request: &mut Request<'_>, call: &RollBack) -> Result<bool> {
+    let shard = &request.leader.shard;
+    let (session, holder) = match leases::current(&shard.view(), call.lease).await {
+        Err(error) if error.kind == ErrorKind::Fenced => return Ok(false),
+        current => current?,
+    };
+    check_condition(&session, &call.only_if)?;
+    Origin::find(&shard.view(), call).await?;
+    request.rehearse(&session, &holder.host, call.same_session).await.map(|()| true)
+}
+
+/// False if the lease has ended in another way, in which case its end has been committed.
+async fn flush_unless_ended(
+    leader: &Arc<ShardLeader>,
+    lease: LeaseId,
+    then: AfterFlush,
+) -> Result<bool> {
+    match saves::flush(leader.clone(), lease, then).await {
+        Err(error) if error.kind == ErrorKind::Fenced => Ok(false),
+        flushed => flushed.map(|_| true),
+    }
+}
+
+async fn commit(
+    request: &mut Request<'_>,
+    call: &RollBack,
+    caller: Option<u64>,
+    admission: Admission<'_>,
+) -> Result<Resumed> {
+    let leader = request.leader;
+    let _admitted = leader.node.mounts.admit(1).await?;
+    // This says which sessions to lock. Its error must not hide a key's first answer.
+    let origin = Origin::find(&leader.shard.view(), call).await;
+    let mut locked = Vec::from([call.lease.session, call.to.session]);
+    locked.extend(origin.iter().flat_map(|it| it.start).map(|start| start.session));
+    locked.sort_unstable();
+    locked.dedup();
+    let mut txn = leader.begin_on(locked[0]).await?;
+    for session in &locked[1..] {
+        forklog_ledger::lock(&mut txn, *session).await?;
+    }
+    let plan = match (request.lookup(&mut txn).await.transpose(), origin) {
+        (Some(repeat), _) => repeat,
+        (None, Ok(origin)) => plan(request, &mut txn, call, caller, origin).await,
+        (None, Err(error)) => Err(error),
+    };
+    Ok(request.carry_out(txn, plan, admission).await?.1.remove(0))
 }
 
 /// A session that is kept may lose only what the lease itself has written.
 async fn check_lease(from: &impl Reader, session: &Session, call: &RollBack) -> Result<()> {
     let lease = call.lease;
+    check_condition(session, &call.only_if)?;
     match leases::current(from, lease).await {
         Err(error) if error.kind == ErrorKind::Fenced => {}
         current => return current.map(drop),
     }
-    let is_untouched =
-        session.lease() == lease && leases::last_saved(from, lease).await? == Some(session.head);
+    let is_untouched = leases::is_last_used(from, session, lease).await?
+        && leases::last_saved(from, lease).await? == Some(session.head);
     if call.same_session && !is_untouched {
         return Err(Error::held(format!("session {} has been used since {lease}", session.id))
             .with_hint("roll back to a new session instead"));
@@ -144,7 +242,10 @@ impl Origin {
         let first = |it: &Session| it.parent.map_or(Position(0), |parent| parent.position);
         let position = first(&sessions::get(from, own).await?);
         let mut next = Some(sessions::get(from, to.session).await?);
-        let mut origin = Self { start: None, model: own };
+        // A trainer that has restarted names its first lease, and a checkpoint of a later session.
+        let model =
+            if roll_backs::is_heir(from, to.session, own).await? { to.session } else { own };
+        let mut origin = Self { start: None, model };
         if call.same_session || next.as_ref().map(first) != Some(position) {
             return Ok(origin);
         }
@@ -152,15 +253,10 @@ impl Origin {
         for _ in 0..GENERATIONS_MAX {
             let Some(session) = next else { break };
             if session.oldest <= position {
-                origin.start.get_or_insert(Point { session: session.id, position });
-            }
-            let Some(parent) = session.parent.filter(|it| it.position == position) else { break };
-            // A trainer that has restarted names its first lease, and a checkpoint of a later session.
-            if parent.session == own {
-                origin.model = to.session;
-            } else if origin.start.is_some() && parent.session < own {
+                origin.start = Some(Point { session: session.id, position });
                 break;
             }
+            let Some(parent) = session.parent.filter(|it| it.position == position) else { break };
             next = from.row(parent.session).await?;
         }
         if origin.start.is_none() {
@@ -176,12 +272,22 @@ async fn plan(
     request: &mut Request<'_>,
     txn: &mut Txn,
     call: &RollBack,
+    caller: Option<u64>,
     origin: Origin,
 ) -> Result<Plan> {
     let (leader, lease) = (request.leader, call.lease);
-    check_lease(txn, &sessions::get(txn, lease.session).await?, call).await?;
+    let own = sessions::get(txn, lease.session).await?;
+    check_lease(txn, &own, call).await?;
+    // A lease that was never mounted has the place on behalf of the one before it.
+    let is_last = leases::is_last_used(txn, &own, lease).await?;
+    let placed = if is_last { own.lease() } else { lease };
+    request.check_place(is_last)?;
     let source = sessions::get(txn, call.to.session).await?;
-    let (to, now) = (source.resolve(call.to.when)?, leader.node.env.now());
+    let to = match &call.unnoticed {
+        Some(asked) => unnoticed::judge(txn, lease, asked, caller).await?,
+        None => leases::resolve(txn, call.to).await?,
+    };
+    let now = leader.node.env.now();
     let ended_on = end(leader, txn, lease).await?;
     let mut session;
     if call.same_session {
@@ -192,11 +298,12 @@ async fn plan(
     } else {
         session = fork_like(leader, txn, origin.model, origin.start.unwrap_or(to)).await?;
         session.written_on = source.written_on;
+        roll_backs::note_heir(txn, session.id, origin.model).await?;
         if to.position != session.head {
             roll_backs::fast_forward(txn, &mut session, to, now).await?;
         }
     }
-    request.replace(txn, (lease, ended_on), session).await
+    request.replace(txn, (placed, ended_on), session).await
 }
 
 /// Ends the lease in the ledger alone, and gives its host, unless it has ended already.
@@ -213,7 +320,11 @@ async fn end(leader: &ShardLeader, txn: &mut Txn, lease: LeaseId) -> Result<Opti
 }
 
 /// Two calls for each other's full hosts would wait for ever. The session keeps its place meanwhile.
-async fn make_room(leader: &Arc<ShardLeader>, lease: LeaseId) -> Result<()> {
+async fn make_room(leader: &Arc<ShardLeader>, call: &RollBack) -> Result<()> {
+    let lease = call.lease;
+    if call.is_move() {
+        return flush_unless_ended(leader, lease, AfterFlush::Move).await.map(drop);
+    }
     let mut txn = leader.begin_on(lease.session).await?;
     let Some(host) = end(leader, &mut txn, lease).await? else { return Ok(()) };
     leader.holders.forget(lease);

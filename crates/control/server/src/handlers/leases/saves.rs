@@ -36,11 +36,9 @@ pub(crate) async fn flush(
             // A lease that was ended just before its release leaves its session marked, and repeats
             // of the pause are `Fenced`. So this one must be too, although the host saved everything.
             if let Some(position) = leader.confirming(flush).await?
-                && (then != AfterFlush::Pause
-                    || leases::released(&leader.shard, lease).await?.is_some())
+                && (!then.ends_lease() || leases::released(&leader.shard, lease).await?.is_some())
             {
-                let draining =
-                    then != AfterFlush::Pause && leader.node.hosts.is_draining(&holder.host);
+                let draining = !then.ends_lease() && leader.node.hosts.is_draining(&holder.host);
                 return Ok(Saved { draining, ..saved(position) });
             }
         }
@@ -73,7 +71,7 @@ async fn end(
         Err(error) => return Err(error),
     }
     Ok(match leases::released(txn, lease).await? {
-        Some(position) if then == AfterFlush::Pause => Ok(position),
+        Some(position) if then.ends_lease() => Ok(position),
         _ => Err(leases::fenced_at(txn, lease).await?),
     })
 }

@@ -3,7 +3,8 @@
 //! A plain `S` stands for every finished write. If the holder cannot save them, the call is refused,
 //! because the saved head would look right and be old. For the same reason it is refused after a lease
 //! has ended without its final save, whichever call ended it, until somebody resumes the session.
-//! A caller that names a lease in place of `S` is refused for good if that lease has ended so.
+//! A caller that names a lease in place of `S` is refused for good if that lease has ended so, or has
+//! been rolled back. [`leases::resolve`] checks that again under the session's lock.
 
 use std::time::Duration;
 

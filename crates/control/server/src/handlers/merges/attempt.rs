@@ -101,7 +101,7 @@ impl Attempt {
         let target = pins::hold(&mut txn, work.id, session.at_head()).await?;
         let mut held = BTreeMap::new();
         for (index, at) in near {
-            let point = sessions::get(&txn, at.session).await?.resolve(at.when)?;
+            let point = forklog_ledger::leases::resolve(&txn, at).await?;
             held.insert(index, pins::hold(&mut txn, work.id, point).await?);
         }
         let mut pinning = BTreeMap::new();

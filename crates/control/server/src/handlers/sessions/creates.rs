@@ -22,9 +22,9 @@ use crate::handlers::limits;
 use crate::handlers::namespaces::spelling;
 use crate::{Node, Routes, ShardLeader};
 
-/// The `create` stays in JSON, since postcard cannot read a request that leaves out a field.
+/// The `create` and its attempt stay in JSON, since postcard cannot read a request that leaves out a field.
 #[derive(Serialize, Deserialize)]
-struct CreateIn(ShardId, Bytes, Attempt);
+struct CreateIn(ShardId, Bytes, Bytes);
 call!(CreateIn => Created, "server/create-in", Binary, Admin);
 
 pub fn register(routes: &mut Routes) {
@@ -38,7 +38,7 @@ async fn create_passed_on(
     leader: Arc<ShardLeader>,
     CreateIn(_, call, attempt): CreateIn,
 ) -> Result<Created> {
-    let call = Create::WIRE.decode(&call)?;
+    let (call, attempt) = (Create::WIRE.decode(&call)?, Create::WIRE.decode(&attempt)?);
     unless_refused(&leader, Scope::Shard, attempt, create(leader.clone(), call, attempt)).await
 }
 
@@ -63,7 +63,8 @@ async fn create(leader: Arc<ShardLeader>, call: Create, attempt: Attempt) -> Res
     match next_shard(&leader, call_key.key).await? {
         Some(shard) => {
             leader.shard.confirm().await?;
-            leader.node.call(shard, &CreateIn(shard, Create::WIRE.encode(&call), attempt)).await
+            let (call, attempt) = (Create::WIRE.encode(&call), Create::WIRE.encode(&attempt));
+            leader.node.call(shard, &CreateIn(shard, call, attempt)).await
         }
         None => {
             let answer = Box::pin(create_here(&leader, call, stored));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use forklog_core::{Error, ErrorCode, Position, Result, SessionId, Snapshot};
 use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_ledger::sessions::{self, Session};
-use forklog_ledger::{Reader, answers, finish, history};
+use forklog_ledger::{Reader, answers, finish, history, leases};
 use forklog_log::Txn;
 use forklog_protocol::api::{At, Delete, Deleted, Fork, Forked};
 use forklog_protocol::api::{Labels, Limits, Point, Startup, Trim, Trimmed};
@@ -49,7 +49,7 @@ impl Inheritance {
         startup: &Startup,
     ) -> Result<Self> {
         let parent = sessions::get(reader, from.session).await?;
-        let from = parent.resolve(from.when)?;
+        let from = leases::resolve(reader, from).await?;
         let labels = Labels::from_iter(parent.labels.clone().into_iter().chain(labels.clone()));
         limits::check_fork(count, &labels)?;
         let changes = super::defaults::as_stored(changes)?;
@@ -140,7 +140,7 @@ impl ShardLeader {
         self.settle(at, AfterFlush::CarryOn).await?;
         let view = self.shard.view();
         let read = async {
-            let point = sessions::get(&view, at.session).await?.resolve(at.when)?;
+            let point = leases::resolve(&view, at).await?;
             Ok((point, history::snapshot(&view, point).await?))
         };
         self.confirmed(read.await).await

@@ -6,7 +6,7 @@ use forklog_core::limits::LEASE_TERM;
 use forklog_core::{ErrorKind, Position, Result, SessionId, ShardId};
 use forklog_ledger::history::{self, Cause, Record};
 use forklog_ledger::sessions::{self, Session};
-use forklog_ledger::{endings, families, leases};
+use forklog_ledger::{endings, families, leases, stalls};
 use forklog_log::View;
 use forklog_protocol::api::*;
 use forklog_protocol::{call, namespace};
@@ -194,6 +194,7 @@ async fn describe(leader: &ShardLeader, view: &View, session: Session) -> Result
         startup: None,
         created: session.created,
         touched: session.touched,
+        past_outage_seconds: stalls::total(view, session.id).await?.as_secs_f64(),
     })
 }
 

@@ -75,6 +75,11 @@ impl Puts {
         Ok(self.done.lock().await.refuse(&key, Some(attempt), error))
     }
 
+    /// Whether one is being written, or its caller may yet bring more of its bytes.
+    pub fn has_unfinished(&self) -> bool {
+        self.done.try_lock().is_err() || self.uploads.has_unfinished()
+    }
+
     /// Takes the bytes of a `put` that is `streamed`.
     pub async fn receive(&self, key: &str, stream: &mut Stream) -> Result<()> {
         let unknown = || Error::not_found(format!("no streamed put has the key {key:?}"));

@@ -70,6 +70,14 @@ impl Uploads {
         self.0.lock().by_key.get(&blake3::hash(key.as_bytes())).cloned()
     }
 
+    pub fn has_unfinished(&self) -> bool {
+        let is_wanted = |it: &Arc<Upload>| {
+            let is_abandoned = |since: Instant| since.elapsed() >= ABANDONED_AFTER;
+            !it.outcome.initialized() && !it.state.lock().idle_since.is_some_and(is_abandoned)
+        };
+        self.0.lock().unfinished.iter().any(is_wanted)
+    }
+
     pub fn begin(
         &self,
         paths: Arc<Paths>,

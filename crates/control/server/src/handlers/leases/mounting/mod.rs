@@ -21,13 +21,14 @@ use forklog_ledger::places::{Binding, Placed};
 use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, families, leases, limits, places, sessions, uploads};
 use forklog_log::Txn;
-use forklog_protocol::api::{Fsync, Limits, Owner, Point, Wait};
+use forklog_protocol::api::{Condition, Fsync, Limits, Owner, Point, Wait};
 use forklog_protocol::node::{BaseHint, Files, HostRun, Rehearse};
 use forklog_protocol::{Address, Attempt};
 use forklog_tree::Tree;
 
 use crate::ShardLeader;
 use crate::handlers::hosts::heartbeats::may_exist;
+use crate::handlers::sessions::labels::check_condition;
 use crate::sharing::{Admission, Applicant, Pass};
 use crate::soft_state::{Courier, Demand, Need, Wanted, host_hash};
 use assignments::Assignment;
@@ -50,6 +51,10 @@ pub struct Request<'a> {
     courier: Courier,
     /// The lease whose place a roll-back takes, and its host if it was current until now.
     replaced: Option<(LeaseId, Option<HostRun>)>,
+    /// The host that has rehearsed a move, and already counts its session.
+    rehearsed_on: Option<HostRun>,
+    /// A repeat checks its labels again before it acquires a session that was given back.
+    pub only_if: Option<Condition>,
 }
 
 pub struct Plan {
@@ -75,8 +80,21 @@ impl<'a> Request<'a> {
             Some(names) => may_exist(&leader.node, names).await,
             None => false,
         };
-        let (pass, courier, replaced) = Default::default();
-        Self { leader, call_key, attempt, wanted, terms, fsync, are_away, pass, courier, replaced }
+        let (pass, courier, replaced, rehearsed_on) = Default::default();
+        Self {
+            leader,
+            call_key,
+            attempt,
+            wanted,
+            terms,
+            fsync,
+            are_away,
+            pass,
+            courier,
+            replaced,
+            rehearsed_on,
+            only_if: None,
+        }
     }
 
     pub fn owner(&self) -> Option<Owner> {
@@ -161,6 +179,8 @@ impl<'a> Request<'a> {
 
     /// Acquires consecutive sessions whose heads all have the files of `from`.
     pub async fn acquire(&self, txn: &mut Txn, from: Point, all: Vec<Session>) -> Result<Plan> {
+        let mover = self.replaced.as_ref().map_or(all[0].id, |(old, _)| old.session);
+        self.check_place(self.leader.holders.places.role_of(mover).is_some())?;
         let snapshot_ref = history::record(txn, from).await?.snapshot_ref;
         let files = self.files(txn, &all[0], &snapshot_ref).await?;
         let demand = self.leader.settle_limits(txn, all[0].id).await?;
@@ -169,9 +189,10 @@ impl<'a> Request<'a> {
             (_, Some((old, Some(host)))) => Some((old.session, host)),
             _ => None,
         };
-        let hosts = match leaves {
-            Some(leaves) => vec![self.choose_successor(leaves, &demand, &files).await?],
-            None => {
+        let hosts = match (leaves, &self.rehearsed_on) {
+            (Some(leaves), _) => vec![self.choose_successor(leaves, &demand, &files, false).await?],
+            (None, Some(host)) => vec![host.clone()],
+            (None, None) => {
                 let (writer, indexes) = (files.written_on.as_ref(), Vec::from_iter(0..all.len()));
                 self.choose(&demand, &files.base, writer, None, &indexes, &[])?
             }
@@ -203,6 +224,15 @@ impl<'a> Request<'a> {
         Ok(plan)
     }
 
+    /// A move is let in ahead of the queue and of its team's limit, before it has its session's lock.
+    /// So under that lock it must still have the place that it came with.
+    pub fn check_place(&self, is_there: bool) -> Result<()> {
+        match self.pass.is_move && !is_there {
+            true => Err(Error::unavailable("another call has just taken the session's place")),
+            false => Ok(()),
+        }
+    }
+
     /// What is left to do if the call is a repeat.
     pub async fn lookup(&self, txn: &mut Txn) -> Result<Option<Plan>> {
         let Some(mut placement) = self.call_key.lookup::<Placement>(txn).await? else {
@@ -227,6 +257,11 @@ impl<'a> Request<'a> {
         if given_back.len() as u64 > self.pass.count {
             return Err(Error::unavailable("a host has just given back a lease of this call"));
         } else if let Some(first) = given_back.first() {
+            // The call's own lease has raised the epoch.
+            check_condition(
+                first,
+                &self.only_if.clone().map(|it| Condition { epoch: None, ..it }),
+            )?;
             let base = families::base(txn, first.id.family).await?.1;
             let demand = Demand::from(limits::of(txn, first.id).await?);
             let indexes = Vec::from_iter(given_back.iter().map(|it| placement.index(it.lease())));
@@ -267,13 +302,14 @@ impl<'a> Request<'a> {
         })
     }
 
-    /// A host for a lease that replaces a holder. The commit drops that one's unsaved writes for good, so
+    /// A host for a lease that replaces a holder. That one's processes are about to end for good, so
     /// whatever can be known to stop the new mount is found out first.
     async fn choose_successor(
         &self,
         (session, holder): (SessionId, &HostRun),
         demand: &Demand,
         files: &Files,
+        keeps_seat: bool,
     ) -> Result<HostRun> {
         let (node, holder, writer) = (&self.leader.node, Some(holder), files.written_on.as_ref());
         let choose = |failed: &[HostRun]| {
@@ -282,7 +318,12 @@ impl<'a> Request<'a> {
         };
         let (mut host, mut failed) = (choose(&[])?, Vec::new());
         let is_fixed = matches!(self.wanted, Wanted::Named([_]));
-        let call = |host: &HostRun| Rehearse { host: host.clone(), session, files: files.clone() };
+        let call = |host: &HostRun| Rehearse {
+            host: host.clone(),
+            session,
+            files: files.clone(),
+            keeps_seat,
+        };
         while let Err(cause) = node.mounts.rehearse(node, call(&host), is_fixed).await {
             self.blame(&host, &cause);
             failed.push(host.clone());
@@ -341,14 +382,14 @@ impl<'a> Request<'a> {
 
     async fn files(
         &self,
-        txn: &Txn,
+        from: &impl Reader,
         session: &Session,
         snapshot_ref: &SnapshotRef,
     ) -> Result<Files> {
-        let base = families::get(txn, session.id.family).await?.base_root;
-        let snapshot = snapshot_ref.snapshot(txn, session.id.family).await?;
+        let base = families::get(from, session.id.family).await?.base_root;
+        let snapshot = snapshot_ref.snapshot(from, session.id.family).await?;
         let (owner, fsync) = (self.terms.owner, self.fsync);
-        let given = limits::of(txn, session.id).await?.binding().into();
+        let given = limits::of(from, session.id).await?.binding().into();
         Ok(Files { snapshot, owner, fsync, given, base, written_on: session.written_on.clone() })
     }
 }

@@ -1,14 +1,31 @@
 //! What a call needs beside a plan, if its lease takes the place of another.
 
 use forklog_core::{LeaseId, Result, SessionId};
-use forklog_ledger::places;
 use forklog_ledger::sessions::Session;
+use forklog_ledger::{history, limits, places};
 use forklog_log::Txn;
 use forklog_protocol::node::HostRun;
 
 use super::{Plan, Request};
 
 impl Request<'_> {
+    /// Finds the host of a move's new lease, while `holder` still has the old one. It takes no lock.
+    pub async fn rehearse(
+        &mut self,
+        session: &Session,
+        holder: &HostRun,
+        keeps_session: bool,
+    ) -> Result<()> {
+        let view = self.leader.shard.view();
+        let snapshot_ref = history::record(&view, session.at_head()).await?.snapshot_ref;
+        let files = self.files(&view, session, &snapshot_ref).await?;
+        let demand = limits::of(&view, session.id).await?.into();
+        drop(view);
+        let host = self.choose_successor((session.id, holder), &demand, &files, keeps_session);
+        self.rehearsed_on = Some(host.await?);
+        Ok(())
+    }
+
     /// Acquires `session` in the place of `old`, which has ended. `host` is given if this very transaction
     /// has ended it.
     pub async fn replace(
