@@ -15,3 +15,9 @@ A command's answer can also arrive after that of a later `sync`. So the checkpoi
 **The laws.** `test_history.py` visits every order of three calls, two repeats and two moves, in about a second for each kind of call. No key applies twice, no call that returned is undone, and the checkpoint never goes back.
 
 **What remains.** A key from an earlier process looks new. A caller's own `on_output` sees both tries of a command that `carry_on` repeats.
+
+## Once the cluster decides
+
+The client used to judge a move itself, and so could void the calls under way as it began. Now the leader may refuse, and a silent host may come back and finish them. So they go on, but none returns before the verdict. They are void only if the move has happened. If the move gets no answer, they raise `Unavailable` with their keys, for which each call now has its key before its first try.
+
+Each refusal costs a commit, and the client no longer knows what an obstacle is. So it remembers the survey with which it was refused, and asks only every 8 s while surveys find the same.

@@ -6,7 +6,9 @@
 
 **Cause.** The comparison of positions was skipped whenever a call was under way, and the call that finds a lease lost always is.
 
-**Fix.** Only a call that may have been cut short, under `carry_on`, can account for later saves.
+**Fix.** The client names itself in each call, and the leader undoes saves only if no other caller has sent the lease a command or a `put`.
+
+**On the way.** A first fix in the client alone could not tell, with `carry_on` and a dead host, another caller's save from half of its own command.
 
 **Test.** `test_a_move_keeps_what_another_caller_has_synced`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A lease's total is on its host, and nobody asked for it before the lease ended.
 
-**Fix.** A trial asks before it moves, and before it sets any session aside. That covers `restore` and `merge` too.
+**Fix.** A move's answer has the old lease's total, also after a pause at a drain's deadline. A trial asks before it sets any session aside, which covers `restore` and `merge` too.
 
 **Test.** `test_a_stall_that_no_command_has_met_is_not_forgotten`.
 

@@ -47,8 +47,7 @@ class World:
         assert self.history.known.checkpoint
         self.saves.append(self.saves[self.history.known.checkpoint.position])
         self.moves += 1
-        self.history.void()
-        self.history.go_on(str(self.moves), saved(len(self.saves) - 1))
+        self.history.go_on(str(self.moves), saved(len(self.saves) - 1), self.under_way.values())
         self.unsent |= self.under_way.keys()
         self.under_way, self.answers_of_host = {}, {}
 
@@ -104,9 +103,7 @@ def test_an_answer_that_a_sync_has_overtaken_does_not_set_the_checkpoint_back() 
     assert history.known == saved(2)
 
 
-def test_a_key_that_only_an_answer_has_named_belongs_to_its_lease_too() -> None:
-    history = History("0", saved(0))
-    history.end(history.begin(Kind.COMMAND), Known(), "named")
-    history.go_on("1", saved(1))
-    with pytest.raises(Fenced):
-        history.begin(Kind.COMMAND, "named")
+def test_a_process_that_has_ended_since_the_checkpoint_spoils_it() -> None:
+    busy = Known(saved(3).checkpoint, LeftBehind(processes=["make"]))
+    assert busy.surveyed(LeftBehind()).checkpoint is None
+    assert saved(3).surveyed(LeftBehind()) == saved(3)

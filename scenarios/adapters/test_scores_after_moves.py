@@ -28,6 +28,7 @@ async def has_begun(workspace):
 # The service of a lease is up only once that lease's health check has been tried twice.
 HEALTH = "echo >> /tmp/$FORKLOG_LEASE; [ $(wc -l < /tmp/$FORKLOG_LEASE) -gt 1 ]"
 IS_UP = "[ $(wc -l < /tmp/$FORKLOG_LEASE) -gt 1 ]"
+PAUSE = "await drain(box.workspace, '0s'); await box.workspace.processes()"
 SERVED = {"Entrypoint": ["sh", "-c", '(while sleep 1000; do :; done) & exec "$@"', "sh"]}
 
 
@@ -161,7 +162,7 @@ def test_a_refused_move_passes_for_no_exit_code(pair: Cluster) -> None:
 
 
 @pytest.mark.parametrize(
-    "step", ["await drain(box.workspace)", "await box.stop()"], ids=["move", "stop"]
+    "step", ["await drain(box.workspace)", PAUSE, "await box.stop()"], ids=["move", "pause", "stop"]
 )
 def test_a_stall_that_no_command_has_met_is_not_forgotten(pair: Cluster, step: str) -> None:
     pair.image("", "--name=task")

@@ -172,17 +172,12 @@ def test_a_move_whose_new_host_goes_during_its_commit_waits_for_another(scene: S
 
 def test_a_move_that_commits_after_its_timeout_loses_no_trial(scene: Scene, pair: Cluster) -> None:
     balancer, held = scene.proxy(pair.url), list[Request]()
-    has_timed_out, has_committed = threading.Event(), threading.Event()
+    has_committed = threading.Event()
 
     def hold_moves(request: Request) -> Reply | None:
         if request.path == "/v1/roll-back" and not has_committed.is_set():
             held.append(request)
             return Reply(503, b"")
-        if request.path == "/v1/show-lease" and held:
-            # The client has given up, and hears that its lease goes on.
-            reply = request.forward()
-            has_timed_out.set()
-            return reply
         return None
 
     balancer.rule = hold_moves
@@ -191,7 +186,7 @@ def test_a_move_that_commits_after_its_timeout_loses_no_trial(scene: Scene, pair
         say(workspace, "echo one > log")
         client._inner._servers.timeout = 2
         pair.call("cluster", "drain", "host-0", "--deadline=1h")
-        assert has_timed_out.wait(PATIENCE)
+        eventually(lambda: workspace._inner._mover._unanswered)
         client._inner._servers.timeout = PATIENCE
         assert held[0].forward().status == 200
         has_committed.set()
@@ -208,8 +203,10 @@ def test_a_move_that_found_no_room_leaves_no_copy_to_commit_later(
         if request.path == "/v1/roll-back" and not held:
             held.append(request)
             return Reply(503, b"")
-        if request.path == "/v1/show-lease" and held:
-            has_given_up.set()
+        if request.path == "/v1/roll-back":
+            if b"no_room" in (reply := request.forward()).body:
+                has_given_up.set()
+            return reply
         return None
 
     balancer.rule = hold_first_copy

@@ -23,7 +23,8 @@ def lose_host(cluster: Cluster, client: forklog.Client, workspace: forklog.Works
     eventually(lambda: not client.show_lease(lease).live)
 
 
-@pytest.mark.parametrize(("fault", "carry_on"), [("kill", False), ("drain", True)])
+@pytest.mark.parametrize("fault", ["kill", "drain"])
+@pytest.mark.parametrize("carry_on", [False, True])
 def test_a_move_keeps_what_another_caller_has_synced(
     pair: Cluster, fault: str, *, carry_on: bool
 ) -> None:
@@ -161,3 +162,35 @@ def test_a_paused_workspace_outlives_the_host_that_it_was_to_move_to(pair: Clust
             promise((await reading).stdout == b"one\n")
 
     asyncio.run(play())
+
+
+def test_an_idle_workspace_hears_of_a_quick_restart(scene: Scene, pair: Cluster) -> None:
+    balancer, answers = scene.proxy(pair.url), list[Reply]()
+
+    def note_notices(request: Request) -> Reply | None:
+        if request.path != "/v1/notices":
+            return None
+        answers.append(reply := request.forward())
+        return reply
+
+    balancer.rule = note_notices
+    with pair.client(balancer.url, token=pair.admin_token) as client:
+        workspace = mount(pair, client)
+        say(workspace, "echo one > log", sync=True)
+        eventually(lambda: answers)
+        # It hears nothing of the time in which the host is away.
+        balancer.rule = lambda it: answers[0] if it.path == "/v1/notices" else None
+        lose_host(pair, client, workspace)
+        balancer.rule = note_notices
+        eventually(lambda: workspace.moves)
+        promise(say(workspace, "cat log") == "one")
+
+
+def test_an_idle_workspace_with_a_familys_token_hears_of_a_drain(pair: Cluster) -> None:
+    session = pair.create(pair.image())
+    with pair.client(token=pair.token(f"--family={session}")) as client:
+        workspace = client.resume(session, host="host-0")
+        say(workspace, "echo one > log")
+        pair.call("cluster", "drain", "host-0", "--deadline=1h")
+        eventually(lambda: workspace.moves)
+        promise(say(workspace, "cat log") == "one")

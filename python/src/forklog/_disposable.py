@@ -174,7 +174,7 @@ class DisposableSession:
         self.on_move: Callable[[Move], object] | None = None
         """It is told of each move of this session, and of its later forks."""
         self._patiences: dict[asyncio.Timeout, float] = {}
-        workspace._mover.on_move, workspace._mover.on_leaving = self._go_on, self.hear_of_stalls
+        workspace._mover.on_move = self._go_on
         workspace._mover.while_saving = disturbance.saving
         workspace._mover.activate()
 
@@ -413,11 +413,13 @@ class DisposableSession:
             finally:
                 self._patiences.pop(limit, None)
 
-    async def _go_on(self, move: Move) -> None:
+    async def _go_on(self, move: Move, old: str, stalled: float) -> None:
         """Starts in a new lease what the old one had, before any waiting call goes on."""
         await self._stop_tasks()
         if self.on_move is not None:
             self.on_move(move)
+        # Only a background job may have met the old lease's last stalls.
+        self.disturbance.note_lease(old, stalled - self._stalled_before)
         self._stalled, self._stalled_before = (
             0.0,
             0.0 if self._stalled_before < math.inf else math.inf,

@@ -400,10 +400,18 @@ async def start(
 
 
 async def execute(
-    servers: Servers, lease: str, words: Sequence[StrPath], options: ExecOptions
+    servers: Servers,
+    lease: str,
+    words: Sequence[StrPath],
+    options: ExecOptions,
+    key: str | None = None,
 ) -> CompletedCommand:
+    """`key` stands in for that of `options`, without which no other caller can have the command."""
     check_keywords(options, ExecOptions)
-    process, stdin = AsyncProcess(servers, lease, words, options), options.get("stdin", b"")
+    process = AsyncProcess(
+        servers, lease, words, options if key is None else options | {"key": key}
+    )
+    stdin = options.get("stdin", b"")
     is_inline = len(stdin) <= INLINE_INPUT_BYTES_MAX
     try:
         await process._start(options, stdin if is_inline else None)

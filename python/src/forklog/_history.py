@@ -7,6 +7,7 @@ gets the answer of that time, which says nothing of the present.
 
 import dataclasses
 import enum
+from collections.abc import Iterable
 
 from .errors import Fenced
 from .models import LeftBehind, Point
@@ -67,13 +68,13 @@ class History:
         self._under_way.add(send)
         return send
 
-    def end(self, send: Send, answer: Known, key: str | None = None) -> None:
-        """Takes what its answer says, and any key that its caller has learned only from that."""
+    def end(self, send: Send, answer: Known, *, keeps_key: bool = True) -> None:
+        """Takes what its answer says. A key that no caller knows need not be kept."""
         if send not in self._under_way:
             return
         self._under_way.remove(send)
-        if key is not None:
-            self._leases_of_keys.setdefault((send.kind, key), self._lease)
+        if send.key is not None and not keeps_key:
+            del self._leases_of_keys[send.kind, send.key]
         if answer.checkpoint is not None:
             saves = filter(None, (answer.checkpoint, self._newest_save))
             self._newest_save = max(saves, key=lambda it: it.position)
@@ -89,12 +90,10 @@ class History:
         else:
             self.known = Known(checkpoint, answer.left_behind)
 
-    def void(self) -> None:
-        """A move undoes all that is under way, so the keys that were first sent in that are new."""
-        for send in self._under_way:
+    def go_on(self, lease: str, known: Known, undone: Iterable[Send]) -> None:
+        """A move voids all that is under way. The keys that were first sent in `undone` are new."""
+        for send in undone:
             if send.key is not None and not send.is_repeat:
-                del self._leases_of_keys[send.kind, send.key]
+                self._leases_of_keys.pop((send.kind, send.key), None)
         self._under_way.clear()
-
-    def go_on(self, lease: str, known: Known) -> None:
         self._lease, self.known, self._newest_save = lease, known, known.checkpoint

@@ -23,6 +23,7 @@ HOSTS_MAX = 10_000
 class Notice(enum.Enum):
     DRAINING = "draining"
     UNHEARD = "unheard"
+    RESTARTED = "restarted"
 
 
 class Listener(Protocol):
@@ -62,6 +63,6 @@ class Notices:
         for start in range(0, len(hosts), HOSTS_MAX):
             asked = {"hosts": hosts[start : start + HOSTS_MAX]}
             reply = await self._servers.call_unnoticed("notices", asked)
-            found |= {host: notice for notice in Notice for host in reply[notice.value]}
+            found |= {host: notice for notice in Notice for host in reply.get(notice.value, ())}
         for listener in list(self._listeners):
             listener.hear(found.get(listener.host))

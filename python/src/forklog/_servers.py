@@ -61,6 +61,8 @@ NUMBERED |= {"roll-back"}
 # A key that was refused takes only a try that quotes the refusal, which no late copy can. The
 # second try does, and more are needed only beside other callers with the key.
 QUOTES_MAX = 4
+# Every reader of JSON keeps so many exactly.
+CALLER_BITS = 53
 # So many calls may be cancelled between two answers, and still hear of the stalls that they met.
 CANCELLED_CALLS_MAX = 4096
 # With this code a host says that nothing has failed, and that its answer waits for a sound save.
@@ -98,6 +100,8 @@ class Servers:
     def __init__(self, endpoint: Endpoint, timeout: float) -> None:
         self.timeout = timeout
         self.count = len(endpoint.urls)
+        self.caller = _chance.getrandbits(CALLER_BITS)
+        """By it a leader tells this client's changes to a lease from those of others."""
         self.silences = weakref.WeakValueDictionary[object, Silence]()
         """By lease. Its calls do not give up for as long as somebody keeps its entry."""
         self._endpoint = endpoint
@@ -185,7 +189,7 @@ class Servers:
             copy = next(copies)
             for _ in range(QUOTES_MAX):
                 try:
-                    quoting = copy | {"last_refusal": last_refusal}
+                    quoting = copy | {"last_refusal": last_refusal, "caller": self.caller}
                     return await self._ask(url, name, {**body, "attempt": quoting})
                 except ForklogError as error:
                     if error._last_refusal is None:

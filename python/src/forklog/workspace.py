@@ -17,14 +17,14 @@ from ._config import StrPath, as_list, check_keywords, key_or_fresh, secret_path
 from ._exec import AsyncProcess, ExecOptions, StartOptions
 from ._files import Owner, owner_field
 from ._history import Kind
-from ._moves import Mover
+from ._moves import Key, Mover
 from ._output import OUTPUT_BYTES_MAX, CompletedCommand, OutputFile
 from ._ports import AsyncForward
 from ._queue import GIVEN_UP, Wait, in_turn
 from ._servers import Series, new_series
 from ._startup import StartupOptions, start_services, startup_field
-from .errors import Fenced, ForklogError, Invalid, KeyReused, NotFound, Trimmed, Unavailable
-from .models import Move, Point, ProcessInfo, Resumed, RolledBack, ServiceList
+from .errors import Fenced, ForklogError, Invalid, NotFound, Trimmed, Unavailable
+from .models import Move, Moved, Point, ProcessInfo, Resumed, RolledBack, ServiceList
 
 if TYPE_CHECKING:
     from .client import AsyncClient, SessionOptions
@@ -255,6 +255,7 @@ class AsyncWorkspace(Mount, _Pausing):
         on with it, and never starts it again. `ExecOptions` has the arguments.
         """
         self._mover.activate()
+        key = Key.of(options.get("key"))
         if self._terms.carry_on and self._mover.while_saving is None:
             options["sync"] = True
 
@@ -262,15 +263,16 @@ class AsyncWorkspace(Mount, _Pausing):
             given = options | {"image": options.get("image") or self._image}
             if isinstance(file := options.get("on_output"), OutputFile):
                 file.rewind()
-            done = await _exec.execute(self._client._servers, lease, words, given)
+            done = await _exec.execute(self._client._servers, lease, words, given, key.text)
             # The first command fixes the image for a lease, and a new lease has had none.
             self._image = given["image"]
             return done
 
-        return await self._mover.call(Kind.COMMAND, send, key=options.get("key"))
+        return await self._mover.call(Kind.COMMAND, send, key=key)
 
     async def start(self, *words: StrPath, **options: Unpack[StartOptions]) -> AsyncProcess:
         """As `exec`, but returns a handle at once, for input and output as they come."""
+        options["key"] = key = key_or_fresh(options.get("key"))
 
         async def send(lease: str) -> AsyncProcess:
             given = options | {"image": options.get("image") or self._image}
@@ -279,7 +281,7 @@ class AsyncWorkspace(Mount, _Pausing):
             self._mover.note_handle(lease, process)
             return process
 
-        return await self._mover.call(Kind.COMMAND, send, key=options.get("key"))
+        return await self._mover.call(Kind.COMMAND, send, key=Key.of(key))
 
     async def services(
         self, *, after: int | None = None, defer: bool = False, **changes: Unpack[StartupOptions]
@@ -329,11 +331,12 @@ class AsyncWorkspace(Mount, _Pausing):
         and what is new belongs by default to the owner of the root.
         """
         content, servers = data.encode() if isinstance(data, str) else data, self._client._servers
-        await self._mover.call(
-            Kind.PUT,
-            lambda it: _files.write_file(servers, it, path, content, mode, owner, key),
-            key=key,
-        )
+        own = Key.of(key)
+
+        async def send(lease: str) -> None:
+            await _files.write_file(servers, lease, path, content, mode, owner, own.text)
+
+        await self._mover.call(Kind.PUT, send, key=own)
 
     async def put(
         self,
@@ -348,16 +351,16 @@ class AsyncWorkspace(Mount, _Pausing):
 
         With `tar`, `source` is an archive, to be unpacked at `path` with its times and hard links.
         """
-        servers, has_begun = self._client._servers, False
+        servers, own, has_begun = self._client._servers, Key.of(key), False
 
         async def send(lease: str) -> None:
             nonlocal has_begun
             if has_begun and tar and await asyncio.to_thread(_files.is_stream, Path(source)):
                 raise Fenced(f"the workspace has moved, and {source} cannot be read again")
             has_begun = True
-            await _files.put_tree(servers, lease, source, path, owner, key, tar=tar)
+            await _files.put_tree(servers, lease, source, path, owner, own.text, tar=tar)
 
-        await self._mover.call(Kind.PUT, send, key=key)
+        await self._mover.call(Kind.PUT, send, key=own)
 
     async def read_file(self, path: StrPath, *, limit: int | None = None) -> bytes:
         """One version of a regular file, unless it has over `limit` bytes, 256 MiB by default."""
@@ -400,26 +403,25 @@ class AsyncWorkspace(Mount, _Pausing):
         """Saves, releases the lease and unmounts. Safe to repeat."""
         return await self._mover.pause(self._client._pause)
 
-    def _new_move(self, to: Point | str) -> Callable[[float | None], Awaitable[None]]:
-        """The function goes on under a new lease of the same session, and queues for that long.
+    def _new_move(self, unnoticed: Mapping[str, Any]) -> Callable[[float | None], Awaitable[Moved]]:
+        """The function asks to go on under a new lease of the session, and queues for that long.
 
         If it fails, calling it again takes the same move up where it was.
         """
         client, old = self._client, self.lease
-        call = _RollBack(self, to, None, same_session=True)
+        call = _RollBack(self, old, None)
+        call.body |= {"same_session": True, "unnoticed": unnoticed}
+        call.body["key"] = f"move-{old}-{client._servers.caller}"
 
-        async def move_within(seconds: float | None) -> None:
-            try:
-                mount = await call.carry_out(Wait(timeout=seconds, for_running_trial=True))
-            except Unavailable as failure:
-                if failure._queued is not None:
-                    await call.stop_late_copies()
-                raise
+        async def move_within(seconds: float | None) -> Moved:
+            mount = await call.carry_out(Wait(timeout=seconds, for_running_trial=True))
             client._renewals.stop(old)
             self._resumed = mount
             client._workspaces[mount.lease] = self
             if self.ttl is not None:
                 client._renewals.start(mount.lease, self.ttl)
+            assert call.moved is not None
+            return call.moved
 
         return move_within
 
@@ -431,12 +433,11 @@ class AsyncWorkspace(Mount, _Pausing):
 class _RollBack:
     """One `roll-back`. After `Unavailable`, carrying it out again sends the same request."""
 
-    def __init__(
-        self, old: AsyncWorkspace, to: Point | str, host: str | None, *, same_session: bool = False
-    ) -> None:
+    def __init__(self, old: AsyncWorkspace, to: Point | str, host: str | None) -> None:
         self._client, self._session = old._client, old.session
-        self._body = {"lease": old.lease, "to": str(to), "host": host, **old._terms.fields()}
-        self._body |= {"same_session": same_session, "key": key_or_fresh(None)}
+        self.body = {"lease": old.lease, "to": str(to), "host": host, **old._terms.fields()}
+        self.body |= {"same_session": False, "key": key_or_fresh(None)}
+        self.moved: Moved | None = None
         # With one series, a repeat may take the new lease from a host that has died meanwhile.
         self._series: Series = new_series()
         self.to = to
@@ -449,26 +450,18 @@ class _RollBack:
             return await client._call_saving("roll-back", body, saved, series=self._series)
 
         for _ in range(LOST_MOUNTS_MAX):
-            reply = await in_turn(client._servers, ask, self._body, self._session, wait)
-            if not (mount := RolledBack(**reply)).ended:
+            mount = RolledBack(
+                **await in_turn(client._servers, ask, self.body, self._session, wait)
+            )
+            self.moved = self.moved or mount.moved
+            if not mount.ended:
                 return mount
             self._session, self._series = mount.session, new_series()
             start = Point(session=mount.session, position=mount.position)
-            self._body |= {"lease": mount.lease, "to": str(start), "same_session": True}
-            self._body["key"] = key_or_fresh(None)
+            self.body.pop("unnoticed", None)
+            self.body |= {"lease": mount.lease, "to": str(start), "same_session": True}
+            self.body["key"] = key_or_fresh(None)
         raise Unavailable("each new mount was lost too", "make the same call again")
-
-    async def stop_late_copies(self) -> None:
-        """Afterwards no copy that has been sent can commit, unless this raises `Unavailable`.
-
-        To be queued stops none, and only a refusal ends a series. So this asks for a time to live
-        that every server refuses. A series whose only copy was answered has none on its way.
-        """
-        if next(self._series)["number"] > 1:
-            with contextlib.suppress(Invalid, KeyReused):
-                body = self._body | {"ttl_ms": 0}
-                await self._client._call("roll-back", body, series=self._series)
-            self._series = new_series()
 
 
 class AsyncWorkspaces(_Pausing):
