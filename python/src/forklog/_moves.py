@@ -130,6 +130,10 @@ class Mover:
         return self._moving is not None
 
     @property
+    def lease(self) -> str:
+        return self._workspace.lease
+
+    @property
     def session(self) -> str:
         return self._workspace.session
 

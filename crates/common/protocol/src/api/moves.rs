@@ -1,5 +1,7 @@
 //! What a client needs in order to move a session between its turns.
 
+use std::collections::BTreeMap;
+
 use forklog_core::{Error, ErrorCode, Position, SessionId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -121,6 +123,8 @@ pub struct Notices {
     pub draining: Vec<String>,
     /// This server has not heard of them lately. That proves nothing, so ask `show-lease` before acting.
     pub unheard: Vec<String>,
+    /// The run of each of the others. A host whose run has changed has lost its earlier leases.
+    pub runs: BTreeMap<String, String>,
     /// This server's time in milliseconds since 1970, for a caller that enforces deadlines.
     pub time_ms: u64,
 }

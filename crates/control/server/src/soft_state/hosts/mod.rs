@@ -167,7 +167,9 @@ impl Hosts {
     pub fn notices(&self, names: Vec<String>) -> Notices {
         let (state, mut notices) = (self.state.lock(), Notices::default());
         for name in names {
-            match state.by_name.get(name.as_str()).filter(|it| it.is_live()) {
+            let live = state.by_name.get(name.as_str()).filter(|it| it.is_live());
+            notices.runs.extend(live.map(|it| (name.clone(), it.beat.host.run.to_string())));
+            match live {
                 Some(host) if host.beat.draining => notices.draining.push(name),
                 None if state.has_heard_all() => notices.unheard.push(name),
                 _ => {}
