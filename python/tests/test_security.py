@@ -31,7 +31,7 @@ def name_in(path):
 
 
 def version_of(name):
-    return 9 if name.startswith(BETWEEN_NODES) else 1
+    return 10 if name.startswith(BETWEEN_NODES) else 1
 
 
 def must_wait_for_upgrade(path):
