@@ -15,6 +15,7 @@
 mod apply;
 mod blocks;
 mod clock;
+mod content;
 mod disk;
 mod doubts;
 mod scan;
@@ -22,7 +23,6 @@ mod spool;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::ffi::CString;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -38,6 +38,7 @@ use serde::{Deserialize, Serialize};
 
 use self::apply::Allocation;
 use self::clock::{Clock, Reading};
+use self::content::Content;
 use self::disk::{Disk, Handle};
 pub use self::doubts::{Look, Mapped};
 use self::scan::Way;
@@ -112,41 +113,9 @@ struct Known {
     kind: Kind,
     ctime: Timestamp,
     /// The hash of its attributes.
-    attributes: u128,
+    attributes: u64,
     xattr_bytes: u32,
     content: Content,
-}
-
-#[derive(Serialize, Deserialize)]
-enum Content {
-    /// In the order of their names.
-    Names(Box<[Name]>),
-    /// The offset and hash of each block of data, in order.
-    Blocks(Box<[(u64, u128)]>),
-    None,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Name {
-    name: CString,
-    /// `None` is a whiteout.
-    child: Option<Child>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct Child {
-    id: Id,
-    kind: Kind,
-}
-
-impl Content {
-    fn names(&self) -> &[Name] {
-        if let Self::Names(names) = self { names } else { &[] }
-    }
-
-    fn blocks(&self) -> &[(u64, u128)] {
-        if let Self::Blocks(blocks) = self { blocks } else { &[] }
-    }
 }
 
 /// How an upper differs from the last cut. Dropping it loses nothing.
@@ -220,7 +189,7 @@ impl Upper {
             let disk = Disk(disk);
             let [upper, index] = disk.make_directories(&root, &xattrs)?;
             let unread = |handle: Handle, id| {
-                let (ctime, content) = (Timestamp::default(), Content::None);
+                let (ctime, content) = (Timestamp::default(), Content::default());
                 (
                     handle.number,
                     Known {

@@ -16,9 +16,10 @@ use forklog_tree::{Ino, Kind};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::clock::Reading;
+use super::content::{Child, Content, Name};
 use super::disk::{self, Stat};
 use super::spool::{Attributes, Change, Spool};
-use super::{Changes, Child, Content, Id, Known, Look, Name, Upper, blocks};
+use super::{Changes, Id, Known, Look, Upper, blocks};
 
 /// A smaller copy of an inherited file is spooled whole, and compared with the tree when it is applied.
 const LARGE_COPY_BYTES: u64 = 16 << 20;
@@ -55,7 +56,7 @@ pub fn read(upper: &Upper, spool: Spool, way: Way<'_>) -> io::Result<Changes> {
             Some(_) => moved.push(known),
             None => drop(gone.insert(known.handle.number)),
         }
-        names -= known.content.names().len() as u64;
+        names -= if known.kind == Kind::Directory { known.content.count() } else { 0 };
         xattr_bytes -= u64::from(known.xattr_bytes);
     })?;
     let changes = Changes {
@@ -127,14 +128,14 @@ impl<'a> Scan<'a> {
             .then(|| rustix::fs::readlinkat(&inode, c"", []).map(|it| it.into_bytes().into()))
             .transpose()?;
         let attributes = Box::new(Attributes { stat, xattrs: xattrs.carried, target });
-        let hash = self.hash(&postcard::to_stdvec(&attributes).expect("a vector has room"));
+        let hash = self.hash(&postcard::to_stdvec(&attributes).expect("a vector has room")) as u64;
         let (mut content, mut differs) =
-            (Content::None, earlier.is_none_or(|it| it.attributes != hash));
+            (Content::default(), earlier.is_none_or(|it| it.attributes != hash));
         if kind == Kind::File {
             let old = earlier.map(|it| it.content.blocks());
-            let blocks = self.read_data(id, inode, stat.size, old)?;
-            differs |= old != Some(&blocks);
-            content = Content::Blocks(blocks.into());
+            let blocks = self.read_data(id, inode, stat.size, old.as_deref())?;
+            differs |= old.as_ref() != Some(&blocks);
+            content = Content::of(&blocks);
         }
         if differs && id != Id::Index {
             self.changes.spool.push(Change::Attributes { id, attributes })?;
@@ -244,11 +245,11 @@ impl<'a> Scan<'a> {
         if id != Id::Index {
             self.compare_names(
                 id,
-                self.earlier(number).map_or(&[], |it| it.content.names()),
+                &self.earlier(number).map(|it| it.content.names()).unwrap_or_default(),
                 &new,
             )?;
         }
-        self.changes.seen.entry(number).and_modify(|it| it.content = Content::Names(new.into()));
+        self.changes.seen.entry(number).and_modify(|it| it.content = Content::of(&new));
         Ok(())
     }
 

@@ -13,8 +13,9 @@ use forklog_core::compute;
 use rustix::fs::FallocateFlags;
 use serde::{Deserialize, Serialize};
 
+use super::Id;
+use super::content::Child;
 use super::disk::Stat;
-use super::{Child, Id};
 
 /// The most that a cut keeps in memory. An edit and its test run fit.
 const BATCH_BYTES: usize = 2 << 20;
