@@ -94,5 +94,4 @@ and those of the directories above it, are not the parent's.
 - New inodes cost 50 µs each on a busy machine, on one thread, and most of an install's save. Read directories in
   parallel, and apply a small new file as one change instead of four.
 - Overlap the spool's reading with the upload. They take turns now.
-- A rewrite with the same bytes does not mend a file whose pack is lost, as it does on FUSE.
 - An overlay's times are the host's own. FUSE holds them to 15 minutes ahead of the servers'.

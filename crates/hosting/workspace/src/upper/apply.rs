@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 use super::Id;
 use super::disk::{Stat, is_carried};
+use super::mending::{Rewritten, Unsound};
 use super::spool::{Attributes, Change, Spool};
 use crate::fault::Outcome;
 use crate::ops::stored_id;
@@ -48,6 +49,11 @@ struct Applier<'a> {
     unnamed: BTreeSet<Ino>,
     /// The file whose old data was last found slow to read.
     slow: Option<Ino>,
+    /// The files that are stored whole.
+    unsound: BTreeSet<Ino>,
+    /// The file that has last been given new bytes.
+    edited: Option<Ino>,
+    rewritten: Rewritten,
 }
 
 /// Fails a workspace that is left with a part of a cut.
@@ -59,18 +65,30 @@ impl Drop for Unfinished<'_> {
     }
 }
 
+/// Returns the files that turn out to be [unsound](super::mending), apart from those that already are.
 pub async fn apply(
     files: &Workspace,
     allocation: &mut Option<Allocation>,
     spool: &mut Spool,
-) -> io::Result<()> {
+    unsound: &Unsound,
+) -> io::Result<Unsound> {
     let unfinished = Unfinished(files);
-    let mut applier = Applier { files, allocation, unnamed: BTreeSet::new(), slow: None };
+    let mut applier = Applier {
+        files,
+        allocation,
+        unnamed: BTreeSet::new(),
+        slow: None,
+        unsound: unsound.values().copied().collect(),
+        edited: None,
+        rewritten: Rewritten::default(),
+    };
     let applied = applier.apply_all(spool).await;
     std::mem::forget(unfinished);
     applied.inspect_err(|cause| {
         files.fail(Error::invalid(format!("the lease's disk cannot be saved: {cause}")));
-    })
+    })?;
+    let saved = files.shared.view().live.saved.clone();
+    Ok(applier.rewritten.unsound(&saved).await)
 }
 
 impl<'a> Applier<'a> {
@@ -91,7 +109,14 @@ impl<'a> Applier<'a> {
             Change::Made { id, stat } => self.make(id, &stat).await,
             Change::Data { id, offset, bytes } => self.write(self.ino(id)?, offset, &bytes).await,
             Change::Hole { id, range } => self.punch(self.ino(id)?, range).await,
-            Change::Attributes { id, attributes } => self.set(self.ino(id)?, &attributes).await,
+            Change::Attributes { id, attributes } => {
+                let (ino, stat) = (self.ino(id)?, &attributes.stat);
+                if self.set(ino, &attributes).await? && self.edited != Some(ino) {
+                    let saved = self.files.shared.view().live.saved.clone();
+                    self.rewritten.add(&saved, ino, stat).await;
+                }
+                Ok(())
+            }
             Change::Name { dir, name, child } => {
                 let entry = match child {
                     Some(child) => Some(Entry { ino: self.ino(child.id)?, kind: child.kind }),
@@ -180,6 +205,7 @@ impl<'a> Applier<'a> {
             }
         }
         for Range { start, end } in parts {
+            self.edited = Some(ino);
             self.change(|mut txn| async move {
                 if let Some(mut inode) = txn.view.live.tree.inode(ino).await? {
                     txn.write(ino, &mut inode, offset + start as u64, &new[start..end]).await?;
@@ -194,7 +220,7 @@ impl<'a> Applier<'a> {
 
     /// What the workspace has there, or nothing if that is slow to get or damaged.
     async fn old_data(&mut self, ino: Ino, offset: u64, len: usize) -> Bytes {
-        if self.slow == Some(ino) {
+        if self.slow == Some(ino) || self.unsound.contains(&ino) {
             return Bytes::new();
         }
         let read = async {
@@ -224,14 +250,19 @@ impl<'a> Applier<'a> {
         .await
     }
 
-    async fn set(&self, ino: Ino, attributes: &Attributes) -> FsResult<()> {
+    /// Returns whether it is a file that has kept its size and got a new mtime.
+    async fn set(&self, ino: Ino, attributes: &Attributes) -> FsResult<bool> {
         let (Attributes { stat, xattrs, target }, owner) = (attributes, self.files.owner());
         self.change(|mut txn| async move {
             // A copy in the index can outlast its file's last name, and is then nothing to save.
-            let Some(mut inode) = txn.view.live.tree.inode(ino).await? else { return txn.done(()) };
+            let Some(mut inode) = txn.view.live.tree.inode(ino).await? else {
+                return txn.done(false);
+            };
             if inode.kind != stat.kind {
                 return Err(Errno::STALE.into());
             }
+            let is_rewritten =
+                inode.kind == Kind::File && inode.size == stat.size && inode.mtime != stat.mtime;
             if inode.kind == Kind::File && stat.size < inode.size {
                 txn.truncate(ino, &mut inode, stat.size).await?;
             }
@@ -249,7 +280,7 @@ impl<'a> Applier<'a> {
             let uid = keep(inode.uid, owner.uid, stat.uid, uid);
             let gid = keep(inode.gid, owner.gid, stat.gid, gid);
             txn.put(ino, &Inode { uid, gid, mode, size, rdev, atime, mtime, ctime, ..inode });
-            txn.done(())
+            txn.done(is_rewritten)
         })
         .await
     }

@@ -10,7 +10,8 @@
 //! [`Upper::apply`] then gives that to the workspace, and may wait for the store.
 //!
 //! `clock` says when an unmoved ctime proves that an inode is unchanged, and `doubts` when it does not.
-//! `table` gives the ctimes, `scan` and `blocks` read what has changed, `spool` holds that, and `apply` translates it.
+//! `table` gives the ctimes, `scan` and `blocks` read what has changed, `spool` holds that, and
+//! `apply` translates it. `content` keeps what a cut saw, and `mending` finds the files to store whole.
 
 mod apply;
 mod blocks;
@@ -18,6 +19,7 @@ mod clock;
 mod content;
 mod disk;
 mod doubts;
+mod mending;
 mod scan;
 mod spool;
 mod table;
@@ -41,6 +43,7 @@ use self::clock::{Clock, Reading};
 use self::content::Content;
 use self::disk::{Disk, Handle};
 pub use self::doubts::{Look, Mapped};
+use self::mending::Unsound;
 use self::scan::Way;
 use self::spool::Spool;
 use self::table::Table;
@@ -67,6 +70,8 @@ pub struct Upper {
     state: State,
     /// The numbers of the files that the next cut must read, whatever their ctimes.
     doubts: Mutex<BTreeSet<u32>>,
+    /// Those of them that it must store whole.
+    unsound: Unsound,
     /// The extents that the last read has asked for, if it has.
     layouts: Option<HashMap<Ino, Vec<(u64, Extent)>>>,
     /// Counts the reads. Each uses the spool from its start, so only the latest can be applied.
@@ -156,8 +161,8 @@ impl Changes {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Applied {
     Whole,
-    /// Nothing is applied, because the read lacked something of the tree's. The upper has that now, and
-    /// the next read will be applied whole.
+    /// The read lacked something of the tree's, which the upper has now. Either nothing is applied, or all
+    /// but the data of some files that the store has lost.
     ReadAgain,
 }
 
@@ -243,6 +248,7 @@ impl Upper {
             origins,
             state,
             doubts: Mutex::default(),
+            unsound: Unsound::new(),
             layouts: None,
             reads,
         })
@@ -349,9 +355,17 @@ impl Upper {
             self.layouts = Some(layouts);
             return Ok(Applied::ReadAgain);
         }
-        apply::apply(files, &mut self.state.allocation, &mut changes.spool).await?;
+        let (allocation, spool) = (&mut self.state.allocation, &mut changes.spool);
+        // Programs could keep a save from ever ending, so a second round's finds wait for the next save.
+        let is_second_round = !self.unsound.is_empty();
+        self.unsound = apply::apply(files, allocation, spool, &self.unsound).await?;
         self.take_in(changes);
-        Ok(Applied::Whole)
+        self.doubts.get_mut().extend(self.unsound.keys());
+        Ok(if is_second_round || self.unsound.is_empty() {
+            Applied::Whole
+        } else {
+            Applied::ReadAgain
+        })
     }
 
     fn take_in(

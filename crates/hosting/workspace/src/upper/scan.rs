@@ -132,7 +132,8 @@ impl<'a> Scan<'a> {
         let (mut content, mut differs) =
             (Content::default(), earlier.is_none_or(|it| it.attributes != hash));
         if kind == Kind::File {
-            let old = earlier.map(|it| it.content.blocks());
+            let is_unsound = self.upper.unsound.contains_key(&handle.number);
+            let old = earlier.map(|it| if is_unsound { Vec::new() } else { it.content.blocks() });
             let blocks = self.read_data(id, inode, stat.size, old.as_deref())?;
             differs |= old.as_ref() != Some(&blocks);
             content = Content::of(&blocks);
