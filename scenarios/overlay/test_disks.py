@@ -1,11 +1,14 @@
-"""A lease's disk gets a new shim however it has been filled, and however often."""
+"""A full disk still gets a new shim, and a host that can make no disk says so beforehand."""
+
+import shutil
+import subprocess
 
 import pytest
 
 from harness import Scene, promise, within
 from harness.processes import kill_and_await
 
-from .leases import Disk, out, start
+from .leases import ON_OVERLAY, Disk, out, start
 
 FILLERS = {
     "bytes": "cat /dev/zero >> fill/large; dd if=/dev/zero bs=1k >> fill/large",
@@ -24,3 +27,18 @@ def test_a_full_disk_gets_new_shims(scene: Scene, lack: str) -> None:
         # One command is told that the lease's processes have been lost.
         promise(within(20, lambda: cluster.exec(mount, "true", "--timeout=10").code == 0))
     out(cluster, mount, "rm fill/*; echo text > file", "--sync")
+
+
+def test_a_host_that_can_make_no_disk_is_given_no_overlay(scene: Scene) -> None:
+    program = shutil.which("mkfs.ext4", path="/usr/local/sbin:/usr/sbin:/sbin:/usr/bin:/bin")
+    script = f"touch broken; mount --bind broken {program}; echo; exec sleep infinity"
+    words = ["unshare", "--mount", "--propagation=private", "sh", "-ec", script]
+    keeper = scene.spawn(*words, is_service=True, stdout=subprocess.PIPE)
+    assert keeper.stdout and keeper.stdout.readline()
+    cluster = scene.cluster(inside=["nsenter", "--mount", f"--target={keeper.pid}"])
+    cluster.call("cluster", "up", "--servers=1", "--hosts=1", "--shards=1", "--runtime=runc")
+    image = cluster.image()
+    refused = cluster.run("--json", "resume", cluster.create(image, *ON_OVERLAY), "--host=host-0")
+    promise(refused.kind == "invalid" and "overlay" in refused.out, refused)
+    promise("offers no overlays" in cluster.log("host-0"))
+    assert out(cluster, cluster.resume(cluster.create(image)), "echo fine") == "fine\n"

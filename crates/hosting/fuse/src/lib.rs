@@ -43,5 +43,5 @@ pub use handover::FROZEN_FORMAT;
 pub use layers::{IDLE_LOWERS_MAX, Layers, SharedLowers, Unfit};
 pub use lower::Lowers;
 pub use mounter::{Fuse, MountArgs};
-pub use overlay::{Assembly, Overlay, Overlays, Parts, abandon_disk};
+pub use overlay::{Assembly, Overlay, Overlays, Parts, abandon_disk, try_out_overlays};
 pub use priority::reset_new_thread;

@@ -52,6 +52,21 @@ const OPTIONS: &str = "index=on,redirect_dir=on,metacopy=off,xino=on,nfs_export=
 const BUSY_ATTEMPTS: u32 = 200;
 const BUSY_PAUSE: Duration = Duration::from_millis(10);
 
+/// Whether this machine can have overlays. A host that offered them in vain would end the leases that it
+/// took over. Blocks.
+pub fn are_possible() -> bool {
+    let tried = version_2_top().and_then(|_| forklog_fuse::try_out_overlays());
+    tried.inspect_err(|cause| tracing::warn!(%cause, "this host offers no overlays")).is_ok()
+}
+
+fn version_2_top() -> io::Result<&'static Path> {
+    let top = Path::new(if are_version_2() { "/sys/fs/cgroup" } else { HYBRID_MOUNT_POINT });
+    match top.join("cgroup.procs").exists() {
+        true => Ok(top),
+        false => Err(io::Error::other("an overlay needs cgroups of version 2 to be mounted")),
+    }
+}
+
 pub fn serve(overlays: Arc<Overlays>, mount_dir: &Path) -> io::Result<()> {
     let watchers = overlays.clone();
     serve_shims(mount_dir, CONTAINERS_SOCKET, move |shim| watch(watchers.clone(), shim))?;
@@ -89,13 +104,9 @@ async fn watch(overlays: Arc<Overlays>, shim: UnixStream) -> io::Result<()> {
 fn cgroup_of(id: &str, init: &OwnedFd) -> io::Result<u64> {
     let facts = fs::read_to_string(format!("/proc/self/fdinfo/{}", init.as_raw_fd()))?;
     let init = facts.lines().find_map(|line| line.strip_prefix("Pid:")).unwrap_or_default().trim();
-    let top = Path::new(if are_version_2() { "/sys/fs/cgroup" } else { HYBRID_MOUNT_POINT });
     let groups = fs::read_to_string(format!("/proc/{init}/cgroup"))?;
     let group = groups.lines().find_map(|line| line.strip_prefix("0::"));
-    let Some(group) = group.filter(|_| top.join("cgroup.procs").exists()) else {
-        return Err(io::Error::other("an overlay needs cgroups of version 2 to be mounted"));
-    };
-    let current = locate(top, group);
+    let current = locate(version_2_top()?, group.ok_or(io::ErrorKind::NotFound)?);
     if let Some(own) = current.ancestors().find(|it| it.ends_with(id)) {
         return Ok(own.metadata()?.ino());
     }

@@ -73,7 +73,8 @@ impl RuntimeArgs {
         let kind = kind_of(&found)?;
         let mut offer = self.offer.offer(program, self.container_processes);
         // Under any other runtime a program's calls may not be the kernel's own.
-        offer.most.file_system = [RUNC, CRUN].contains(&&*kind).then_some(FileSystem::Overlay);
+        let has_overlays = [RUNC, CRUN].contains(&&*kind) && super::overlay::are_possible();
+        offer.most.file_system = has_overlays.then_some(FileSystem::Overlay);
         Ok(Some(Runtime {
             kind,
             program: found,

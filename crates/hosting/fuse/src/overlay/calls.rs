@@ -59,7 +59,7 @@ const DESCRIPTOR_MAX: u32 = 1 << 22;
 /// The x32 ABI adds this to each number.
 const X32: u32 = 1 << 30;
 
-static TRACER: LazyTracer<Row> = LazyTracer::new("raw_syscalls/sys_enter", ROWS, program);
+pub static TRACER: LazyTracer<Row> = LazyTracer::new("raw_syscalls/sys_enter", ROWS, program);
 
 pub struct Calls {
     tracer: &'static Tracer<Row>,

@@ -18,7 +18,7 @@ const MINOR_BITS: u32 = 20;
 const MINORS: u32 = 1 << MINOR_BITS;
 
 /// Its table says which devices have failed, by their minor numbers.
-static TRACER: LazyTracer<AtomicU8> =
+pub static TRACER: LazyTracer<AtomicU8> =
     LazyTracer::new("block/block_rq_error", MINORS as usize, program);
 
 /// The failures of one loop device, from when this was made.

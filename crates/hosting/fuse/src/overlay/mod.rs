@@ -38,24 +38,32 @@ mod tracer;
 mod turns;
 
 use std::collections::HashMap;
+use std::io;
 use std::sync::{Arc, Weak};
 
 use forklog_core::{Error, LeaseId, Result};
-use forklog_workspace::Workspace;
+use forklog_workspace::{Space, Workspace};
 use parking_lot::Mutex;
 
 pub use self::cuts::Assembly;
-use self::disk::Disk;
 pub use self::disk::abandon_disk;
+use self::disk::{Disk, FORMAT_OPTIONS};
 use self::disks::Disks;
 pub(crate) use self::lease::OverlayMount;
 pub use self::lease::{Overlay, Parts};
 use self::room::HostRoom;
 use self::turns::CutTurns;
+use crate::attach::DiskImage;
 use crate::connection::Connection;
 use crate::context::MountContext;
 use crate::layers::SharedLowers;
 use crate::mounter::MountArgs;
+
+/// Fails if this machine lacks something that every overlay needs. Blocks.
+pub fn try_out_overlays() -> io::Result<()> {
+    DiskImage::format(Space { bytes: 0, inodes: 0 }, FORMAT_OPTIONS, 0)?;
+    failures::TRACER.try_out().and_then(|()| calls::TRACER.try_out())
+}
 
 /// The overlays of one host.
 pub struct Overlays {

@@ -72,13 +72,24 @@ impl<T: Cell> LazyTracer<T> {
         if let Some(tracer) = started {
             return Ok(tracer);
         }
-        let tracer = self.start().map_err(|cause| {
-            io::Error::other(format!("cannot trace the kernel's {}: {cause}", self.event))
-        })?;
+        let tracer = self.start().map_err(|cause| self.failure(&cause))?;
         Ok(started.insert(Box::leak(Box::new(tracer))))
     }
 
-    fn start(&self) -> io::Result<Tracer<T>> {
+    /// Does all that starting it would, but for attaching it, which slows the whole machine. Blocks.
+    pub fn try_out(&self) -> io::Result<()> {
+        const TYPE_SOFTWARE: u64 = 1;
+        const DUMMY: u64 = 9;
+        let tried = self.load().and_then(|_| open_event(TYPE_SOFTWARE, DUMMY));
+        tried.map(drop).map_err(|cause| self.failure(&cause))
+    }
+
+    fn failure(&self, cause: &io::Error) -> io::Error {
+        io::Error::other(format!("cannot trace the kernel's {}: {cause}", self.event))
+    }
+
+    /// Gives its table and its program too.
+    fn load(&self) -> io::Result<(Tracepoint, OwnedFd, OwnedFd)> {
         const MAP_CREATE: u32 = 0;
         const MAP_TYPE_ARRAY: u32 = 2;
         const MAPPABLE: u32 = 1 << 10;
@@ -90,7 +101,11 @@ impl<T: Cell> LazyTracer<T> {
             bpf::open(MAP_CREATE, &[MAP_TYPE_ARRAY, key_bytes, bytes as u32, entries, MAPPABLE])
         }?;
         let program = (self.assemble)(&tracepoint, &map).ok_or_else(unknown_form)?;
-        let program = bpf::load(PROG_TYPE_TRACEPOINT, &program)?;
+        Ok((tracepoint, map, bpf::load(PROG_TYPE_TRACEPOINT, &program)?))
+    }
+
+    fn start(&self) -> io::Result<Tracer<T>> {
+        let ((tracepoint, map, program), bytes) = (self.load()?, self.len * size_of::<T>());
         let attachment = tracepoint.attach(&program)?;
         let access = ProtFlags::READ | ProtFlags::WRITE;
         // SAFETY: the mapping is new and never unmapped, and cells may be changed by the kernel.
@@ -158,26 +173,30 @@ impl Tracepoint {
     /// The event is for one core, but its program runs on all of them.
     fn attach(&self, program: &OwnedFd) -> io::Result<OwnedFd> {
         const TYPE_TRACEPOINT: u64 = 2;
-        const CLOSE_ON_EXEC: libc::c_ulong = 8;
         const SET_BPF: libc::Ioctl = 0x4004_2408;
-        // These are the words of the first version of `perf_event_attr`.
-        let mut attributes = [0u64; 8];
-        attributes[0] = TYPE_TRACEPOINT | (size_of_val(&attributes) as u64) << 32;
-        attributes[1] =
-            self.after("ID: ").and_then(|it| it.parse().ok()).ok_or_else(unknown_form)?;
-        let (any_process, core, no_group) = (-1, rustix::thread::sched_getcpu(), -1);
-        // SAFETY: the first call reads `attributes` and makes a descriptor, and the second takes numbers.
-        unsafe {
-            let (open, attributes) = (libc::SYS_perf_event_open, &raw const attributes);
-            let event =
-                match libc::syscall(open, attributes, any_process, core, no_group, CLOSE_ON_EXEC) {
-                    -1 => return Err(io::Error::last_os_error()),
-                    fd => OwnedFd::from_raw_fd(fd as i32),
-                };
-            match libc::ioctl(event.as_raw_fd(), SET_BPF, program.as_raw_fd()) {
-                -1 => Err(io::Error::last_os_error()),
-                _ => Ok(event),
-            }
+        let id = self.after("ID: ").and_then(|it| it.parse().ok()).ok_or_else(unknown_form)?;
+        let event = open_event(TYPE_TRACEPOINT, id)?;
+        // SAFETY: the request takes a number.
+        match unsafe { libc::ioctl(event.as_raw_fd(), SET_BPF, program.as_raw_fd()) } {
+            -1 => Err(io::Error::last_os_error()),
+            _ => Ok(event),
+        }
+    }
+}
+
+fn open_event(kind: u64, id: u64) -> io::Result<OwnedFd> {
+    const CLOSE_ON_EXEC: libc::c_ulong = 8;
+    // These are the words of the first version of `perf_event_attr`.
+    let mut attributes = [0u64; 8];
+    attributes[0] = kind | (size_of_val(&attributes) as u64) << 32;
+    attributes[1] = id;
+    let (any_process, core, no_group) = (-1, rustix::thread::sched_getcpu(), -1);
+    // SAFETY: the call reads `attributes`, and makes a descriptor that nothing else has.
+    unsafe {
+        let (open, attributes) = (libc::SYS_perf_event_open, &raw const attributes);
+        match libc::syscall(open, attributes, any_process, core, no_group, CLOSE_ON_EXEC) {
+            -1 => Err(io::Error::last_os_error()),
+            fd => Ok(OwnedFd::from_raw_fd(fd as i32)),
         }
     }
 }
