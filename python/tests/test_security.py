@@ -27,7 +27,7 @@ BETWEEN_NODES = ("server/", "host/", "mount/", "cache/")
 
 
 def name_in(path):
-    return re.sub(r"^/v\d/", "", path)
+    return re.sub(r"^/v\d+/", "", path)
 
 
 def version_of(name):
@@ -37,7 +37,7 @@ def version_of(name):
 def must_wait_for_upgrade(path):
     """A caller of an older version can wait."""
     name = name_in(path)
-    return name != path and int(path[2]) < version_of(name)
+    return name != path and int(path.split("/")[1][1:]) < version_of(name)
 
 
 def scopes_for(path):
