@@ -1,7 +1,6 @@
 """What E2B's SDK sees when a host or a front is lost, and when a host is drained."""
 
 import time
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import httpx
@@ -9,21 +8,15 @@ import pytest
 
 from e2b import (
     CommandExitException,
+    Sandbox,
     SandboxException,
     SandboxNotRunningException,
     SandboxUnreachableException,
     TimeoutException,
 )
 from harness import PATIENCE, TRIGGER, Mount, Scene, eventually, promise
-from harness.fronts import Front, output, session_of
+from harness.fronts import Front, assert_unscored, output, session_of
 from harness.processes import child_of, kill_and_await, listening_shim
-
-
-def assert_unscored(call: Callable[[], object]) -> None:
-    """A command's failure and every timeout have classes of their own, below this one."""
-    with pytest.raises(SandboxException, match="Do not score it") as raised:
-        call()
-    assert raised.type is SandboxException
 
 
 @pytest.mark.usefixtures("ahead_of_others")
@@ -182,18 +175,31 @@ def test_a_resume_that_no_host_could_mount_loses_no_sandbox(front: Front) -> Non
     assert box.connect().files.read("note") == "kept"
 
 
-def test_a_killed_container_is_told_to_the_next_command_too(front: Front) -> None:
-    """The front has read the first one's end, and its caller may never."""
-    box = front.create()
-    unread = box.commands.run("sleep 1000", background=True, timeout=0)
+def kill_its_container(front: Front, box: Sandbox) -> None:
     session = front.session(box)
     lease = session["holder"]["lease"]
     mount = Mount(
         session["session"], lease, front.cluster.directory / f"mounts/host-0/{lease}/files"
     )
     kill_and_await(child_of(listening_shim(mount), "/dev/init"))
+
+
+def test_a_killed_container_is_told_to_the_next_command_too(front: Front) -> None:
+    """The front has read the first one's end, and its caller may never."""
+    box = front.create()
+    unread = box.commands.run("sleep 1000", background=True, timeout=0)
+    kill_its_container(front, box)
     assert_unscored(unread.wait)
     assert_unscored(lambda: output(box, "true"))
+
+
+def test_no_fork_snapshot_or_pause_hides_a_killed_container(front: Front) -> None:
+    box = front.create()
+    output(box, "sleep 1000 >/dev/null 2>&1 &")
+    kill_its_container(front, box)
+    for call in (box.fork, box.create_snapshot, box.pause):
+        assert_unscored(call)
+    assert box.pause(mode="filesystem")
 
 
 def test_the_owners_own_kill_is_told_as_the_sandboxs_end(front: Front) -> None:

@@ -40,11 +40,6 @@ def test_a_fork_that_the_sdk_repeats_applies_once(front: Front) -> None:
     promise(len(running) <= 4, len(running))
 
 
-@known_issue(
-    harm="wrong answer",
-    text="An E2B fork, snapshot or pause that meets its sandbox's move fails with status 500, and"
-    ' does not say "Do not score it".',
-)
 def test_a_snapshot_that_meets_a_move_succeeds(scene: Scene) -> None:
     """Each sandbox is in such a call for most of the time, and one failure is enough."""
     cluster = scene.up("--runtime=runc", "--e2b", "--profile=s3", hosts=2)

@@ -46,11 +46,6 @@ def test_a_hung_service_is_no_failure_of_forklogs(front: Front) -> None:
     promise("Do not score it" not in answer.text, answer.text)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Of two callers that wake an E2B sandbox, the second does not wait for the template's"
-    " ready command.",
-)
 @pytest.mark.usefixtures("ahead_of_others")
 def test_a_second_caller_waits_until_a_woken_sandbox_is_ready(front: Front) -> None:
     start, ready = "sleep 8; touch /dev/shm/up; exec sleep 1000", "test -e /dev/shm/up"

@@ -63,7 +63,7 @@ def test_a_snapshots_name_belongs_to_one_namespace(front: Front) -> None:
 def test_a_copy_of_a_sandboxs_variables_opens_in_no_other_namespace(front: Front) -> None:
     red, blue = (team(front.cluster, front.url, it) for it in ("red", "blue"))
     shown = red.session(red.create(envs={"KEY": "hunter2"}))
-    plant(blue, shown["labels"], shown["startup"]["env"]["FORKLOG_E2B"])
+    plant(blue, OLD_LABELS, shown["startup"]["env"]["FORKLOG_E2B"])
     with pytest.raises(SandboxException, match="was not made by a front"):
         output(only_sandbox(blue), "echo $KEY")
 

@@ -83,7 +83,7 @@ def test_a_paused_sandbox_outlives_its_deadline(front: Front) -> None:
 
     front.cluster.call("pause", front.session(box)["holder"]["lease"])
     front.cluster.call("label", session_of(box), 'e2b.end={"at":1}')
-    assert box.connect().is_running()
+    assert box.connect(on_resume="reboot").is_running()
 
 
 def test_callers_that_race_to_pause_and_connect_never_hear_of_a_loss(front: Front) -> None:

@@ -6,15 +6,10 @@ from contextlib import suppress
 import pytest
 
 from e2b import SandboxException, Template
-from harness import TRIGGER, eventually, known_issue, promise
+from harness import TRIGGER, eventually, promise
 from harness.fronts import Front, output
 
 
-@known_issue(
-    harm="wrong answer",
-    text="`Sandbox.create` that is repeated with its `idempotency_key` returns before the template"
-    " is ready.",
-)
 @pytest.mark.usefixtures("ahead_of_others")
 def test_a_repeated_create_waits_until_the_sandbox_is_ready(front: Front) -> None:
     start, ready = "sleep 8; touch /dev/shm/up; exec sleep 1000", "test -e /dev/shm/up"
@@ -34,11 +29,6 @@ def test_a_repeated_create_waits_until_the_sandbox_is_ready(front: Front) -> Non
         promise(output(box, f"{ready}; echo $?") == "0\n")
 
 
-@known_issue(
-    harm="wrong answer",
-    text="After an operator's `forklog pause` of an E2B sandbox's lease, `connect` goes on without"
-    " its processes, and nobody is told.",
-)
 def test_a_pause_from_outside_drops_no_process_silently(front: Front) -> None:
     box = front.create()
     output(box, "sleep 1000 > /dev/null 2>&1 & until pidof sleep; do :; done")

@@ -3,11 +3,14 @@
 import os
 import re
 import subprocess
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from e2b import Sandbox
+import pytest
+
+from e2b import Sandbox, SandboxException
 from rig import PATIENCE, eventually
 
 from .cluster import Cluster
@@ -34,12 +37,13 @@ class Front:
         cluster.image(ROOT, "--name=base", WorkingDir="")
         return cls(cluster, cluster.call("cluster", "status")["e2b"]["url"], cluster.token())
 
-    def another(self, *flags: object) -> "Front":
+    def another(self, *flags: object, **variables: str) -> "Front":
         secret = self.cluster.directory / "secrets/e2b-secret"
         log = Path(f"front-{os.urandom(4).hex()}.log")
         with log.open("w") as errors:
             words = ["e2b", "--listen=127.0.0.1:0", f"--secret-file={secret}", *flags]
-            process = self.cluster.start(*words, stderr=errors)
+            environment = self.cluster.environment | variables
+            process = self.cluster.start(*words, stderr=errors, env=environment)
         eventually(lambda: "url=" in log.read_text() or process.poll() is not None)
         found = re.search(r'url="(.*)"', log.read_text())
         assert found, log.read_text()
@@ -69,3 +73,10 @@ def session_of(sandbox: Sandbox) -> str:
 
 def output(sandbox: Sandbox, script: str, **options: Any) -> str:
     return sandbox.commands.run(script, **{"timeout": PATIENCE} | options).stdout
+
+
+def assert_unscored(call: Callable[[], object]) -> None:
+    """A command's failure and every timeout have classes of their own, below this one."""
+    with pytest.raises(SandboxException, match="Do not score it") as raised:
+        call()
+    assert raised.type is SandboxException

@@ -14,7 +14,7 @@ use crate::FrontArgs;
 use crate::envd::Standstills;
 use crate::http::header;
 use crate::refusal::{Refusal, Result};
-use crate::sandbox::{Live, Schedule};
+use crate::sandbox::{Clock, Live, Preparations, Schedule};
 use crate::secret::Secret;
 use crate::templates::Followers;
 
@@ -30,7 +30,9 @@ pub struct Front {
     pub client: Client,
     pub live: Cache<SessionId, Arc<Live>>,
     pub default_users: Cache<BaseId, &'static str>,
+    pub clock: Clock,
     pub schedule: Schedule,
+    pub preparations: Preparations,
     pub standstills: Standstills,
     /// Each open call that could pass for a timeout has a receiver.
     pub is_stopping: watch::Sender<bool>,
@@ -51,7 +53,9 @@ impl Front {
             client: endpoint.connect()?.with_timeout(timeout),
             live: Cache::new(CACHED_MAX),
             default_users: Cache::new(CACHED_MAX),
+            clock: Clock::default(),
             schedule: Schedule::default(),
+            preparations: Preparations::default(),
             standstills: Standstills::default(),
             is_stopping: watch::Sender::default(),
             builds: Followers::default(),

@@ -22,7 +22,7 @@ use tokio_util::io::{ReaderStream, StreamReader};
 use crate::front::Front;
 use crate::http::{authority, header};
 use crate::refusal::{Refusal, Result};
-use crate::sandbox::SandboxId;
+use crate::sandbox::{SandboxId, Waits};
 use crate::secret::are_equal;
 
 const TOKEN_HEADER: &str = "e2b-traffic-access-token";
@@ -47,14 +47,20 @@ pub async fn carry(
         Some(live) => live.is_private,
         None => {
             !has_token
-                && front.load(&front.client, id).await.map_err(Refusal::of_sandbox)?.0.info.private
+                && front
+                    .read(&front.client, id)
+                    .await
+                    .map_err(Refusal::of_sandbox)?
+                    .record
+                    .info
+                    .private
         }
     };
     if is_private && !has_token {
         let message = format!("the sandbox's ports need its token in the header {TOKEN_HEADER}");
         return Err(Refusal::new(StatusCode::FORBIDDEN, message));
     }
-    let sandbox = Arc::new(front.enter(id, &front.client).await?);
+    let sandbox = Arc::new(front.enter(id, &front.client, &Waits::default()).await?);
     let closed = |cause: &dyn std::fmt::Display| {
         Refusal::new(
             StatusCode::BAD_GATEWAY,

@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use forklog_core::{Error, ErrorKind};
+use forklog_core::{EndCause, Error, ErrorKind};
 use serde_json::{Value, json};
 
 pub type Result<T, E = Refusal> = std::result::Result<T, E>;
@@ -65,6 +65,10 @@ impl Refusal {
         self.status == StatusCode::NOT_FOUND
     }
 
+    pub fn is_unavailable(&self) -> bool {
+        self.status == StatusCode::SERVICE_UNAVAILABLE
+    }
+
     /// As the Connect protocol has it. A cluster that is out of reach is `internal`, since the SDKs
     /// report `unavailable` as a timeout.
     pub fn for_connect(&self) -> Value {
@@ -98,6 +102,9 @@ impl From<Error> for Refusal {
             _ => StatusCode::INTERNAL_SERVER_ERROR,
         };
         match &error.hint {
+            _ if error.cause == Some(EndCause::HostLost) => {
+                Self::new(status, format!("{error}. Do not score it"))
+            }
             Some(hint) => Self::new(status, format!("{error} ({hint})")),
             None => Self::new(status, error),
         }

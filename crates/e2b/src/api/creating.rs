@@ -1,6 +1,7 @@
 //! Makes sandboxes: of a template, of a snapshot, or of another sandbox.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use axum::http::{HeaderMap, StatusCode};
 use forklog_client::{Client, fresh_key, plain_spawn};
@@ -15,15 +16,17 @@ use serde_json::{Value, json};
 use super::network::{Rules, is_empty};
 use super::{listing, snapshots, views};
 use crate::front::Caller;
-use crate::http::{Json, Path, header, now_ms, parse};
+use crate::http::{Json, Path, header, parse};
 use crate::refusal::{Refusal, Result};
 use crate::sandbox::{
-    AutoPause, End, Info, Record, SEED, SandboxId, Settings, State, while_starting,
+    AutoPause, End, Info, Live, Phase, Record, Request, SEED, SandboxId, Settings,
 };
 use crate::templates::{Template, short_name};
 
 const FORK_SECONDS: u32 = 15;
 const FORKS_MAX: u32 = 100;
+/// A start that takes longer than this is not charged to the sandbox's timeout.
+const QUICK_START: Duration = Duration::from_millis(400);
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -71,9 +74,11 @@ struct Batch {
     seed: String,
     key: String,
     info: Info,
+    phase: Phase,
     end: End,
     settings: Settings,
     namespace: Namespace,
+    began: Instant,
 }
 
 impl Batch {
@@ -88,30 +93,60 @@ impl Batch {
     fn new(
         (key, seed): (String, String),
         info: Info,
-        seconds: u32,
         settings: Settings,
         namespace: Namespace,
     ) -> Self {
-        let at = info.started + u64::from(seconds) * 1000;
-        Self {
-            seed,
-            key,
-            end: End { at, floats: info.parent.is_some() },
-            info,
-            settings,
-            namespace,
-        }
+        let (phase, end) = match settings.ready {
+            Some(_) => {
+                (Phase::Starting, End::until_ready(&Phase::Starting, info.started, info.seconds))
+            }
+            None => (Phase::Running, End::after(info.started, info.seconds)),
+        };
+        let end = End { floats: info.parent.is_some(), ..end };
+        Self { seed, key, phase, end, info, settings, namespace, began: Instant::now() }
+    }
+
+    fn labels(&self) -> Labels {
+        Record::labels(&self.seed, &self.info, &self.phase, &self.end)
     }
 
     fn startup(&self, caller: &Caller) -> Startup {
         caller.front.startup_with(&self.settings, self.namespace, &self.seed)
     }
 
-    /// Takes in a sandbox that has just been given its first lease. One that does not get ready is killed.
-    async fn welcome(&self, caller: &Caller, mount: Resumed) -> Result<Value> {
+    /// Takes in a sandbox that has just been given its first lease. A quick start needs no further call.
+    async fn welcome(&self, caller: &Caller, mount: Resumed, was_quick: bool) -> Result<Value> {
         let (front, id) = (&caller.front, SandboxId::new(mount.session, &self.seed));
-        front.admit(id, mount.lease, mount.host, self.settings.clone(), self.info.private);
-        front.await_ready(id).await.map(|()| views::handle(front, id, &self.info))
+        if self.phase != Phase::Running || !was_quick {
+            return self.await_start(caller, id).await;
+        }
+        front.admit(Live::new(
+            id,
+            mount.lease,
+            mount.host,
+            self.settings.clone(),
+            self.info.private,
+        ));
+        Ok(views::handle(front, id, &self.info))
+    }
+
+    /// Waits until the sandbox is ready, and then gives it all its time.
+    async fn await_start(
+        &self,
+        Caller { front, client, .. }: &Caller,
+        id: SandboxId,
+    ) -> Result<Value> {
+        let request = Request::Connect { seconds: self.info.seconds, reboots: false };
+        let record = front.ask(client, id, request).await?.record;
+        Ok(views::handle(front, id, &record.info))
+    }
+
+    /// For the repeat of a request, whose first copy may still be waiting.
+    async fn welcome_again(&self, caller: &Caller, record: &Record) -> Result<Value> {
+        match record.phase() {
+            Phase::Starting => self.await_start(caller, record.id).await,
+            _ => Ok(views::handle(&caller.front, record.id, &record.info)),
+        }
     }
 
     async fn create(&self, caller: &Caller, create: Create) -> Result<Value> {
@@ -120,7 +155,7 @@ impl Batch {
             Err(error) if error.kind == ErrorKind::KeyReused => {
                 let first = self.made_before(caller).await?.swap_remove(0);
                 if first.session.epoch.0 > 0 {
-                    return Ok(views::handle(front, first.id, &first.info));
+                    return self.welcome_again(caller, &first).await;
                 }
                 first.id.session
             }
@@ -129,9 +164,12 @@ impl Batch {
         front.schedule.note_deadline(session, self.end.at);
         let key = format!("e2b start {session}");
         let resume = Resume { key, ..Client::resume_call(session, Some("any")) };
-        let start =
-            async { self.welcome(caller, client.resume_in_turn(&resume, |_| true).await?).await };
-        or_delete(client, session, while_starting(front, client, session, self.end.at, start)).await
+        let start = async {
+            let queued = client.resume_in_turn(&resume, |_| true);
+            let mount = front.postponing(client, session, QUICK_START, true, queued).await?;
+            self.welcome(caller, mount, self.began.elapsed() < QUICK_START).await
+        };
+        or_delete(client, session, start).await
     }
 
     async fn spawn(&self, caller: &Caller, spawn: Spawn) -> Result<Vec<Result<Value>>> {
@@ -139,20 +177,15 @@ impl Batch {
         let children = match client.spawn_in_turn(&spawn, |_| true).await {
             Err(error) if error.kind == ErrorKind::KeyReused => {
                 let made = self.made_before(caller).await?;
-                return Ok(made
-                    .iter()
-                    .map(|it| Ok(views::handle(front, it.id, &it.info)))
-                    .collect());
+                return Ok(join_all(made.iter().map(|it| self.welcome_again(caller, it))).await);
             }
             spawned => spawned?.children,
         };
-        let deadline = now_ms() + (self.end.at - self.info.started);
         let start = async |child: Resumed| {
             let session = child.session;
-            front.schedule.note_deadline(session, deadline);
-            let start =
-                while_starting(front, client, session, deadline, self.welcome(caller, child));
-            or_delete(client, session, start).await
+            front.schedule.note_deadline(session, self.end.at);
+            // Its deadline floats, so the wait has not been charged to it.
+            or_delete(client, session, self.welcome(caller, child, true)).await
         };
         Ok(join_all(children.into_iter().map(start)).await)
     }
@@ -181,7 +214,7 @@ async fn or_delete<T>(
 ) -> Result<T> {
     let started = start.await;
     // An outage would hold this up too, and the sandbox's deadline sees to it anyway.
-    if started.as_ref().is_err_and(|it| it.status != StatusCode::SERVICE_UNAVAILABLE) {
+    if started.as_ref().is_err_and(|it| !it.is_unavailable()) {
         let _ = client.call(&Delete::by_id(session, true)).await;
     }
     started
@@ -231,16 +264,16 @@ pub async fn create<const SECONDS: u32>(
         if new.auto_pause_memory == Some(false) { AutoPause::Files } else { AutoPause::Full };
     let info = Info {
         template: name.into(),
-        started: now_ms(),
+        started: front.clock.latest(&front.client).await?,
+        seconds: new.timeout.unwrap_or(SECONDS),
         parent,
         pause: new.auto_pause.unwrap_or(false).then_some(mode),
         wakes: new.auto_resume.is_some_and(|it| it.enabled),
         private: rules.is_private(),
     };
     let identity = Batch::identify(&caller, &headers, &request);
-    let batch =
-        Batch::new(identity, info, new.timeout.unwrap_or(SECONDS), settings, family.namespace());
-    labels.extend(Record::labels(&batch.seed, &batch.info, &batch.end));
+    let batch = Batch::new(identity, info, settings, family.namespace());
+    labels.extend(batch.labels());
     let (key, startup) = (batch.key.clone(), batch.startup(&caller));
     let handle = match source {
         Source::Template(template) => {
@@ -274,26 +307,17 @@ pub async fn fork(
     if !(1..=FORKS_MAX).contains(&count) {
         return Err(Refusal::invalid(format!("count is from 1 to {FORKS_MAX}")));
     }
-    let (parent, state) = front.load(&caller.client, id.parse()?).await?;
-    match state {
-        State::Running => front.check_nothing_lost(&parent, "fork").await?,
-        State::Moving | State::Paused { lost: None } => {}
-        state => return Err(state.refusal(parent.id)),
-    }
+    let parent = front.ask(&caller.client, id.parse()?, Request::Copy { full: true }).await?.record;
     front.tell_before_copy(&caller.client, &parent).await?;
-    let info = Info { started: now_ms(), parent: Some(parent.id.session), ..parent.info.clone() };
+    let (started, seconds) =
+        (front.clock.latest(&front.client).await?, timeout.unwrap_or(FORK_SECONDS));
+    let info = Info { started, seconds, parent: Some(parent.id.session), ..parent.info.clone() };
     let identity = Batch::identify(&caller, &headers, &json!([id, request]));
     let settings = front.settings_of(&parent.session).await?;
-    let batch = Batch::new(
-        identity,
-        info,
-        timeout.unwrap_or(FORK_SECONDS),
-        settings,
-        parent.id.session.family.namespace(),
-    );
+    let batch = Batch::new(identity, info, settings, parent.id.session.family.namespace());
     let spawn = Spawn {
-        from: parent.lease().into(),
-        labels: Record::labels(&batch.seed, &batch.info, &batch.end),
+        from: parent.files(),
+        labels: batch.labels(),
         startup: batch.startup(&caller),
         key: batch.key.clone(),
         ..plain_spawn(parent.id.session, count)

@@ -7,9 +7,9 @@ use serde_json::Value;
 
 use super::views;
 use crate::front::Caller;
-use crate::http::{Json, Path, now_ms};
+use crate::http::{Json, Path};
 use crate::refusal::{Refusal, Result};
-use crate::sandbox::{Record, State};
+use crate::sandbox::{Request, SandboxId, State, Waits};
 
 const REFRESH_SECONDS: u32 = 15;
 
@@ -49,72 +49,46 @@ pub async fn kill(
     Caller { front, client, .. }: Caller,
     Path(id): Path<String>,
 ) -> Result<StatusCode> {
-    let session = front.load(&client, id.parse()?).await?.0.id.session;
-    client.call(&Delete::by_id(session, true)).await?;
-    front.live.remove(&session);
-    front.schedule.note(session, None);
+    let id: SandboxId = id.parse()?;
+    front.show(&client, id.session).await?.filter(|it| it.id == id).ok_or_else(|| id.missing())?;
+    client.call(&Delete::by_id(id.session, true)).await?;
+    front.forget(id.session);
     Ok(StatusCode::NO_CONTENT)
 }
 
 pub async fn set_timeout(
-    caller: Caller,
+    Caller { front, client, .. }: Caller,
     Path(id): Path<String>,
-    Json(new): Json<NewTimeout>,
+    Json(NewTimeout { timeout: seconds }): Json<NewTimeout>,
 ) -> Result<StatusCode> {
-    let record = running(&caller, &id).await?;
-    set_deadline(&caller, &record, after(new.timeout)).await
+    let sandbox = front.ask(&client, id.parse()?, Request::SetTimeout { seconds }).await?;
+    // The caller's next request must find that a timeout of nothing has passed.
+    if sandbox.facts.end.seconds == Some(0) {
+        let request = Request::Expire(sandbox.facts.end);
+        match front.carry_out(&client, sandbox, request, &Waits::default()).await {
+            Err(refusal) if !refusal.is_not_found() => return Err(refusal),
+            _ => {}
+        }
+    }
+    Ok(StatusCode::NO_CONTENT)
 }
 
 pub async fn refresh(
-    caller: Caller,
+    Caller { front, client, .. }: Caller,
     Path(id): Path<String>,
     Json(new): Json<Refresh>,
 ) -> Result<StatusCode> {
-    let record = running(&caller, &id).await?;
-    set_deadline(
-        &caller,
-        &record,
-        record.end.at.max(after(new.duration.unwrap_or(REFRESH_SECONDS))),
-    )
-    .await
-}
-
-async fn running(Caller { front, client, .. }: &Caller, id: &str) -> Result<Record> {
-    let (record, state) = front.load(client, id.parse()?).await?;
-    match state {
-        State::Running | State::Moving => Ok(record),
-        state => Err(state.refusal(record.id)),
-    }
-}
-
-async fn set_deadline(
-    Caller { front, client, .. }: &Caller,
-    record: &Record,
-    at: u64,
-) -> Result<StatusCode> {
-    front.set_deadline(client, record.id.session, at).await.map(|()| StatusCode::NO_CONTENT)
-}
-
-fn after(seconds: u32) -> u64 {
-    now_ms() + u64::from(seconds) * 1000
+    let request = Request::Refresh { seconds: new.duration.unwrap_or(REFRESH_SECONDS) };
+    front.ask(&client, id.parse()?, request).await.map(|_| StatusCode::NO_CONTENT)
 }
 
 pub async fn pause(
-    caller: Caller,
+    Caller { front, client, .. }: Caller,
     Path(id): Path<String>,
     Json(pause): Json<Pause>,
 ) -> Result<StatusCode> {
-    let (Caller { front, client, .. }, is_full) = (&caller, pause.memory != Some(false));
-    let (record, state) = front.load(client, id.parse()?).await?;
-    match state {
-        State::Running if is_full => front.check_nothing_lost(&record, "pause").await?,
-        State::Running | State::Moving => {}
-        State::Paused { .. } => {
-            return Err(Refusal::conflict(format!("sandbox {id} is paused already")));
-        }
-        state => return Err(state.refusal(record.id)),
-    }
-    front.pause(client, &record, is_full, None).await.map(|()| StatusCode::NO_CONTENT)
+    let request = Request::Pause { full: pause.memory != Some(false) };
+    front.ask(&client, id.parse()?, request).await.map(|_| StatusCode::NO_CONTENT)
 }
 
 /// The versions of the call differ in the `SECONDS` that a sandbox gets by default.
@@ -124,26 +98,17 @@ pub async fn connect<const SECONDS: u32>(
     Json(connect): Json<Connect>,
 ) -> Result<(StatusCode, Json<Value>)> {
     let (Caller { front, client, .. }, seconds) = (&caller, connect.timeout.unwrap_or(SECONDS));
-    let (record, state) = front.load(client, id.parse()?).await?;
-    let sizes = views::details(&record, Default::default(), false);
+    let sandbox = front.read(client, id.parse()?).await?;
+    let sizes = views::details(&sandbox.record, Default::default(), false);
     for (name, asked) in [("cpuCount", connect.cpus), ("memoryMB", connect.memory_mb)] {
         if asked.is_some_and(|it| sizes[name] != it) {
             return Err(Refusal::not_served(format!("a change of {name}")));
         }
     }
-    let reboots = connect.memory == Some(false);
-    let is_paused = match state {
-        State::Running | State::Moving => false,
-        State::Paused { lost: None } => true,
-        State::Paused { .. } | State::Evicted(_) if reboots => true,
-        state => return Err(state.refusal(record.id)),
-    };
-    // Either way a label is written with the caller's key, so one that may only read gets no token.
-    let status = match is_paused {
-        true => front.wake(client, &record, seconds).await.map(|()| StatusCode::CREATED)?,
-        false => set_deadline(&caller, &record, record.end.at.max(after(seconds)))
-            .await
-            .map(|_| StatusCode::OK)?,
-    };
+    let is_running = matches!(sandbox.facts.state(), State::Running | State::Moving);
+    // This succeeds only after a write with the caller's key, so one that may only read gets no token.
+    let request = Request::Connect { seconds, reboots: connect.memory == Some(false) };
+    let record = front.carry_out(client, sandbox, request, &Waits::default()).await?.record;
+    let status = if is_running { StatusCode::OK } else { StatusCode::CREATED };
     Ok((status, Json(views::handle(front, record.id, &record.info))))
 }

@@ -13,9 +13,9 @@ use serde_json::Value;
 
 use super::views;
 use crate::front::Caller;
-use crate::http::{Json, Path, Query, now_ms};
+use crate::http::{Json, Path, Query};
 use crate::refusal::{Refusal, Result};
-use crate::sandbox::{KIND, MORE, Record, State};
+use crate::sandbox::{KIND, MORE, Phase, Record, Request, Sandbox, State};
 use crate::templates::short_name;
 
 /// E2B lists by age and the cluster by id, so a listing reads every session that matches.
@@ -45,7 +45,8 @@ pub async fn show(
     Caller { front, client, .. }: Caller,
     Path(id): Path<String>,
 ) -> Result<Json<Value>> {
-    let (record, state) = front.load(&client, id.parse()?).await?;
+    let Sandbox { record, facts } = front.ask(&client, id.parse()?, Request::Look).await?;
+    let state = facts.state();
     let is_paused = is_paused(&state).ok_or_else(|| state.refusal(record.id))?;
     Ok(Json(views::details(&record, record.metadata(&front).await?, is_paused)))
 }
@@ -81,17 +82,16 @@ async fn find(caller: &Caller, filter: Filter, size: usize) -> Result<Response> 
         since.map_err(|cause| Refusal::invalid(format!("startedAfter is not a time: {cause}")))?;
     let metadata = metadata(filter.metadata.as_deref().unwrap_or_default())?;
 
-    let (is_ascending, now) = (filter.order == Some(Order::Asc), now_ms());
+    let is_ascending = filter.order == Some(Order::Asc);
     let place = |it: &Record| {
         format!("{:016x}{}", if is_ascending { it.info.started } else { !it.info.started }, it.id)
     };
     let mut records = candidates(&caller.client, &metadata).await?;
     records.retain(|it| {
-        (it.info.pause.is_some() || it.deadline().is_none_or(|deadline| deadline > now))
-            && since.is_none_or(|since| it.info.started as i64 >= since.timestamp_millis())
+        since.is_none_or(|since| it.info.started as i64 >= since.timestamp_millis())
             && filter.template.as_deref().is_none_or(|name| short_name(name) == it.info.template)
             && filter.next_token.as_ref().is_none_or(|token| place(it) > *token)
-            && (wanted.contains(&true) || it.deadline().is_some())
+            && (wanted.contains(&true) || !it.phase().is_at_rest())
     });
     records.sort_by_cached_key(place);
     let rows = stream::iter(records).map(|it| with_state(caller, it)).buffered(LOOKS_AT_ONCE);
@@ -130,12 +130,13 @@ async fn with_state(
     Caller { front, client, .. }: &Caller,
     record: Record,
 ) -> Result<Option<(Record, bool)>> {
-    if record.session.holder.as_ref().is_some_and(|it| it.live) && !record.has_more_metadata() {
+    let is_held = record.session.holder.as_ref().is_some_and(|it| it.live);
+    if is_held && record.phase() == Phase::Running && !record.has_more_metadata() {
         return Ok(Some((record, false)));
     }
-    match front.load(client, record.id).await {
+    match front.ask(client, record.id, Request::Look).await {
         Err(refusal) if refusal.is_not_found() => Ok(None),
-        loaded => loaded.map(|(record, state)| Some((record, is_paused(&state)?))),
+        loaded => loaded.map(|it| Some((it.record, is_paused(&it.facts.state())?))),
     }
 }
 

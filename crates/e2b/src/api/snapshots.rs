@@ -12,7 +12,7 @@ use super::{listing, views};
 use crate::front::Caller;
 use crate::http::{Json, Path, Query, header, now_ms};
 use crate::refusal::{Refusal, Result};
-use crate::sandbox::{END, INFO, KIND, SEED, SandboxId, State};
+use crate::sandbox::{END, INFO, KIND, Request, SEED, SandboxId, Waits};
 use crate::templates::{Template, check_name, short_name};
 
 // A sandbox has labels of the same names, so one that is made of a snapshot inherits none of these.
@@ -44,8 +44,8 @@ pub async fn take(
     Json(new): Json<NewSnapshot>,
 ) -> Result<(StatusCode, Json<Value>)> {
     let Caller { front, client, .. } = &caller;
-    let (record, state) = front.load(client, id.parse()?).await?;
-    if record.session.namespace.is_some() {
+    let sandbox = front.read(client, id.parse()?).await?;
+    if sandbox.record.session.namespace.is_some() {
         let message = "a snapshot's name belongs to its sandbox's namespace, so use a key of that";
         return Err(Refusal::invalid(message));
     }
@@ -56,13 +56,8 @@ pub async fn take(
             return Err(Refusal::conflict(format!("a template has the name {name:?}")));
         }
     }
-    let is_full = new.memory != Some(false);
-    match state {
-        State::Running if is_full => front.check_nothing_lost(&record, "snapshot").await?,
-        State::Running | State::Moving | State::Paused { lost: None } => {}
-        State::Paused { .. } if !is_full => {}
-        state => return Err(state.refusal(record.id)),
-    }
+    let request = Request::Copy { full: new.memory != Some(false) };
+    let record = front.carry_out(client, sandbox, request, &Waits::default()).await?.record;
     front.tell_before_copy(client, &record).await?;
     let key = header(&headers, "idempotency-key")
         .map_or_else(fresh_key, |it| format!("e2b snapshot {it}"));
@@ -70,7 +65,7 @@ pub async fn take(
         || front.secret.sign("snapshot", &format!("{id} {key}"))[..20].into(),
         String::from,
     );
-    let (from, labels) = (record.lease().into(), kind());
+    let (from, labels) = (record.files(), kind());
     let (settings, namespace) =
         (front.settings_of(&record.session).await?, record.id.session.family.namespace());
     let fork = Fork {

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use crate::front::Front;
 use crate::http::{Json, date};
 use crate::refusal::{Refusal, Result};
-use crate::sandbox::{Info, Record, SandboxId};
+use crate::sandbox::{Info, Phase, Record, SandboxId};
 use crate::{envd, ports};
 
 /// The SDKs use every feature that this release of E2B's daemon has.
@@ -59,7 +59,7 @@ pub fn details(record: &Record, metadata: Labels, is_paused: bool) -> Value {
         .into_iter()
         .for_each(|(view, more)| view.extend(more.clone()));
     if is_paused {
-        let is_full = record.pause_note().is_some_and(|it| it.full);
+        let is_full = matches!(record.phase(), Phase::Paused { full: true, .. });
         view["pauseMode"] = if is_full { "full" } else { "filesystem" }.into();
     }
     view

@@ -28,7 +28,7 @@ use crate::front::Front;
 use crate::http::{Json, header};
 use crate::refusal::{Refusal, Result};
 use crate::routing::unknown;
-use crate::sandbox::{Entered, SandboxId, State};
+use crate::sandbox::{Entered, SandboxId, State, Waits};
 use crate::secret::are_equal;
 
 /// After a broken call an SDK asks for the sandbox's health, and raises a kind of timeout if that takes 5 s.
@@ -46,6 +46,7 @@ struct Visit {
     user: Option<String>,
     /// It counts the failures of this request's calls, and of no other's.
     client: Client,
+    waits: Arc<Waits>,
 }
 
 impl Visit {
@@ -64,11 +65,11 @@ impl Visit {
     }
 
     fn new(front: Arc<Front>, id: SandboxId, user: Option<String>) -> Self {
-        Self { client: front.client.apart(), front, id, user }
+        Self { client: front.client.apart(), front, id, user, waits: Arc::default() }
     }
 
     async fn enter(&self) -> Result<Entered> {
-        self.front.enter(self.id, &self.client).await
+        self.front.enter(self.id, &self.client, &self.waits).await
     }
 
     /// For a command or a call on files, by whose result a trial may be scored.
@@ -115,8 +116,9 @@ pub async fn serve(front: Arc<Front>, id: SandboxId, request: Request) -> Respon
 
 /// It wakes no sandbox.
 async fn health(front: &Front, id: SandboxId) -> Result<StatusCode> {
-    let loaded = timeout(HEALTH_TIME_MAX, front.load(&front.client, id)).await;
-    match loaded.map_err(|_| Refusal::internal("forklog's cluster does not answer"))? {
+    let loaded = timeout(HEALTH_TIME_MAX, front.read(&front.client, id)).await;
+    let loaded = loaded.map_err(|_| Refusal::internal("forklog's cluster does not answer"))?;
+    match loaded.map(|it| (it.record, it.facts.state())) {
         Ok((_, State::Running | State::Moving)) => Ok(StatusCode::NO_CONTENT),
         Ok((record, state)) if record.has_just_broken_off() => {
             Err(Refusal::internal(state.refusal(id).message))

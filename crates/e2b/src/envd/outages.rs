@@ -72,6 +72,7 @@ impl OutageWatch {
         let Some(limit) = limit else { return self.front_stops().await };
         let (end, lead) = (self.began + limit, PROBE_LEAD.min(limit * 9 / 10));
         let patience = lead.saturating_sub(VERDICT_LEAD.min(limit * 2 / 5));
+        let waits = &self.visit.waits;
         // Whatever is found is told at once, since a busy machine may lose the race with the SDK.
         let search = async {
             sleep_until(end - lead).await;
@@ -79,6 +80,7 @@ impl OutageWatch {
                 refusal = self.host_is_silent(patience, limit < STALL_MIN) => refusal,
                 refusal = self.lease_stalls(Duration::from_millis(1)) => refusal,
                 refusal = self.way_stalls(patience.min(STALL_MIN)) => refusal,
+                () = until(|| waits.for_lease.total() + waits.for_readiness.total() >= patience.min(STALL_MIN)) => self.kept_out(),
                 () = until(|| self.visit.client.silences() > 0) => self.held_up(),
             }
         };
@@ -101,6 +103,7 @@ impl OutageWatch {
             tokio::select! {
                 entered = self.visit.enter_undisturbed() => entered,
                 refusal = silence => Err(refusal),
+                () = until(|| self.visit.waits.for_lease.total() >= TRANSFER_PATIENCE) => Err(self.kept_out()),
             }
         };
         self.guard(entering).await
@@ -175,6 +178,13 @@ impl OutageWatch {
         };
         until(|| lost() >= least).await;
         self.held_up()
+    }
+
+    fn kept_out(&self) -> Refusal {
+        let id = self.visit.id;
+        Refusal::internal(format!(
+            "this call has had to wait for sandbox {id} to wake or to move. Do not score it"
+        ))
     }
 
     fn held_up(&self) -> Refusal {

@@ -13,16 +13,19 @@ use forklog_core::{EndCause, Error, ErrorKind, LeaseId};
 use forklog_protocol::api::{BackgroundCommand, Exec, ListBackground, Show};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedRwLockReadGuard, RwLock, watch};
+use tokio::time::Instant;
 
-use super::life::{LOOKS_MAX, State, obstacle};
+use super::life::{resume, survey, unless_overtaken};
+use super::machine::Request;
+use super::reading::obstacle;
 use super::record::{Record, SandboxId};
 use super::settings::{SETTINGS, Settings};
 use super::stalls::LeaseStalls;
 use crate::front::Front;
 use crate::refusal::{Refusal, Result};
 
-/// E2B gives a sandbox that a request has woken at least this long.
-const WOKEN_SECONDS: u32 = 300;
+/// A lease seldom ends in the moment between two calls.
+const LEASES_MAX: usize = 8;
 /// E2B waits as long for a template to be ready.
 const READY_TIME_MAX: Duration = Duration::from_secs(600);
 
@@ -55,110 +58,111 @@ impl Deref for Entered {
     }
 }
 
+/// For how long a request has been kept out of its sandbox, which is none of its command's doing.
+#[derive(Default)]
+pub struct Waits {
+    pub for_lease: Stopwatch,
+    pub for_readiness: Stopwatch,
+}
+
+/// The time of the waits that have ended, and the start of the one under way.
+#[derive(Default)]
+pub struct Stopwatch(Mutex<(Duration, Option<Instant>)>);
+
+impl Stopwatch {
+    pub async fn during<T>(&self, wait: impl Future<Output = T>) -> T {
+        self.0.lock().1 = Some(Instant::now());
+        let outcome = wait.await;
+        let total = self.total();
+        *self.0.lock() = (total, None);
+        outcome
+    }
+
+    pub fn total(&self) -> Duration {
+        let (ended, since) = *self.0.lock();
+        ended + since.map(|it| it.elapsed()).unwrap_or_default()
+    }
+}
+
 impl Front {
     /// `client` makes the calls into the sandbox.
-    pub async fn enter(&self, id: SandboxId, client: &Client) -> Result<Entered> {
-        self.find_lease(id, client).await.map_err(Refusal::of_sandbox)
+    pub async fn enter(&self, id: SandboxId, client: &Client, waits: &Waits) -> Result<Entered> {
+        self.find_lease(id, client, waits).await.map_err(Refusal::of_sandbox)
     }
 
-    async fn find_lease(&self, id: SandboxId, client: &Client) -> Result<Entered> {
-        if let Some(live) = self.live.get(&id.session).filter(|it| it.id == id) {
-            self.leave_draining_host(&live).await;
-            let entered = share(live, client).await;
+    async fn find_lease(&self, id: SandboxId, client: &Client, waits: &Waits) -> Result<Entered> {
+        let is_settled = |it: &Arc<Live>| it.id == id && !self.schedule.should_leave(&it.host);
+        let mut live = self.live.get(&id.session).filter(is_settled);
+        for _ in 0..LEASES_MAX {
+            let found = match live.take() {
+                Some(cached) => cached,
+                None => {
+                    let sandbox = self.read(&self.client, id).await?;
+                    let request = Request::Enter { wakes: sandbox.record.info.woken_seconds() };
+                    let entered = Box::pin(self.carry_out(&self.client, sandbox, request, waits));
+                    self.remember(&entered.await?.record).await?
+                }
+            };
+            let entered = waits.for_lease.during(share(found, client)).await;
             match entered.ask_for_stalls(client).await {
-                Ok(()) => return Ok(entered),
                 Err(error) if error.is_retryable() => return Err(error.into()),
-                Err(_) => _ = self.live.remove(&id.session),
+                Err(error) if matches!(error.kind, ErrorKind::Fenced | ErrorKind::NotFound) => {
+                    self.live.remove(&id.session);
+                }
+                // The caller's own call will meet any other refusal too, and explain it.
+                _ => return Ok(entered),
             }
         }
-        for _ in 0..LOOKS_MAX {
-            let (record, state) = self.load(&self.client, id).await?;
-            match self.settle(&record, state).await? {
-                Some(State::Running) => {
-                    let entered = share(self.remember(&record).await?, client).await;
-                    entered.look_for_stalls(client).await?;
-                    return Ok(entered);
-                }
-                Some(State::Paused { lost: None }) if record.info.wakes => {
-                    Box::pin(self.wake(&self.client, &record, WOKEN_SECONDS)).await?;
-                }
-                Some(State::Paused { .. }) if !record.info.wakes => {
-                    return Err(State::Paused { lost: None }.refusal(id));
-                }
-                Some(state) => return Err(state.refusal(id)),
-                None => {}
-            }
-        }
-        Err(State::Starting.refusal(id))
+        Err(Refusal::internal(format!("sandbox {id} keeps losing its lease. Do not score it")))
     }
 
-    /// Takes the next step of a move, if the sandbox has one to take, and otherwise gives its state.
-    pub async fn settle(&self, record: &Record, state: State) -> Result<Option<State>> {
-        match state {
-            State::Moving => self.resume(&self.client, record).await.map(|()| None),
-            State::Running if self.leave_draining_host(&*self.remember(record).await?).await => {
-                Ok(None)
-            }
-            state => Ok(Some(state)),
-        }
-    }
-
-    /// For a sandbox that is running.
+    /// For a sandbox that is running. Later requests go straight to its lease.
     pub async fn remember(&self, record: &Record) -> Result<Arc<Live>> {
-        if let Some(live) =
-            self.live.get(&record.id.session).filter(|it| it.lease == record.lease())
-        {
+        let live = self.recall(record).await?;
+        self.live.insert(record.id.session, live.clone());
+        Ok(live)
+    }
+
+    /// For any sandbox that has a lease.
+    pub async fn recall(&self, record: &Record) -> Result<Arc<Live>> {
+        let cached = || self.live.get(&record.id.session).filter(|it| it.lease == record.lease);
+        if let Some(live) = cached() {
             return Ok(live);
         }
         let host = record.session.holder.as_ref().map(|it| it.host.clone()).unwrap_or_default();
         let settings = self.settings_of(&record.session).await?;
-        let live = self.admit(record.id, record.lease(), host, settings, record.info.private);
+        let live = Live::new(record.id, record.lease, host, settings, record.info.private);
         live.stalls.lock().is_labelled = record.has_untold_stall();
         Ok(live)
     }
 
-    /// For a lease that has just been granted.
-    pub fn admit(
-        &self,
-        id: SandboxId,
-        lease: LeaseId,
-        host: String,
-        settings: Settings,
-        is_private: bool,
-    ) -> Arc<Live> {
-        self.schedule.note_host(id.session, &host);
-        let (connected, turn) = (watch::Sender::default(), Arc::default());
-        let live = Arc::new(Live {
-            id,
-            lease,
-            settings,
-            is_private,
-            connected,
-            stalls: Mutex::default(),
-            host,
-            turn,
-        });
-        self.live.insert(id.session, live.clone());
-        live
+    /// For a new sandbox that has no ready command, and so is running as soon as it has this lease.
+    pub fn admit(&self, live: Arc<Live>) {
+        self.schedule.note_host(live.id.session, &live.host);
+        self.live.insert(live.id.session, live);
     }
 
-    /// Pauses the sandbox if it should leave its host and could not tell, and returns whether it has.
-    /// Another front may start a command just then. So the host looks again as it pauses, and only what
-    /// it finds decides whether the sandbox goes on.
-    async fn leave_draining_host(&self, live: &Live) -> bool {
-        if !self.schedule.should_leave(&live.host) {
-            return false;
+    /// Takes the next step of a move, and returns whether the sandbox may have changed.
+    pub(super) async fn relocate(&self, record: &Record) -> Result<bool> {
+        match record.session.holder {
+            Some(_) => Ok(self.leave_draining_host(&*self.remember(record).await?).await),
+            None => resume(&self.client, record, true).await.map(|()| true),
         }
+    }
+
+    /// Pauses the sandbox if it could not tell, and returns whether it has. Another front may start a command just
+    /// then. So the host looks again as it pauses, and only what it finds decides whether the sandbox goes on.
+    async fn leave_draining_host(&self, live: &Live) -> bool {
         let Ok(_alone) = live.turn.try_write() else { return false };
         let lease = live.lease;
         let leave = async {
-            self.keep_untold_stall(live).await?;
+            self.keep_untold_stall(&self.client, live).await?;
             let commands = self
                 .client
                 .call_long(&ListBackground { lease, pid: None, outages: false })
                 .await?
                 .commands;
-            let left = self.survey(lease).await?;
+            let left = survey(&self.client, lease).await?;
             // A drain that has been undone would leave the pause looking like the owner's.
             let is_draining = self.client.renew(lease).await?.draining;
             let is_free = commands.iter().all(|it| it.answered)
@@ -173,26 +177,40 @@ impl Front {
         leave.await.unwrap_or_else(|error| error.kind == ErrorKind::Fenced)
     }
 
-    /// Starts the service of a new lease's template, if it has one, and waits until that is ready.
-    pub async fn await_ready(&self, id: SandboxId) -> Result<()> {
-        let live = match self.live.get(&id.session) {
-            Some(live) if live.settings.ready.is_none() => return Ok(()),
-            _ => Box::pin(self.enter(id, &self.client)).await?,
-        };
-        let Some(script) = &live.settings.ready else { return Ok(()) };
+    /// Starts the service of the lease's template, if it has one, and waits until that is ready. Gives false if the
+    /// lease ends first.
+    pub(super) async fn await_ready(&self, client: &Client, record: &Record) -> Result<bool> {
+        let live = share(self.recall(record).await?, client).await;
+        let Some(script) = &live.settings.ready else { return Ok(true) };
         let poll = r#"until /bin/bash -l -c "$0" >/dev/null 2>&1; do sleep 0.1; done"#;
         let mut exec = live.exec(["/bin/bash", "-c", poll, script].map(String::from).into(), None);
         exec.time_limit = Some(READY_TIME_MAX.as_secs_f64());
-        let mut command = live.client.start(&exec).await?;
-        loop {
-            match command.next().await?.outcome {
-                Some(outcome) if outcome.exit == Some(0) => return Ok(()),
-                Some(_) => {
-                    return Err(Refusal::internal(format!("the template is not ready: {script}")));
+        let run = async {
+            let mut command = client.start(&exec).await?;
+            loop {
+                if let Some(outcome) = command.next().await?.outcome {
+                    return Ok(outcome.exit);
                 }
-                None => {}
             }
+        };
+        match unless_overtaken(run.await)? {
+            None => Ok(false),
+            Some(Some(0)) => Ok(true),
+            Some(_) => Err(Refusal::internal(format!("the template is not ready: {script}"))),
         }
+    }
+}
+
+impl Live {
+    pub fn new(
+        id: SandboxId,
+        lease: LeaseId,
+        host: String,
+        settings: Settings,
+        is_private: bool,
+    ) -> Arc<Self> {
+        let (connected, stalls, turn) = Default::default();
+        Arc::new(Self { id, lease, settings, is_private, connected, stalls, host, turn })
     }
 }
 
@@ -232,12 +250,16 @@ impl Entered {
     pub async fn explain(&self, error: Error) -> Refusal {
         let is_owners = match (error.kind, error.cause) {
             (ErrorKind::Invalid, _) => return error.into(),
-            (ErrorKind::Fenced, Some(cause)) => {
-                matches!(cause, EndCause::Paused | EndCause::Deleted)
-            }
-            (ErrorKind::Fenced | ErrorKind::NotFound, None) => {
-                let shown = self.client.call(&Show { session: self.id.session }).await;
-                shown.is_err_and(|it| it.kind == ErrorKind::NotFound)
+            (ErrorKind::Fenced, Some(EndCause::Deleted)) => true,
+            (ErrorKind::Fenced, Some(EndCause::Paused))
+            | (ErrorKind::Fenced | ErrorKind::NotFound, None) => {
+                match self.client.call(&Show { session: self.id.session }).await {
+                    Ok(shown) => {
+                        error.cause.is_some()
+                            && Record::of(shown).is_some_and(|it| it.has_paused(self.lease))
+                    }
+                    Err(error) => error.kind == ErrorKind::NotFound,
+                }
             }
             _ => false,
         };

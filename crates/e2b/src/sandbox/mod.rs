@@ -1,15 +1,21 @@
 //! A sandbox's life, as its session and its leases tell it.
 
+mod clock;
 mod entering;
 mod life;
+mod machine;
+mod reading;
 mod record;
 mod settings;
 mod stalls;
 mod sweeping;
 
-pub use entering::{Entered, Live};
-pub use life::{State, while_starting};
-pub use record::{AutoPause, END, End, INFO, Info, KIND, MORE, Record, SEED, SandboxId};
+pub use clock::Clock;
+pub use entering::{Entered, Live, Waits};
+pub use life::Preparations;
+pub use machine::{AutoPause, End, Phase, Request, State};
+pub use reading::Sandbox;
+pub use record::{END, INFO, Info, KIND, MORE, Record, SEED, SandboxId};
 pub use settings::Settings;
 pub use stalls::DISTURBED;
 pub use sweeping::{Schedule, sweep};

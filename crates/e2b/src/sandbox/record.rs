@@ -1,15 +1,16 @@
 //! How a sandbox is kept in its session: in a few labels beside its metadata, and in one variable.
 //!
-//! The cluster cannot change a label on condition of its value. So each label that changes holds one fact,
-//! which is replaced whole and never written back from an earlier read.
+//! The phase and the deadline have a label each, so that a queued resume outlasts a change of the deadline.
 
 use std::fmt;
 use std::str::FromStr;
 
+use forklog_client::latest;
 use forklog_core::{Epoch, LeaseId, SessionId};
-use forklog_protocol::api::{Labels, SessionInfo};
+use forklog_protocol::api::{At, Condition, Labels, SessionInfo};
 use serde::{Deserialize, Serialize};
 
+use super::machine::{AutoPause, End, Phase};
 use crate::front::Front;
 use crate::http::now_ms;
 use crate::refusal::{Refusal, Result};
@@ -20,13 +21,13 @@ pub const KIND: &str = "e2b";
 pub const SEED: &str = "e2b.seed";
 pub const INFO: &str = "e2b.info";
 pub const END: &str = "e2b.end";
-const PAUSE: &str = "e2b.pause";
+const PHASE: &str = "e2b.pause";
 /// A sandbox has it if some of its metadata is in its settings, for want of room in its labels.
 pub const MORE: &str = "e2b.more";
 /// What the next caller must hear of: [`STALLED`], or when a failure broke off one of its downloads.
 pub const HARM: &str = "e2b.harm";
 pub const STALLED: &str = "stalled";
-const OWN_LABELS: [&str; 7] = [KIND, SEED, INFO, END, PAUSE, MORE, HARM];
+const OWN_LABELS: [&str; 7] = [KIND, SEED, INFO, END, PHASE, MORE, HARM];
 /// An SDK asks why a download broke off as soon as it has read that far.
 const BREAK_SPAN_MS: u64 = 30_000;
 /// A session has 16 labels, of 1,024 bytes in all. These leave room for the sandbox's own.
@@ -37,6 +38,7 @@ const TEMPLATE_BYTES_MAX: usize = 128;
 pub const DROP_PROCESSES: &str = "forklog.drop_processes";
 /// A queued fork's deadline is put off by its wait, which is known only to the second.
 const CLOCK_SLACK_MS: u64 = 1000;
+const WOKEN_SECONDS_MIN: u32 = 300;
 
 /// A session's id with `x` for `-`, which a host's name needs to set the port apart, and then a tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,47 +93,34 @@ pub struct Info {
     /// Whether a request for one of its ports, files or processes resumes it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub wakes: bool,
+    /// The timeout with which it was made. Fronts before 0.9 did not record it.
+    #[serde(default)]
+    pub seconds: u32,
     /// Whether its ports need a token.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub private: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum AutoPause {
-    Full,
-    Files,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct End {
-    pub at: u64,
-    /// Whether `at` is put off by however long the session's making waited in the queue.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub floats: bool,
-}
-
-/// It is written before a pause, which could otherwise not be told from a drain's.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PauseNote {
-    pub epoch: Epoch,
-    /// Whether the caller expects its processes back.
-    pub full: bool,
-    /// What a pause at the deadline has lost, when there was nobody to refuse.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub lost: Option<String>,
-}
-
-impl PauseNote {
-    pub fn labels(&self) -> Labels {
-        Labels::from([(PAUSE.into(), json(self))])
+impl Info {
+    /// For how many seconds a request wakes it. E2B gives it its first timeout, but no less than five minutes.
+    pub fn woken_seconds(&self) -> Option<u32> {
+        self.wakes.then_some(self.seconds.max(WOKEN_SECONDS_MIN))
     }
 }
 
-impl End {
-    pub fn labels(&self) -> Labels {
-        Labels::from([(END.into(), json(self))])
-    }
+#[derive(Clone, Debug, Deserialize)]
+#[serde(untagged)]
+enum StoredPhase {
+    Phase(Phase),
+    /// Fronts before 0.9 kept only a note of the last pause, which counts until the next lease.
+    Note(Option<PauseNote>),
+}
+
+#[derive(Clone, Debug, Deserialize)]
+struct PauseNote {
+    epoch: Epoch,
+    full: bool,
+    lost: Option<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -140,9 +129,9 @@ pub struct Record {
     pub info: Info,
     pub end: End,
     pub session: SessionInfo,
-    /// Whether the session has had later leases than its `epoch` says, which were never mounted.
-    pub has_unmounted_lease: bool,
-    pause: Option<PauseNote>,
+    /// Its current lease, or else the last that a host has mounted.
+    pub lease: LeaseId,
+    phase: StoredPhase,
 }
 
 impl Record {
@@ -157,20 +146,35 @@ impl Record {
         let is_own =
             label(KIND)? == "sandbox" && info.parent == session.parent.map(|it| it.session);
         let id = SandboxId::new(session.session, label(SEED)?);
-        let pause = serde_json::from_str(label(PAUSE)?).ok()?;
-        is_own.then_some(Self { id, info, end, session, has_unmounted_lease: false, pause })
+        let phase = serde_json::from_str(label(PHASE)?).ok()?;
+        let lease = LeaseId { session: session.session, epoch: session.epoch };
+        is_own.then_some(Self { id, info, end, session, lease, phase })
     }
 
     /// Those of a new sandbox, beside its metadata.
-    pub fn labels(seed: &str, info: &Info, end: &End) -> Labels {
+    pub fn labels(seed: &str, info: &Info, phase: &Phase, end: &End) -> Labels {
         let template =
             info.template[..info.template.floor_char_boundary(TEMPLATE_BYTES_MAX)].into();
         let info = json(&Info { template, ..info.clone() });
-        let own = [(KIND, "sandbox"), (SEED, seed), (INFO, &info), (PAUSE, "null")];
+        let own = [(KIND, "sandbox"), (SEED, seed), (INFO, &info)];
         own.into_iter()
             .map(|(name, value)| (name.into(), value.into()))
-            .chain(end.labels())
+            .chain(Self::changes(Some(phase), Some(end)))
             .collect()
+    }
+
+    pub fn changes(phase: Option<&Phase>, end: Option<&End>) -> Labels {
+        let labels = [(PHASE, phase.map(json)), (END, end.map(json))];
+        labels.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect()
+    }
+
+    /// Takes in [`Self::changes`] that the cluster has confirmed.
+    pub fn change(&mut self, phase: Option<&Phase>, end: Option<&End>) {
+        self.session.labels.extend(Self::changes(phase, end));
+        self.end = end.copied().unwrap_or(self.end);
+        if let Some(phase) = phase {
+            self.phase = StoredPhase::Phase(phase.clone());
+        }
     }
 
     /// The labels of every sandbox that has all of `metadata` in its labels, if there can be one.
@@ -233,29 +237,46 @@ impl Record {
         self.session.labels.get(DROP_PROCESSES).is_some_and(|it| it == "true")
     }
 
-    /// The labels that have its deadline and its pause, as they were read.
-    pub fn changing_labels(&self) -> Labels {
-        Labels::from([END, PAUSE].map(|name| (name.into(), self.session.labels[name].clone())))
+    /// The label of its phase as it was read, and perhaps that of its deadline.
+    pub fn as_read(&self, with_end: bool) -> Labels {
+        let names = [PHASE].into_iter().chain(with_end.then_some(END));
+        names.map(|name| (name.into(), self.session.labels[name].clone())).collect()
     }
 
-    /// Its current lease, or else its last.
-    pub fn lease(&self) -> LeaseId {
-        LeaseId { session: self.session.session, epoch: self.session.epoch }
+    pub fn unchanged(&self, with_end: bool) -> Option<Condition> {
+        let labels = self.as_read(with_end).into_iter().map(|(name, it)| (name, Some(it)));
+        Some(Condition { labels: labels.collect(), epoch: Some(self.session.epoch) })
     }
 
-    pub fn pass_over_lease(&mut self) {
-        self.session.epoch.0 -= 1;
-        self.has_unmounted_lease = true;
+    pub fn phase(&self) -> Phase {
+        match &self.phase {
+            StoredPhase::Phase(phase) => phase.clone(),
+            StoredPhase::Note(Some(note)) if note.epoch == self.lease.epoch => {
+                Phase::Paused { full: note.full, lost: note.lost.clone() }
+            }
+            StoredPhase::Note(_) => Phase::Running,
+        }
     }
 
-    /// The note of the pause that has ended, or was to end, its last lease.
-    pub fn pause_note(&self) -> Option<&PauseNote> {
-        self.pause.as_ref().filter(|it| it.epoch == self.session.epoch)
+    /// Whether it was a front that paused this lease, as far as can still be told.
+    pub fn has_paused(&self, lease: LeaseId) -> bool {
+        self.lease != lease || !matches!(self.phase(), Phase::Running | Phase::Kept)
     }
 
-    /// A paused sandbox has none.
-    pub fn deadline(&self) -> Option<u64> {
-        (self.session.holder.is_some() || self.pause_note().is_none()).then_some(self.end.at)
+    /// The files of which a fork or a snapshot is made. Naming the lease makes that fail if it has lost writes.
+    pub fn files(&self) -> At {
+        match self.phase() {
+            Phase::Waking(_) | Phase::Unwoken => latest(self.id.session),
+            _ => self.lease.into(),
+        }
+    }
+
+    /// When a sweeper must look at it. A pause that has left it a lease is due at once.
+    pub fn due(&self) -> Option<u64> {
+        match self.phase().is_at_rest() {
+            true => self.session.holder.as_ref().map(|_| 0),
+            false => Some(self.end.at),
+        }
     }
 }
 

@@ -12,6 +12,7 @@ use forklog_core::ErrorKind;
 use forklog_protocol::api::{Label, Labels, ListBackground};
 
 use super::entering::Live;
+use super::machine::Phase;
 use super::record::{HARM, Record, STALLED, SandboxId};
 use crate::front::Front;
 use crate::refusal::{Refusal, Result};
@@ -75,7 +76,10 @@ impl Front {
     /// since a key that may only read must not use the owner's warning up.
     pub async fn tell_before_copy(&self, client: &Client, record: &Record) -> Result<()> {
         if record.session.holder.is_some() {
-            let live = self.remember(record).await?;
+            let live = match record.phase() {
+                Phase::Running => self.remember(record).await?,
+                _ => self.recall(record).await?,
+            };
             match live.ask_for_stalls(client).await {
                 Err(error) if error.kind != ErrorKind::Fenced => Err(error.into()),
                 _ => self.tell_of_stalls(client, &live).await,
@@ -88,15 +92,17 @@ impl Front {
     }
 
     /// Call it before the lease may end with a pause.
-    pub async fn keep_untold_stall(&self, live: &Live) -> forklog_core::Result<()> {
-        live.look_for_stalls(&self.client).await?;
+    pub async fn keep_untold_stall(
+        &self,
+        client: &Client,
+        live: &Live,
+    ) -> forklog_core::Result<()> {
+        live.look_for_stalls(client).await?;
         let is_new = |stalls: &LeaseStalls| stalls.is_untold() && !stalls.is_labelled;
         if is_new(&live.stalls.lock()) {
             let labels = Labels::from([(HARM.into(), STALLED.into())]);
             let (session, key) = (live.id.session, fresh_key());
-            self.client
-                .call(&Label { session, labels, remove: Vec::new(), key, only_if: None })
-                .await?;
+            client.call(&Label { session, labels, remove: Vec::new(), key, only_if: None }).await?;
             live.stalls.lock().is_labelled = true;
         }
         Ok(())

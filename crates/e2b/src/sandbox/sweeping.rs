@@ -2,21 +2,25 @@
 //!
 //! A front knows at once of the deadlines that it sets, and lists the cluster's sessions to learn of
 //! others'. Every front acts on all of them, since each step is safe to take twice.
+//!
+//! An outage may hold up the call that would have put a deadline off, at this front or another. So a sweeper looks
+//! at a sandbox a little before its deadline, and ends it only if the cluster has been answering for that long.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{Result, SessionId};
-use forklog_protocol::api::{HostInfo, Labels, ListHosts, ListSessions, ShowNotices};
-use futures::{StreamExt, stream};
+use forklog_protocol::api::{HostInfo, Labels, ListHosts, ListSessions, Notices, ShowNotices};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
+use super::entering::Waits;
+use super::machine::{End, Request};
 use super::record::{KIND, Record};
 use crate::front::Front;
-use crate::http::now_ms;
+use crate::refusal;
 
 const TICK: Duration = Duration::from_millis(100);
 /// Bounds how late a sandbox ends if the front that set its deadline has died.
@@ -27,12 +31,19 @@ const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 /// By then every front has heard of a drain, and moves a sandbox before it starts a command there.
 const NOTICE_SPREAD: Duration = Duration::from_millis(1500);
 const STEPS_AT_ONCE: usize = 256;
+/// A call that an outage has held up is repeated well within this time of the outage's end.
+const LEAD: Duration = Duration::from_secs(2);
+/// An outage that meets a deadline buys as much time again, up to this, for an owner whose calls have failed.
+const RESPITE_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Schedule {
     sandboxes: Mutex<HashMap<SessionId, Entry>>,
     /// The hosts that are draining while another has room, each with when this front heard of it.
     leaving: Mutex<HashMap<String, Instant>>,
+    /// Each sandbox has at most one task of each kind.
+    expiring: Mutex<HashSet<SessionId>>,
+    moving: Mutex<HashSet<SessionId>>,
 }
 
 struct Entry {
@@ -70,7 +81,7 @@ impl Schedule {
 impl Entry {
     fn of(record: &Record) -> Option<Self> {
         let host = record.session.holder.as_ref().map(|it| it.host.clone());
-        Some(Self { deadline: record.deadline()?, host, noted: Instant::now() })
+        Some(Self { deadline: record.due()?, host, noted: Instant::now() })
     }
 }
 
@@ -124,21 +135,70 @@ async fn scan(front: &Front) -> Result<()> {
 
 /// If a step fails, the next scan finds its sandbox again.
 async fn expire(front: &Arc<Front>) {
-    let turns = Arc::new(Semaphore::new(STEPS_AT_ONCE));
+    let (schedule, turns) = (&front.schedule, Arc::new(Semaphore::new(STEPS_AT_ONCE)));
     loop {
         sleep(TICK).await;
-        let now = now_ms();
-        let due =
-            Vec::from_iter(front.schedule.sandboxes.lock().extract_if(|_, it| it.deadline <= now));
+        let soon = front.clock.earliest() + LEAD.as_millis() as u64;
+        let is_due = |session: &SessionId, it: &mut Entry| {
+            it.deadline <= soon && schedule.expiring.lock().insert(*session)
+        };
+        let due = Vec::from_iter(schedule.sandboxes.lock().extract_if(is_due));
         for (session, _) in due {
-            let (front, turn) = (front.clone(), turns.clone().acquire_owned().await);
+            let (front, turns) = (front.clone(), turns.clone());
             tokio::spawn(async move {
-                if let Err(refusal) = front.load_session(&front.client, session).await {
+                if let Err(refusal) = see_to_deadline(&front, session, &turns).await
+                    && !refusal.is_not_found()
+                {
                     tracing::warn!(%session, error = refusal.message, "cannot end a sandbox");
+                    sleep(SCAN_PAUSE).await;
                 }
-                drop(turn);
+                front.schedule.expiring.lock().remove(&session);
             });
         }
+    }
+}
+
+async fn see_to_deadline(
+    front: &Front,
+    session: SessionId,
+    turns: &Semaphore,
+) -> refusal::Result<()> {
+    let (mut watched, mut delay) = (None::<End>, Duration::ZERO);
+    loop {
+        let (turn, asked) = (turns.acquire().await, Instant::now());
+        let found = front.glance(&front.client, session).await;
+        delay += asked.elapsed();
+        let sandbox = match found {
+            Err(refusal) if refusal.is_unavailable() => {
+                drop(turn);
+                delay = delay.max(LEAD);
+                sleep(TICK).await;
+                continue;
+            }
+            Err(refusal) => return Err(refusal),
+            Ok(None) => return Ok(()),
+            Ok(Some(sandbox)) => sandbox,
+        };
+        let (end, delay) = (sandbox.facts.end, std::mem::take(&mut delay));
+        let left = Duration::from_millis(end.at.saturating_sub(front.clock.earliest()));
+        if sandbox.facts.phase.is_at_rest()
+            || watched == Some(end) && left.is_zero() && delay < LEAD
+        {
+            let waits = Waits::default();
+            return front
+                .carry_out(&front.client, sandbox, Request::Expire(end), &waits)
+                .await
+                .map(drop);
+        } else if left > LEAD {
+            return Ok(());
+        }
+        drop(turn);
+        // No call can have come earlier than the timeout that it would change.
+        let lead = end.seconds.map_or(LEAD, |it| LEAD.min(Duration::from_secs(it.into())));
+        let calm =
+            if watched == Some(end) && delay < LEAD { TICK } else { lead + delay.min(RESPITE_MAX) };
+        watched = Some(end);
+        sleep(left.max(calm)).await;
     }
 }
 
@@ -148,10 +208,8 @@ async fn hear_of_drains(front: &Front) -> Result<()> {
         let hosts = HashSet::<&String>::from_iter(sandboxes.values().flat_map(|it| &it.host));
         Vec::from_iter(hosts.into_iter().take(ShowNotices::HOSTS_MAX).cloned())
     };
-    let mut draining = match hosts.is_empty() {
-        true => Vec::new(),
-        false => front.client.call(&ShowNotices { hosts }).await?.draining,
-    };
+    let Notices { mut draining, time_ms, .. } = front.client.call(&ShowNotices { hosts }).await?;
+    front.clock.note(time_ms);
     let is_news = draining.iter().any(|it| !front.schedule.should_leave(it));
     // A sandbox with nowhere to go is better off on its draining host than in the queue.
     let has_room = |it: &HostInfo| {
@@ -168,7 +226,7 @@ async fn hear_of_drains(front: &Front) -> Result<()> {
     Ok(())
 }
 
-async fn move_idle(front: &Front) -> Result<()> {
+async fn move_idle(front: &Arc<Front>) -> Result<()> {
     let mut hosts = front.schedule.leaving.lock().clone();
     hosts.retain(|_, heard| heard.elapsed() >= NOTICE_SPREAD);
     if hosts.is_empty() {
@@ -178,11 +236,20 @@ async fn move_idle(front: &Front) -> Result<()> {
         let is_due = |entry: &Entry| entry.host.as_ref().is_some_and(|it| hosts.contains_key(it));
         front.schedule.sandboxes.lock().iter().filter(|it| is_due(it.1)).map(|it| *it.0).collect()
     };
-    let relocate = |session| async move {
-        while let Ok(Some((record, state))) = front.load_session(&front.client, session).await
-            && let Ok(None) = front.settle(&record, state).await
-        {}
-    };
-    stream::iter(sessions).for_each_concurrent(STEPS_AT_ONCE, relocate).await;
+    // A move that waits in the queue must hold up no other.
+    for session in sessions.into_iter().filter(|it| front.schedule.moving.lock().insert(*it)) {
+        let front = front.clone();
+        tokio::spawn(async move {
+            static TURNS: Semaphore = Semaphore::const_new(STEPS_AT_ONCE);
+            let (_turn, client) = (TURNS.acquire().await, &front.client);
+            if let Ok(Some(sandbox)) = front.glance(client, session).await
+                && let Err(refusal) =
+                    front.carry_out(client, sandbox, Request::Move, &Waits::default()).await
+            {
+                tracing::warn!(%session, error = refusal.message, "cannot move a sandbox");
+            }
+            front.schedule.moving.lock().remove(&session);
+        });
+    }
     Ok(())
 }
