@@ -2,16 +2,11 @@
 
 import subprocess
 
-from harness import TRIGGER, Cluster, known_issue, promise
+from harness import TRIGGER, Cluster, promise
 
 from .tools import build, context
 
 
-@known_issue(
-    harm="wrong answer",
-    text="`build --refresh-git-index`, which the adapters give, drops the ACLs and attributes of"
-    " `.git/config` and `.git/index`, so the image's user may no longer read them.",
-)
 def test_a_refresh_keeps_the_acls_of_gits_files(cluster: Cluster) -> None:
     cluster.image("", "--name=busybox")
     script = """git init -q repo; cd repo; touch a; git add a

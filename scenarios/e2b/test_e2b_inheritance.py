@@ -5,11 +5,6 @@ from harness import TRIGGER, Scene, known_issue, promise
 from harness.fronts import Front, output
 
 
-@known_issue(
-    harm="wrong answer",
-    text="An E2B template that is built from another runs the inherited start command as its own"
-    " last user, and in its own directory.",
-)
 def test_an_inherited_start_command_keeps_its_user_and_directory(front: Front) -> None:
     start = "echo $(id -u) $(pwd) > /dev/shm/started; exec sleep 1000"
     parent = Template().from_template("base").set_user("root").set_workdir("/srv")

@@ -4,15 +4,10 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from e2b import Sandbox, SandboxException
-from harness import PATIENCE, TRIGGER, Scene, known_issue, promise
+from harness import PATIENCE, TRIGGER, Scene, promise
 from harness.fronts import Front, output
 
 
-@known_issue(
-    harm="wrong answer",
-    text="An E2B `fork` or `create_snapshot` applies twice if an outage that outlasts the front's"
-    " `--timeout` begins during it, since the SDK repeats it with no key.",
-)
 def test_a_fork_that_the_sdk_repeats_applies_once(front: Front) -> None:
     cluster, forks = front.cluster, []
     link = cluster.scene.link(cluster.url)

@@ -11,11 +11,6 @@ from harness import PATIENCE, TRIGGER, eventually, known_issue, promise, sh
 from harness.fronts import Front, output
 
 
-@known_issue(
-    harm="wrong answer",
-    text="With E2B's SDK for JavaScript, which sends no timeout, an outage makes `files.exists`,"
-    " `list`, `rename` and the like end as timeouts.",
-)
 def test_a_file_call_with_no_stated_timeout_hears_of_an_outage(front: Front) -> None:
     box, url = front.create(), f"{front.url}/filesystem.Filesystem/Stat"
     box.files.write("note", "kept")
@@ -82,10 +77,6 @@ def test_a_drain_drops_no_watcher_silently(front_of_two_hosts: Front) -> None:
         promise("Do not score it" in str(error), error)
 
 
-@known_issue(
-    harm="other",
-    text="An E2B template cannot copy a symlink by its name. The build says that it is missing.",
-)
 def test_a_template_copies_a_symlink(front: Front) -> None:
     sh("mkdir context; echo 1 > context/real; ln -s real context/link", Path())
     template = Template(file_context_path="context").from_template("base")

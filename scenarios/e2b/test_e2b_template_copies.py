@@ -7,7 +7,7 @@ from e2b.template.main import TemplateBuilder
 from e2b.template_sync import main as sdk
 
 from e2b import Template
-from harness import TRIGGER, known_issue, promise
+from harness import TRIGGER, promise
 from harness.fronts import ROOT, Front, output
 
 
@@ -17,11 +17,6 @@ def from_base(name: str = "base") -> TemplateBuilder:
     return Template(file_context_path="context").from_template(name)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="An E2B template's `copy` gives its `mode` to the directories that it makes too, so with"
-    " 644 only root can read the file.",
-)
 def test_a_copys_mode_is_not_its_parents(front: Front) -> None:
     template = from_base().copy("file", "/etc/app/file", mode=0o644 if TRIGGER else None)
     Template.build(template, "app", **front.options)
@@ -29,11 +24,6 @@ def test_a_copys_mode_is_not_its_parents(front: Front) -> None:
     promise(read == "final", read)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="An E2B template's `copy` to a relative path goes to `/home/USER`, even if the user's home"
-    " is elsewhere.",
-)
 def test_a_relative_copy_goes_to_the_users_home(front: Front) -> None:
     home = "/var/www" if TRIGGER else "/home/www"
     user = f"echo www:x:33:33::{home}:/bin/bash >> etc/passwd; echo www:x:33: >> etc/group"
@@ -43,11 +33,6 @@ def test_a_relative_copy_goes_to_the_users_home(front: Front) -> None:
     promise(front.create("app").files.exists(f"{home}/file"))
 
 
-@known_issue(
-    harm="wrong answer",
-    text="An E2B template's `force_upload` is acknowledged and dropped, so files that were cached"
-    " wrongly can never be replaced.",
-)
 def test_a_forced_upload_replaces_the_cached_files(
     front: Front, monkeypatch: pytest.MonkeyPatch
 ) -> None:

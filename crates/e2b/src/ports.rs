@@ -44,7 +44,7 @@ pub async fn carry(
     let has_token = are_equal(shown, &access_token(&front, id));
     // A stranger must not wake a private sandbox, so this comes before entering it.
     let is_private = match front.live.get(&id.session).filter(|it| it.id == id) {
-        Some(live) => live.is_private,
+        Some(live) => live.info.private,
         None => {
             !has_token
                 && front

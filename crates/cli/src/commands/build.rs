@@ -110,6 +110,7 @@ impl BuildArgs {
             key: fresh_key(),
             dockerfile,
             name,
+            more_names: Vec::new(),
             context: context.clone(),
             temporary_context: true,
             dockerignore,

@@ -26,6 +26,7 @@ const CACHE_VERSION: u32 = 6;
 const TRIES: u32 = 4;
 /// For the `ARG`s that all the stages together pass on to later ones.
 const INHERITED_BYTES_MAX: usize = 1 << 20;
+const MORE_NAMES_MAX: usize = 16;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Builder<'a> {
@@ -45,7 +46,7 @@ pub struct Builder<'a> {
     /// These two are as in the build's record.
     context: Mutex<Option<BaseId>>,
     images: Mutex<BTreeMap<Digest, BaseId>>,
-    /// The call's, and the default network from when a step first depends on it.
+    /// The call's, and the default network and runtime from when a step first depends on it.
     limits: Mutex<Limits>,
     has_used_cache: AtomicBool,
     may_use_cache: AtomicBool,
@@ -139,7 +140,12 @@ impl<'a> Builder<'a> {
     async fn make(&self, plan: &Plan) -> Result<Made> {
         self.steps.store(plan.places().count() as u32, Relaxed);
         self.call.limits.check()?;
-        self.persist(|| self.bases.check_name(&self.call.name)).await?;
+        if self.call.more_names.len() > MORE_NAMES_MAX {
+            return Err(Error::invalid(format!("a build has at most {MORE_NAMES_MAX} more names")));
+        }
+        for name in self.names() {
+            self.persist(|| self.bases.check_name(name)).await?;
+        }
         let (id, mut context, mut tries) = (*self.context.lock(), None, 1..TRIES);
         if let Some(line) = plan.first_use_of_context() {
             let opened = self.persist(|| Context::open(self, id)).await;
@@ -306,7 +312,7 @@ impl<'a> Builder<'a> {
             let image = images.pop_last().and_then(|(_, image)| image);
             self.persist(|| self.check_steps(&last, image.as_ref())).await?;
         }
-        self.persist(|| self.give_name(&last, done.steps.clone())).await
+        self.persist(|| self.give_names(&last, done.steps.clone())).await
     }
 
     /// Builds that wait for one another to check a base share the next reading of it.
@@ -315,12 +321,22 @@ impl<'a> Builder<'a> {
         turn.unless_done_meanwhile(self.bases.check_steps(last, image)).await
     }
 
-    async fn give_name(&self, last: &BaseFiles, cached: Vec<bool>) -> Result<Made> {
-        let name = &self.call.name;
-        let key = digest_of(&(self.bases.namespace, BuildRecord::digest_of_name(name)));
+    /// Each once, however it is spelt.
+    fn names(&self) -> Vec<&str> {
+        let (all, mut seen) =
+            ([&self.call.name].into_iter().chain(&self.call.more_names), BTreeSet::new());
+        all.filter(|it| seen.insert(BuildRecord::digest_of_name(it))).map(String::as_str).collect()
+    }
+
+    async fn give_names(&self, last: &BaseFiles, cached: Vec<bool>) -> Result<Made> {
+        let (names, mut turns) = (self.names(), Vec::new());
+        let key =
+            |name: &&str| digest_of(&(self.bases.namespace, BuildRecord::digest_of_name(name)));
         self.progress.await_caller().await;
-        let turn = self.turns.wait(key, &self.call.limits).await?;
-        self.bases.finish_build(self.id, (last, cached), name, turn).await
+        for key in BTreeSet::from_iter(names.iter().map(key)) {
+            turns.push(self.turns.wait(key, &self.call.limits).await?);
+        }
+        self.bases.finish_build(self.id, (last, cached), &names, turns).await
     }
 
     async fn reported(
@@ -458,10 +474,14 @@ impl<'a> Builder<'a> {
         place: &Place,
     ) -> Result<Found> {
         if let Some(parent) = parent.filter(|_| action.may_use_network()) {
-            self.settle_network(parent).await?;
+            self.settle_container(parent).await?;
         }
         let (limits, files) = (&self.limits(), action.digest_of_files(self, context).await?);
-        let container = action.may_use_network().then_some((&limits.network, &limits.architecture));
+        let container = action.may_use_network().then_some((
+            &limits.network,
+            &limits.architecture,
+            &limits.runtime,
+        ));
         let (namespace, parent_id) = (self.bases.namespace, parent.map(|base| base.id));
         let key = digest_of(&(CACHE_VERSION, namespace, parent_id, action, files, container));
         if let Some(base) = self.cached(key).await? {
@@ -513,16 +533,17 @@ impl<'a> Builder<'a> {
         Ok(found)
     }
 
-    /// Fills in the default network, which an operator may change between two builds.
-    async fn settle_network(&self, parent: &BaseFiles) -> Result<()> {
-        let mut network = self.bases.network_for(parent, &self.limits()).await?;
-        if network.is_none() {
+    /// Fills in the default network and runtime, which an operator may change between two builds.
+    async fn settle_container(&self, parent: &BaseFiles) -> Result<()> {
+        let mut given = self.bases.limits_for(parent, &self.limits()).await?;
+        if given.network.is_none() || given.runtime.is_none() {
             // A mount waits for a host that suits, or says why there is none.
             let session = Session::create(self, parent).await?;
             session.mount().await?;
-            network = session.network().await?;
+            given = session.limits().await?;
         }
-        self.limits.lock().network = network;
+        let limits = &mut *self.limits.lock();
+        (limits.network, limits.runtime) = (given.network, given.runtime);
         Ok(())
     }
 

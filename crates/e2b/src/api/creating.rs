@@ -125,7 +125,7 @@ impl Batch {
             mount.lease,
             mount.host,
             self.settings.clone(),
-            self.info.private,
+            self.info.clone(),
         ));
         Ok(views::handle(front, id, &self.info))
     }

@@ -129,11 +129,15 @@ pub async fn answer_unary<F: Future<Output = Result<Value>>>(
 ) -> Response {
     let answer = async {
         let (visit, limit) = (visit?, check(request.headers(), "application/json")?);
-        let deadline = OutageWatch::begin(&visit).deadline(limit);
+        let watch = OutageWatch::begin(&visit);
         let body = read_whole(request.into_body(), MESSAGE_BYTES_MAX).await?;
+        if limit.is_none() {
+            // The SDK for JavaScript has a timeout, but does not send it.
+            return watch.guard_closely(work(visit, body)).await;
+        }
         tokio::select! {
             answer = work(visit, body) => answer,
-            refusal = deadline => Err(refusal),
+            refusal = watch.deadline(limit) => Err(refusal),
         }
     };
     match answer.await {

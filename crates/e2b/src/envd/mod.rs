@@ -7,6 +7,7 @@ mod forms;
 mod helper;
 mod outages;
 mod processes;
+mod staging;
 mod transfers;
 mod watches;
 

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Visit;
+use crate::front::Front;
 use crate::refusal::{Refusal, Result};
 use crate::sandbox::{DISTURBED, Entered};
 
@@ -69,7 +70,7 @@ impl OutageWatch {
 
     /// Returns when the call's time is up, or shortly before that if an outage may be to blame.
     pub async fn deadline(self, limit: Option<Duration>) -> Refusal {
-        let Some(limit) = limit else { return self.front_stops().await };
+        let Some(limit) = limit else { return front_stops(&self.visit.front).await };
         let (end, lead) = (self.began + limit, PROBE_LEAD.min(limit * 9 / 10));
         let patience = lead.saturating_sub(VERDICT_LEAD.min(limit * 2 / 5));
         let waits = &self.visit.waits;
@@ -86,7 +87,7 @@ impl OutageWatch {
         };
         tokio::select! {
             biased;
-            refusal = self.front_stops() => refusal,
+            refusal = front_stops(&self.visit.front) => refusal,
             refusal = search => refusal,
             () = sleep_until(end) => timed_out(),
         }
@@ -95,18 +96,23 @@ impl OutageWatch {
     /// Enters the sandbox for a file's transfer. Later on a silent host proves nothing, since the transfer's
     /// own bytes may be filling its link.
     pub async fn enter(&self) -> Result<Entered> {
+        self.guard_closely(self.visit.enter_undisturbed()).await
+    }
+
+    /// As [`Self::guard`], for `work` that moves too few bytes to silence a host.
+    pub async fn guard_closely<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let silence = async {
             sleep(STALL_MIN).await;
             self.host_is_silent(TRANSFER_PATIENCE - STALL_MIN, false).await
         };
-        let entering = async {
+        let watched = async {
             tokio::select! {
-                entered = self.visit.enter_undisturbed() => entered,
+                done = work => done,
                 refusal = silence => Err(refusal),
                 () = until(|| self.visit.waits.for_lease.total() >= TRANSFER_PATIENCE) => Err(self.kept_out()),
             }
         };
-        self.guard(entering).await
+        self.guard(watched).await
     }
 
     /// Gives a file's `transfer` up in an outage, before its caller's unknown timeout runs out.
@@ -121,15 +127,9 @@ impl OutageWatch {
         tokio::select! {
             biased;
             done = transfer => done,
-            refusal = self.front_stops() => Err(refusal),
+            refusal = front_stops(&self.visit.front) => Err(refusal),
             refusal = search => Err(refusal),
         }
-    }
-
-    /// The SDK would find no front, and raise a kind of timeout.
-    async fn front_stops(&self) -> Refusal {
-        let _ = self.visit.front.is_stopping.subscribe().wait_for(|it| *it).await;
-        Refusal::internal("this front of forklog's is stopping. Do not score it")
     }
 
     /// Neither question passes the output gate, so the sandbox's programs cannot hold them up. The first
@@ -193,6 +193,12 @@ impl OutageWatch {
             "an outage of forklog's has held up sandbox {id}. Do not score it"
         ))
     }
+}
+
+/// The SDK would find no front, and raise a kind of timeout.
+pub async fn front_stops(front: &Front) -> Refusal {
+    let _ = front.is_stopping.subscribe().wait_for(|it| *it).await;
+    Refusal::internal("this front of forklog's is stopping. Do not score it")
 }
 
 async fn until(is_so: impl Fn() -> bool) {

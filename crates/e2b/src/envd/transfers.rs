@@ -15,8 +15,7 @@ use base64::prelude::BASE64_STANDARD_NO_PAD;
 use bytes::Bytes;
 use forklog_client::{CommandInput, InputFailure, fresh_key};
 use forklog_protocol::api::{Base64, InputSource, Label, PIECE_BYTES_MAX};
-use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
@@ -27,7 +26,8 @@ use tokio_util::io::{ReaderStream, StreamReader};
 use super::filesystem::read_entries;
 use super::forms::Form;
 use super::helper::{self, Helper};
-use super::outages::OutageWatch;
+use super::outages::{OutageWatch, front_stops};
+use super::staging::{Pieces, stage};
 use super::{Visit, access_token};
 use crate::front::Front;
 use crate::http::{Json, Query, header, now_ms};
@@ -39,8 +39,6 @@ const PIECES_AHEAD: usize = 16;
 const INFLATED_PIECE_BYTES: usize = 128 << 10;
 /// Bounds the answer to one upload.
 const FILES_MAX: usize = 10_000;
-/// How much more of an upload is read, once its answer is known.
-const DISCARDED_BYTES_MAX: usize = 16 << 20;
 /// If the cluster takes no label in this time, it will hardly answer a question about health either.
 const NOTE_TIME_MAX: Duration = Duration::from_secs(3);
 const METADATA_PREFIX: &str = "x-metadata-";
@@ -140,24 +138,19 @@ pub async fn upload(
 ) -> Result<Json<Vec<Value>>> {
     let (visit, path) = authorize(front, id, &request, "write")?;
     let (head, body) = request.into_parts();
-    let (attributes, mut body) = (attributes(&head.headers)?, decoded(&head.headers, body)?);
-    let watch = OutageWatch::begin(&visit);
-    let written = async {
-        let sandbox = watch.enter().await?;
-        watch.guard(write_all(&visit, &sandbox, path, &head.headers, &attributes, &mut body)).await
+    let (attributes, is_gzip) = (attributes(&head.headers)?, is_gzip(&head.headers)?);
+    let staged = tokio::select! {
+        staged = stage(body) => staged?,
+        refusal = front_stops(&visit.front) => return Err(refusal),
     };
-    let written = written.await;
-    // A caller that is still sending would see a broken connection, and not the answer.
-    let mut room = DISCARDED_BYTES_MAX;
-    while let Some(Ok(piece)) = body.next().await
-        && let Some(left) = room.checked_sub(piece.len())
-    {
-        room = left;
-    }
-    written.map(Json)
+    let (mut body, watch) =
+        (if is_gzip { inflated(staged) } else { staged }, OutageWatch::begin(&visit));
+    let sandbox = watch.enter().await?;
+    watch
+        .guard(write_all(&visit, &sandbox, path, &head.headers, &attributes, &mut body))
+        .await
+        .map(Json)
 }
-
-type Pieces = BoxStream<'static, io::Result<Bytes>>;
 
 async fn write_all(
     visit: &Visit,
@@ -261,15 +254,16 @@ fn attributes(headers: &HeaderMap) -> Result<Vec<String>> {
     Ok(words)
 }
 
-fn decoded(headers: &HeaderMap, body: Body) -> Result<Pieces> {
-    let pieces = body.into_data_stream().map_err(io::Error::other);
+fn is_gzip(headers: &HeaderMap) -> Result<bool> {
     match header(headers, "content-encoding") {
-        None | Some("identity") => Ok(pieces.fuse().boxed()),
-        Some("gzip") => {
-            let mut decoder = GzipDecoder::new(StreamReader::new(pieces));
-            decoder.multiple_members(true);
-            Ok(ReaderStream::with_capacity(decoder, INFLATED_PIECE_BYTES).boxed())
-        }
+        None | Some("identity") => Ok(false),
+        Some("gzip") => Ok(true),
         Some(other) => Err(Refusal::not_served(format!("the encoding {other:?}"))),
     }
+}
+
+fn inflated(pieces: Pieces) -> Pieces {
+    let mut decoder = GzipDecoder::new(StreamReader::new(pieces));
+    decoder.multiple_members(true);
+    ReaderStream::with_capacity(decoder, INFLATED_PIECE_BYTES).boxed()
 }

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use super::life::{resume, survey, unless_overtaken};
 use super::machine::Request;
 use super::reading::obstacle;
-use super::record::{Record, SandboxId};
+use super::record::{Info, Record, SandboxId};
 use super::settings::{SETTINGS, Settings};
 use super::stalls::LeaseStalls;
 use crate::front::Front;
@@ -34,7 +34,7 @@ pub struct Live {
     pub id: SandboxId,
     pub lease: LeaseId,
     pub settings: Settings,
-    pub is_private: bool,
+    pub info: Info,
     /// How many callers have connected to each process through this front, after its start.
     pub connected: watch::Sender<HashMap<u32, usize>>,
     pub stalls: Mutex<LeaseStalls>,
@@ -131,7 +131,7 @@ impl Front {
         }
         let host = record.session.holder.as_ref().map(|it| it.host.clone()).unwrap_or_default();
         let settings = self.settings_of(&record.session).await?;
-        let live = Live::new(record.id, record.lease, host, settings, record.info.private);
+        let live = Live::new(record.id, record.lease, host, settings, record.info.clone());
         live.stalls.lock().is_labelled = record.has_untold_stall();
         Ok(live)
     }
@@ -183,7 +183,12 @@ impl Front {
         let live = share(self.recall(record).await?, client).await;
         let Some(script) = &live.settings.ready else { return Ok(true) };
         let poll = r#"until /bin/bash -l -c "$0" >/dev/null 2>&1; do sleep 0.1; done"#;
-        let mut exec = live.exec(["/bin/bash", "-c", poll, script].map(String::from).into(), None);
+        let (command, place) =
+            (["/bin/bash", "-c", poll, script].map(String::from), &live.settings.ready_as);
+        let mut exec = live.exec(command.into(), place.as_ref().map(|(user, _)| &**user));
+        if let Some((_, workdir)) = place {
+            exec.cwd = Some(workdir.clone().unwrap_or_else(|| "~".into()));
+        }
         exec.time_limit = Some(READY_TIME_MAX.as_secs_f64());
         let run = async {
             let mut command = client.start(&exec).await?;
@@ -207,10 +212,10 @@ impl Live {
         lease: LeaseId,
         host: String,
         settings: Settings,
-        is_private: bool,
+        info: Info,
     ) -> Arc<Self> {
         let (connected, stalls, turn) = Default::default();
-        Arc::new(Self { id, lease, settings, is_private, connected, stalls, host, turn })
+        Arc::new(Self { id, lease, settings, info, connected, stalls, host, turn })
     }
 }
 
@@ -224,7 +229,15 @@ impl Entered {
         let Settings { env, user: usual, workdir, .. } = &self.settings;
         let user = user.unwrap_or(usual);
         let name = user.split(':').next().unwrap_or_default();
-        let own = [("USER", name), ("LOGNAME", name), (SETTINGS, "")];
+        let id = self.id.to_string();
+        let own = [
+            ("USER", name),
+            ("LOGNAME", name),
+            (SETTINGS, ""),
+            ("E2B_SANDBOX", "true"),
+            ("E2B_SANDBOX_ID", &id),
+            ("E2B_TEMPLATE_ID", &self.info.template),
+        ];
         let own = own.into_iter().map(|(name, value)| (name.into(), value.into()));
         Exec {
             cwd: Some(workdir.clone().unwrap_or_else(|| "~".into())),

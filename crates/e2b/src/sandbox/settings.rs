@@ -27,6 +27,9 @@ pub struct Settings {
     pub workdir: Option<String>,
     /// A script that succeeds once the template's service is ready.
     pub ready: Option<String>,
+    /// The user and the directory for that script, if they are not those above.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ready_as: Option<(String, Option<String>)>,
     /// The part of the metadata that its labels do not have.
     pub metadata: Labels,
 }

@@ -86,9 +86,6 @@ pub struct LogPage {
     limit: Option<usize>,
 }
 
-/// One build for each name that the result gets. The later ones find every step in the cache.
-type Plan = Vec<Build>;
-
 #[derive(Default)]
 struct Progress {
     log: Vec<Value>,
@@ -181,22 +178,28 @@ pub async fn start(
 ) -> Result<StatusCode> {
     let plan = plan(&caller, &fetch_order(&caller, &id).await?, recipe).await?;
     store(&caller, &id, PLAN, &plan).await?;
+    // Of two builds of a name, the cluster prefers the one that it heard of later. So it must hear of this one now.
+    if let Err(error) = caller.client.call_long(&plan).await
+        && matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Denied)
+    {
+        return Err(error.into());
+    }
     tokio::spawn(delete_old_records(caller.client.clone()));
     follower(&caller, &id).await.map(|_| StatusCode::ACCEPTED)
 }
 
-async fn plan(caller: &Caller, order: &Order, recipe: Recipe) -> Result<Plan> {
+async fn plan(caller: &Caller, order: &Order, recipe: Recipe) -> Result<Build> {
     let given = |text: Option<String>| text.filter(|it| !it.is_empty());
     let (mut file, inherited, image) = match (given(recipe.from_image), given(recipe.from_template))
     {
         (Some(image), None) => (Dockerfile::from_image(&image)?, Extras::default(), image),
         (None, Some(parent)) => {
             let found = Template::find(caller, short_name(&parent)).await?;
-            let Template { base, settings, extras, .. } =
+            let Template { base, settings, extras, origin, .. } =
                 found.ok_or_else(|| Template::missing(&parent))?;
             (
                 Dockerfile::from_template(&base.to_string(), settings.user, settings.workdir)?,
-                extras,
+                Extras { origin: Some(origin), ..extras },
                 parent,
             )
         }
@@ -204,15 +207,20 @@ async fn plan(caller: &Caller, order: &Order, recipe: Recipe) -> Result<Plan> {
     };
     let steps = recipe.steps.unwrap_or_default();
     steps.iter().try_for_each(|step| file.add(step))?;
-    let (start, ready) = match (given(recipe.start_cmd), given(recipe.ready_cmd)) {
-        (None, ready) => (inherited.start, ready.or(inherited.ready)),
-        own => own,
+    let (start, ready, origin) = match (given(recipe.start_cmd), given(recipe.ready_cmd)) {
+        (None, ready)
+            if inherited.start.is_some() || ready.is_none() && inherited.ready.is_some() =>
+        {
+            (inherited.start, ready.or(inherited.ready), inherited.origin)
+        }
+        (start, ready) => (start, ready, None),
     };
     let dockerfile = file.finish(Extras {
         build: Some(order.id.clone()),
         workdir: None,
         start,
         ready,
+        origin,
         cpus: order.cpus,
         memory_mb: order.memory_mb,
     });
@@ -225,18 +233,19 @@ async fn plan(caller: &Caller, order: &Order, recipe: Recipe) -> Result<Plan> {
         ..Limits::default()
     };
     let no_cache = recipe.force == Some(true) || steps.iter().any(|it| it.force == Some(true));
-    let build = |(index, tag)| Build {
-        key: format!("e2b {} {index}", order.id),
-        name: short_name(&format!("{}:{tag}", order.name)).into(),
-        dockerfile: dockerfile.clone(),
-        no_cache: no_cache && index == 0,
-        limits: limits.clone(),
-        logins: logins.clone(),
+    let name = |tag| short_name(&format!("{}:{tag}", order.name)).to_owned();
+    Ok(Build {
+        key: format!("e2b {}", order.id),
+        // `NAME:ID` stands for this very build, wherever its tags have moved since.
+        name: name(&order.id),
+        more_names: order.tags.iter().map(name).collect(),
+        dockerfile,
+        no_cache,
+        limits,
+        logins,
         after: Some(String::new()),
         ..Build::default()
-    };
-    // `NAME:ID` stands for this very build, wherever its tags have moved since.
-    Ok([&order.id].into_iter().chain(&order.tags).enumerate().map(build).collect())
+    })
 }
 
 fn login(registry: Value) -> Result<Login> {
@@ -285,25 +294,22 @@ async fn follower(caller: &Caller, id: &str) -> Result<Option<Arc<Mutex<Progress
 }
 
 /// The cluster ends a build that nobody asks about.
-async fn follow(client: Client, plan: Plan, progress: Arc<Mutex<Progress>>, until: u64) {
+async fn follow(client: Client, mut build: Build, progress: Arc<Mutex<Progress>>, until: u64) {
     let build_all = async {
-        for mut build in plan {
-            loop {
-                let answer = match client.call_long(&build).await {
-                    Err(error) if error.kind == ErrorKind::Unavailable && now_ms() < until => {
-                        sleep(OUTAGE_PAUSE).await;
-                        continue;
-                    }
-                    answer => answer.map_err(|error| Refusal::from(error).message)?,
-                };
-                answer.events.into_iter().for_each(|event| progress.lock().note(event));
-                build.after = Some(answer.next);
-                if answer.built.is_some() {
-                    break;
+        loop {
+            let answer = match client.call_long(&build).await {
+                Err(error) if error.kind == ErrorKind::Unavailable && now_ms() < until => {
+                    sleep(OUTAGE_PAUSE).await;
+                    continue;
                 }
+                answer => answer.map_err(|error| Refusal::from(error).message)?,
+            };
+            answer.events.into_iter().for_each(|event| progress.lock().note(event));
+            build.after = Some(answer.next);
+            if answer.built.is_some() {
+                return Ok(());
             }
         }
-        Ok(())
     };
     let outcome = build_all.await;
     progress.lock().outcome = Some(outcome);

@@ -31,9 +31,37 @@ pub struct Dockerfile {
 }
 
 /// How E2B runs a script.
-pub fn in_shell(script: &str, starts_at_home: bool) -> [String; 4] {
-    let script = if starts_at_home { format!("cd ~ || exit\n{script}") } else { script.into() };
-    ["/bin/bash".into(), "-l".into(), "-c".into(), script]
+pub fn in_shell(script: &str, user: &str, starts_at_home: bool) -> [String; 4] {
+    let name = user.split(':').next().unwrap_or_default();
+    let own = exports([("USER", name), ("LOGNAME", name), ("E2B_SANDBOX", "true")]);
+    let start = if starts_at_home { "cd ~ || exit; " } else { "" };
+    ["/bin/bash".into(), "-l".into(), "-c".into(), format!("{own}{start}\n{script}")]
+}
+
+/// Commands that set these variables, whatever their text.
+pub fn exports<'a>(variables: impl IntoIterator<Item = (&'a str, &'a str)>) -> String {
+    let export =
+        |(name, value)| format!("export '{}'; ", format!("{name}={value}").replace('\'', r"'\''"));
+    variables.into_iter().map(export).collect()
+}
+
+/// E2B has root's shell fill a value in, and that has these variables even if the image does not.
+fn with_roots_variables(value: &str) -> String {
+    let mut parts = value.split('$');
+    let mut filled = parts.next().unwrap_or_default().to_owned();
+    for part in parts {
+        let is_in_name = |it: char| it.is_ascii_alphanumeric() || it == '_';
+        let (name, rest) = match part.strip_prefix('{') {
+            Some(inner) => inner.split_once('}').unwrap_or_default(),
+            None => part.split_at(part.find(|it| !is_in_name(it)).unwrap_or(part.len())),
+        };
+        filled += &match name {
+            "HOME" => format!("${{HOME:-/root}}{rest}"),
+            "USER" | "LOGNAME" => format!("${{{name}:-root}}{rest}"),
+            _ => format!("${part}"),
+        };
+    }
+    filled
 }
 
 impl Dockerfile {
@@ -57,7 +85,7 @@ impl Dockerfile {
         match (kind.to_ascii_uppercase().as_str(), given(0)) {
             ("RUN", Some(script)) => {
                 let user = given(1).unwrap_or(&self.user).to_owned();
-                self.run(&user, &in_shell(script, self.workdir.is_none()))
+                self.run(&user, &in_shell(script, &user, self.workdir.is_none()))
             }
             ("USER", Some(user)) => self.add_user(user, given(1) == Some("true")),
             ("WORKDIR", Some(path)) => {
@@ -119,7 +147,7 @@ impl Dockerfile {
         self.lines.push(format!(
             "ENV {}=\"{}\"",
             word(name)?,
-            value.replace('\\', "\\\\").replace('"', "\\\"")
+            with_roots_variables(value).replace('\\', "\\\\").replace('"', "\\\"")
         ));
         Ok(())
     }
@@ -135,14 +163,15 @@ impl Dockerfile {
     ) -> Result<()> {
         let fixed = pattern.split('/').take_while(|it| !it.contains(['*', '?', '[', '{']));
         let source = format!("/{}", Vec::from_iter(fixed).join("/"));
-        let home =
-            if self.user == "root" { "/root".into() } else { format!("/home/{}", self.user) };
-        let target = absolute(self.workdir.as_ref().unwrap_or(&home), target);
+        let target = self.workdir.as_ref().map_or(target.into(), |start| absolute(start, target));
         let (base, owner) = (uploads::base_name(hash)?, word(owner.unwrap_or(&self.user))?);
         let mode =
             mode.map(word).transpose()?.map(|it| format!(" --chmod={it}")).unwrap_or_default();
         let paths = json!([literal(&source)?, literal(&target)?]);
-        self.lines.push(format!("COPY --from={base} --chown={owner}{mode} {paths}"));
+        self.lines.push(format!(
+            "COPY --from={base} --e2b-user={} --chown={owner}{mode} {paths}",
+            self.user
+        ));
         Ok(())
     }
 }

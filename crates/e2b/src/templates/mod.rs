@@ -55,8 +55,18 @@ struct Extras {
     workdir: Option<String>,
     start: Option<String>,
     ready: Option<String>,
+    /// Where those two run, if they come from another template.
+    origin: Option<Origin>,
     cpus: Option<u16>,
     memory_mb: Option<u32>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Origin {
+    user: String,
+    workdir: Option<String>,
+    /// As an image has them.
+    env: Vec<String>,
 }
 
 pub struct Template {
@@ -66,6 +76,7 @@ pub struct Template {
     pub cpus: Option<Cpus>,
     pub memory: Option<Memory>,
     extras: Extras,
+    origin: Origin,
 }
 
 impl Template {
@@ -86,17 +97,30 @@ impl Template {
         } else {
             image.user
         };
+        let own = Origin { user: user.clone(), workdir: extras.workdir.clone(), env: image.env };
+        let origin = extras.origin.clone().unwrap_or_else(|| own.clone());
+        let replaced = origin.env.iter().filter(|it| !own.env.contains(it));
+        let restore = dockerfile::exports(replaced.filter_map(|it| it.split_once('=')));
         let service = extras.start.as_deref().map(|script| Service {
-            command: dockerfile::in_shell(script, extras.workdir.is_none()).into(),
-            workdir: extras.workdir.clone(),
+            command: dockerfile::in_shell(
+                &format!("{restore}{script}"),
+                &origin.user,
+                origin.workdir.is_none(),
+            )
+            .into(),
+            workdir: origin.workdir.clone(),
             ..Service::default()
         });
         // A check that always passes still has each new lease start the service at once.
-        let ready = extras.ready.clone().or_else(|| service.as_ref().map(|_| "true".into()));
+        let ready = extras
+            .ready
+            .as_deref()
+            .or(service.as_ref().map(|_| "true"))
+            .map(|it| format!("{restore}{it}"));
         Ok(Some(Self {
             base,
             startup: Startup {
-                user: Some(user.clone()),
+                user: Some(origin.user.clone()),
                 services: service.map(|it| ("start".into(), it)).into_iter().collect(),
                 ..Startup::default()
             },
@@ -106,10 +130,12 @@ impl Template {
                 user,
                 workdir: extras.workdir.clone(),
                 ready,
+                ready_as: extras.origin.clone().map(|it| (it.user, it.workdir)),
             },
             cpus: extras.cpus.map(|it| Cpus::whole(it.into())),
             memory: extras.memory_mb.map(Memory::mebibytes),
             extras,
+            origin,
         }))
     }
 
@@ -221,7 +247,7 @@ async fn tags(caller: Caller, Path(name): Path<String>) -> Result<Json<Vec<Value
     if views.is_empty() { Err(Template::missing(&name)) } else { Ok(Json(views)) }
 }
 
-/// Deletes a snapshot, one tag of a template, or all its tags and builds. It stops at a base that a sandbox uses.
+/// Deletes a snapshot, one tag of a template, or all its tags and builds, unless a sandbox uses any of them.
 async fn remove(Caller { client, .. }: Caller, Path(name): Path<String>) -> Result<StatusCode> {
     let snapshots = snapshots::named(&client, short_name(&name)).await?;
     let bases = match (snapshots.is_empty(), name.contains(':')) {
@@ -235,8 +261,18 @@ async fn remove(Caller { client, .. }: Caller, Path(name): Path<String>) -> Resu
     for snapshot in snapshots {
         client.call(&Delete::by_id(snapshot.session, false)).await?;
     }
-    for BaseInfo { base, .. } in bases {
-        client.call(&DeleteBase::of(base)).await?;
+    for BaseInfo { base, .. } in &bases {
+        client.call(&DeleteBase { prepare: true, ..DeleteBase::of(base) }).await?;
+    }
+    for (count, BaseInfo { base, .. }) in bases.iter().enumerate() {
+        // A sandbox may have been made since, and its caller must not take this for a refusal.
+        client.call(&DeleteBase::of(base)).await.map_err(|error| match count {
+            0 => error.into(),
+            _ => Refusal::internal(format!(
+                "only {count} of the template's {} tags and builds were deleted: {error}",
+                bases.len()
+            )),
+        })?;
     }
     Ok(StatusCode::NO_CONTENT)
 }

@@ -82,7 +82,10 @@ pub async fn receive(
     let bad = |cause| {
         Refusal::invalid(format!("cannot unpack the files, of up to {BYTES_MAX} bytes: {cause}"))
     };
-    store(&client, unpacked.await.map_err(bad)?.path(), &base).await.map(|()| StatusCode::OK)
+    let dir = unpacked.await.map_err(bad)?;
+    // The SDK uploads files that are present only if its user has said that those are wrong.
+    let replaced = show_base(&client, &base).await?.map(|it| it.base.to_string());
+    store(&client, dir.path(), &base, replaced).await.map(|()| StatusCode::OK)
 }
 
 /// The library keeps every name inside the directory.
@@ -105,19 +108,31 @@ fn unpack(mut file: std::fs::File) -> io::Result<tempfile::TempDir> {
 pub async fn store_text(client: &Client, name: &str, file: &str, text: &str) -> Result<()> {
     let dir = tempfile::tempdir().map_err(Refusal::internal)?;
     tokio::fs::write(dir.path().join(file), text).await.map_err(Refusal::internal)?;
-    store(client, dir.path(), name).await
+    store(client, dir.path(), name, None).await
 }
 
-/// Makes a base of exactly the files in `dir`.
-async fn store(client: &Client, dir: &FilePath, name: &str) -> Result<()> {
+/// Makes a base of exactly the files in `dir`, which takes its name from the one that is `replaced`.
+async fn store(
+    client: &Client,
+    dir: &FilePath,
+    name: &str,
+    replaced: Option<String>,
+) -> Result<()> {
     let import = Import {
+        from: replaced.clone(),
         name: Some(name.into()),
         verbatim: Some(Arc::new(|_, _| true)),
         ..Import::default()
     };
     match client.import(dir, import).await {
         // Another caller has brought the same files.
-        Err(_) if show_base(client, name).await?.is_some() => Ok(()),
+        Err(_)
+            if show_base(client, name)
+                .await?
+                .is_some_and(|it| Some(it.base.to_string()) != replaced) =>
+        {
+            Ok(())
+        }
         imported => Ok(imported.map(drop)?),
     }
 }

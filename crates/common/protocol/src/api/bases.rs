@@ -221,11 +221,15 @@ pub struct DeleteBase {
     /// has got the name since. A name needs a `key` or an `attempt`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key: Option<String>,
+    /// Deletes nothing, but is refused if the deletion would be. A caller with many bases can so find a refusal
+    /// before it deletes any.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub prepare: bool,
 }
 call!(DeleteBase => Deleted, "delete-base", Json, Write);
 
 impl DeleteBase {
     pub fn of(base: impl ToString) -> Self {
-        Self { base: base.to_string(), key: None }
+        Self { base: base.to_string(), key: None, prepare: false }
     }
 }

@@ -81,6 +81,9 @@ pub struct Build {
     pub dockerfile: String,
     /// It is taken from a base that an earlier build made, and from no other.
     pub name: String,
+    /// Up to 16 more, each for a base of its own with the same files. All are given in one commit, or none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub more_names: Vec<String>,
     /// The id or name of the base that `COPY` and `ADD` read. A name is read when the build begins.
     pub context: Option<String>,
     /// Has the server delete the context if the caller goes away before it has heard the outcome.

@@ -36,7 +36,7 @@ pub fn parse(line: &Line, escape: char, budget: &Budget) -> Result<Parsed> {
 fn flags_of(keyword: &str) -> &'static [&'static str] {
     match keyword {
         "FROM" => &["--platform"],
-        "COPY" => &["--from", "--chown", "--chmod"],
+        "COPY" => &["--from", "--chown", "--chmod", "--e2b-user"],
         "ADD" => &["--chown", "--chmod"],
         "HEALTHCHECK" => {
             &["--interval", "--timeout", "--start-period", "--start-interval", "--retries"]
@@ -187,7 +187,8 @@ impl Arguments<'_> {
         if let Some(mode) = chmod.as_ref().filter(|mode| !mode.contains('$')) {
             Chmod::parse(&self.checker.word(mode)?)?;
         }
-        Ok(Instruction::Copy(Copy { is_add, sources, destination, from, chown, chmod }))
+        let e2b_user = self.flag("--e2b-user")?;
+        Ok(Instruction::Copy(Copy { is_add, sources, destination, from, chown, chmod, e2b_user }))
     }
 
     fn healthcheck(&self) -> Result<Healthcheck> {

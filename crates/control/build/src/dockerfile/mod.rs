@@ -92,6 +92,7 @@ pub struct Copy {
     pub from: Option<String>,
     pub chown: Option<String>,
     pub chmod: Option<String>,
+    pub e2b_user: Option<String>,
 }
 
 pub enum Source {

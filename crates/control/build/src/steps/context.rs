@@ -34,6 +34,6 @@ impl Context {
     }
 
     pub(super) fn files(&self) -> Files<'_> {
-        Files { tree: &self.tree, filter: Some(&self.filter) }
+        Files { tree: &self.tree, filter: Some(&self.filter), keeps_links: false }
     }
 }

@@ -16,7 +16,7 @@ use serde::Serialize;
 use super::add::{download, find_archives};
 use super::context::Context;
 use super::editor::Editor;
-use super::ownership::{Chmod, Overrides, ROOT, owner_in};
+use super::ownership::{Chmod, Overrides, ROOT, home_in, owner_in};
 use super::paths::Way;
 use super::sources::{Files, Member};
 use super::unpack::unpack;
@@ -34,12 +34,16 @@ pub struct Copying {
     /// The step's key has the files that are copied from it.
     #[serde(skip)]
     pub from: Option<BaseFiles>,
-    /// It is absolute.
+    /// It is absolute, unless there is an `e2b_user`.
     pub destination: String,
     /// Whether the destination was written as a directory's name, as with a last slash.
     pub is_into_directory: bool,
     pub chown: Option<String>,
     pub chmod: Option<String>,
+    /// Makes it copy as a template of E2B's does. A relative destination is in this user's home, a source that is
+    /// a symlink is copied as one, and the directories on the way do not get the `chmod`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub e2b_user: Option<String>,
     /// For an `ADD`, the variables of the commands that download and decompress.
     pub add: Option<Variables>,
 }
@@ -76,7 +80,11 @@ impl Copying {
 
     /// The tree that its sources are in, if it has any.
     pub fn files<'a>(&'a self, context: Option<&'a Context>) -> Option<Files<'a>> {
-        let other = self.from.as_ref().map(|base| Files { tree: &base.tree, filter: None });
+        let other = self.from.as_ref().map(|base| Files {
+            tree: &base.tree,
+            filter: None,
+            keeps_links: self.e2b_user.is_some(),
+        });
         other.or(context.map(Context::files)).filter(|_| !self.sources().is_empty())
     }
 
@@ -104,7 +112,7 @@ impl Copying {
                 Input::Text { name, text } => copier.add(Item::Text { name, text }).await?,
                 Input::Url(url) => {
                     let (tree, file) = &downloads[url];
-                    copier.add(Item::Member(Files { tree, filter: None }, file.clone())).await?;
+                    copier.add(Item::Member(Files::all_of(tree), file.clone())).await?;
                 }
                 Input::Files(source) => {
                     let files = files.ok_or_else(|| Error::invalid("it has no context"))?;
@@ -132,11 +140,21 @@ impl Copying {
         };
         let asked =
             Overrides { owner, chmod: self.chmod.as_deref().map(Chmod::parse).transpose()? };
+        let destination = match &self.e2b_user {
+            Some(user) if !self.destination.starts_with('/') => {
+                format!("{}/{}", home_in(&parent.tree, user).await?, self.destination)
+            }
+            _ => self.destination.clone(),
+        };
+        let on_the_way =
+            Overrides { owner, chmod: asked.chmod.clone().filter(|_| self.e2b_user.is_none()) };
         let editor = Editor::open(builder.bases, Some(parent)).await?;
         Ok(Copier {
             copying: self,
             editor,
+            destination,
             asked,
+            on_the_way,
             is_destination_a_file: false,
             unread: Unread::default(),
         })
@@ -146,7 +164,10 @@ impl Copying {
 pub struct Copier<'a> {
     copying: &'a Copying,
     editor: Editor<'a>,
+    destination: String,
     asked: Overrides,
+    /// For the directories that no source has.
+    on_the_way: Overrides,
     /// Whether a source has taken the destination's own name.
     is_destination_a_file: bool,
     unread: Unread,
@@ -181,7 +202,7 @@ impl Copier<'_> {
             }
             Item::Archive(tree, ino) => {
                 let overrides = Overrides { chmod: None, ..asked };
-                let path = self.copying.destination.as_bytes();
+                let path = self.destination.as_bytes();
                 let top = self.editor.make_directories(path, &overrides).await?;
                 self.reserve_buffers().await?;
                 unpack(&mut self.editor, (tree, ino), top, &overrides).await
@@ -196,7 +217,7 @@ impl Copier<'_> {
 
     /// The directory and the name that a source which is no directory gets.
     async fn place_for_file(&mut self, own_name: Bytes) -> Result<(Ino, Bytes)> {
-        let mut way = Way::to(&self.editor.tree, self.copying.destination.as_bytes()).await?;
+        let mut way = Way::to(&self.editor.tree, self.destination.as_bytes()).await?;
         let is_directory = way.end().is_some_and(|it| it.kind == Kind::Directory);
         let name = match way.names.pop_if(|_| !is_directory && !self.copying.is_into_directory) {
             Some((name, _)) => {
@@ -205,7 +226,7 @@ impl Copier<'_> {
             }
             None => own_name,
         };
-        Ok((self.editor.make_directories(&way.path(), &self.asked).await?, name))
+        Ok((self.editor.make_directories(&way.path(), &self.on_the_way).await?, name))
     }
 
     async fn add_tree(
@@ -221,8 +242,8 @@ impl Copier<'_> {
                 Some(dir) => (*dir, name),
                 // Of a directory that is itself a source, only the contents are copied.
                 None if entry.kind == Kind::Directory => {
-                    let path = self.copying.destination.as_bytes();
-                    dirs.push(self.editor.make_directories(path, &self.asked).await?);
+                    let path = self.destination.as_bytes();
+                    dirs.push(self.editor.make_directories(path, &self.on_the_way).await?);
                     continue;
                 }
                 None => self.place_for_file(name).await?,
@@ -262,7 +283,7 @@ impl Copier<'_> {
             // A symlink, such as `/bin` in many images, leads to the directory that gets the files.
             Some(_) => {
                 let path = self.editor.tree.path_of(&Link { parent: dir, name }).await?;
-                self.editor.make_directories(&path, &self.asked).await
+                self.editor.make_directories(&path, &self.on_the_way).await
             }
         }
     }

@@ -6,6 +6,7 @@ use forklog_server::{BaseDraft, BaseFiles, BuildBases, StepName};
 use forklog_tree::{
     Entry, Extent, Ino, Inode, Key, Kind, Numbering, PackWriter, Quoted, Tree, is_name,
 };
+use futures::TryStreamExt;
 
 use super::ownership::{Chmod, Overrides};
 use super::paths::Way;
@@ -97,6 +98,32 @@ impl<'a> Editor<'a> {
         let inode = Inode { nlink, number: Some(number), btime: Some(self.now), ..model };
         self.set(Key::Inode(ino), inode.encode()).await?;
         self.link(dir, name, Entry { ino, kind: model.kind }).await.map(|()| ino)
+    }
+
+    /// Gives a file other bytes, and the size and times of `model`. It keeps its attributes and its other names.
+    pub async fn rewrite(
+        &mut self,
+        dir: Ino,
+        name: Bytes,
+        model: Inode,
+        bytes: Bytes,
+    ) -> Result<()> {
+        let ino = match self.tree.lookup(dir, &name).await? {
+            Some(Entry { kind: Kind::File, ino }) => {
+                let (old, size) = (self.tree.clone(), self.tree.named_inode(ino).await?.size);
+                let mut pages = old.extent_pages(ino, 0..size);
+                while let Some(page) = pages.try_next().await? {
+                    for (offset, _) in page {
+                        self.edit(Key::Extent { ino, offset }.encode(), None).await?;
+                    }
+                }
+                let Inode { size, allocated, mtime, .. } = model;
+                self.change(ino, |old| Inode { size, allocated, mtime, ..old }).await?;
+                ino
+            }
+            _ => self.create(dir, name, model).await?,
+        };
+        self.write(vec![(ino, 0)], vec![bytes]).await
     }
 
     /// Gives an inode a name, in place of any file that has it.

@@ -110,8 +110,7 @@ impl Action {
                     files => files?,
                 };
                 for RefreshedFile { dir, name, inode, bytes } in files {
-                    let ino = editor.create(dir, name, inode).await?;
-                    editor.write(vec![(ino, 0)], vec![bytes]).await?;
+                    editor.rewrite(dir, name, inode, bytes).await?;
                 }
                 editor.publish(name).await
             }

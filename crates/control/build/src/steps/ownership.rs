@@ -52,6 +52,13 @@ pub async fn owner_in(tree: &Tree, who: &str) -> Result<Owner> {
     Ok(owner)
 }
 
+/// The home of `USER[:GROUP]`, by name or number, or else the root.
+pub async fn home_in(tree: &Tree, who: &str) -> Result<String> {
+    let (user, table) = (who.split(':').next(), read_text(tree, "/etc/passwd").await?);
+    let row = table.lines().find(|row| [0, 2].iter().any(|at| row.split(':').nth(*at) == user));
+    Ok(row.and_then(|row| row.split(':').nth(5)).unwrap_or("/").into())
+}
+
 #[derive(Clone)]
 pub enum Chmod {
     Octal(u16),

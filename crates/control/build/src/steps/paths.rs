@@ -21,6 +21,21 @@ impl Way {
         Self::under(tree, Ino::ROOT, path).await
     }
 
+    /// As [`Self::to`], but its last name may be a symlink.
+    pub async fn to_link(tree: &Tree, path: &[u8]) -> Result<Self> {
+        let (above, name) =
+            path.split_at(path.iter().rposition(|it| *it == b'/').map_or(0, |at| at + 1));
+        let mut way = Self::to(tree, above).await?;
+        if !name.is_empty() {
+            let entry = match way.end() {
+                Some(dir) => tree.lookup(dir.ino, name).await?,
+                None => None,
+            };
+            way.names.push((Bytes::copy_from_slice(name), entry));
+        }
+        Ok(way)
+    }
+
     /// Takes the directory `root` for the root, which no symlink leads out of.
     pub async fn under(tree: &Tree, root: Ino, path: &[u8]) -> Result<Self> {
         let backwards =

@@ -175,7 +175,12 @@ impl<'a> Scope<'a> {
             inputs: copy.sources.iter().map(input).collect::<Result<_>>()?,
             from,
             is_into_directory: matches!(destination.rsplit('/').next(), Some("" | "." | "..")),
-            destination: self.absolute(&destination),
+            destination: if copy.e2b_user.is_some() {
+                destination
+            } else {
+                self.absolute(&destination)
+            },
+            e2b_user: flag(&copy.e2b_user)?,
             chown: flag(&copy.chown)?,
             chmod: flag(&copy.chmod)?,
             add: copy.is_add.then(|| self.variables.clone()),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use forklog_client::Client;
 use forklog_core::{Error, LeaseId, Result, SessionId};
 use forklog_protocol::api::{BuildEventKind, Create, Delete, Fsync, Labels, ListSessions, Wait};
-use forklog_protocol::api::{Limits, Network, Resume, Show};
+use forklog_protocol::api::{Limits, Resume, Show};
 use forklog_server::BaseFiles;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -114,8 +114,8 @@ impl<'a> Session<'a> {
         Ok(self.builder.client.resume_in_turn(&resume, goes_on).await?.lease)
     }
 
-    pub async fn network(&self) -> Result<Option<Network>> {
-        Ok(self.builder.client.call(&Show { session: self.id }).await?.limits.network)
+    pub async fn limits(&self) -> Result<Limits> {
+        Ok(self.builder.client.call(&Show { session: self.id }).await?.limits)
     }
 }
 

@@ -17,6 +17,8 @@ pub const LISTING_BYTES: u64 = 1 << 20;
 pub struct Files<'a> {
     pub tree: &'a Tree,
     pub filter: Option<&'a ContextFilter>,
+    /// Whether a source that is a symlink stands for itself.
+    pub keeps_links: bool,
 }
 
 #[derive(Clone)]
@@ -29,7 +31,11 @@ pub struct Member {
     pub depth: usize,
 }
 
-impl Files<'_> {
+impl<'a> Files<'a> {
+    pub fn all_of(tree: &'a Tree) -> Self {
+        Self { tree, filter: None, keeps_links: false }
+    }
+
     /// What a source stands for. As in BuildKit, one with wildcards may stand for nothing.
     pub async fn matches(self, source: &str, job: &Reservation) -> Result<Vec<Member>> {
         if source.len() > PATH_BYTES_MAX {
@@ -57,7 +63,10 @@ impl Files<'_> {
         }
         let mut found = Vec::new();
         for written in paths {
-            let way = Way::to(self.tree, &written).await?;
+            let way = match self.keeps_links {
+                true => Way::to_link(self.tree, &written).await?,
+                false => Way::to(self.tree, &written).await?,
+            };
             let Some(entry) = way.end() else { continue };
             let name = written.rsplit(|it| *it == b'/').next().unwrap_or_default().to_vec().into();
             let member = Member { name, path: way.path(), entry, depth: 0 };

@@ -14,7 +14,7 @@ use forklog_ledger::pins::Use;
 use forklog_ledger::{Reader, Writer, families, finish};
 use forklog_log::Txn;
 use forklog_protocol::api::{At, BASES_SHARD, Build, BuildCachePage, BuildProgress};
-use forklog_protocol::api::{CachedStep, Limits, ListBuildCache, Network};
+use forklog_protocol::api::{CachedStep, Limits, ListBuildCache};
 use forklog_protocol::{Author, author, namespace, while_wanted};
 use forklog_tree::{PackWriter, Reached, Tree, VERIFY_BYTES, verify};
 use futures::future::BoxFuture;
@@ -229,12 +229,12 @@ impl BuildBases {
             .await
     }
 
-    /// The network that a session of `base` would get now. It is unknown until a host has been heard.
-    pub async fn network_for(&self, base: &BaseFiles, asked: &Limits) -> Result<Option<Network>> {
+    /// The limits that a session of `base` would get now. Some are unknown until a host has been heard.
+    pub async fn limits_for(&self, base: &BaseFiles, asked: &Limits) -> Result<Limits> {
         let (node, architecture) = (&self.leader.node, base.tree.architecture().await?);
         let known = asked.clone().or(&node.default_limits);
         let usual = node.hosts.usual_limits(&known, architecture.as_deref());
-        Ok(known.or(&usual.unwrap_or_default()).network)
+        Ok(known.or(&usual.unwrap_or_default()))
     }
 
     fn files(&self, id: BaseId, root: ChunkRef) -> BaseFiles {

@@ -146,6 +146,13 @@ async fn delete_base(
     attempt: Attempt,
 ) -> Result<Deleted> {
     let namespace = namespace()?;
+    if call.prepare {
+        let check = async {
+            check_unused(&leader, bases::identify(&leader.shard, &spelling(&call.base)?).await?)
+                .await
+        };
+        return leader.confirmed(check.await.map(|()| Deleted { deleted: Vec::new() })).await;
+    }
     let Some(key) = &call.key else {
         // An id always stands for the same base, but a name may have moved on since an earlier copy.
         let answer = Answer::of(namespace, attempt.series, &[DeleteBase::NAME, &call.base]);

@@ -22,12 +22,28 @@ impl Default for Path {
 }
 
 impl Path {
+    /// As under E2B, an absolute path goes to the kernel as it is, and any other is first cleaned by its text.
     pub fn resolve(&mut self, given: &[u8], home: &[u8]) -> Result {
-        match given {
-            [b'/', ..] => self.push(given),
-            [] | [b'~'] => self.push(home),
-            [b'~', b'/', rest @ ..] | rest => self.push(home).and_then(|()| self.descend(rest)),
+        let rest = match given {
+            [b'/', ..] => return self.push(given),
+            [b'~'] => &[],
+            [b'~', b'/', rest @ ..] | rest => rest,
+        };
+        self.push(b"/")?;
+        for name in [home, rest].into_iter().flat_map(|it| it.split(|byte| *byte == b'/')) {
+            match name {
+                b"" | b"." => {}
+                b".." => self.truncate(self.parent().len().max(1)),
+                name => self.descend(name)?,
+            }
         }
+        Ok(())
+    }
+
+    /// Whether its last name is `.` or `..`, by which no directory can be removed.
+    pub fn ends_with_dots(&self) -> bool {
+        let last = self.bytes().rsplit(|byte| *byte == b'/').find(|it| !it.is_empty());
+        matches!(last, Some(b"." | b".."))
     }
 
     pub fn push(&mut self, more: &[u8]) -> Result {

@@ -86,6 +86,7 @@ fn act<'a>(word: &dyn Fn(usize) -> Option<&'a CStr>, path: &mut Path) -> Result 
             sys::rename(path.c_str(), target.c_str())?;
             accounts.describe(&target, &mut output)?;
         }
+        b"remove" if path.ends_with_dots() => return Err(EINVAL),
         b"remove" => remove(path)?,
         b"watch" => watch::watch(path, text(3)?, &accounts, &mut output)?,
         _ => return Err(EINVAL),
