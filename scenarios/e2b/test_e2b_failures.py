@@ -84,7 +84,7 @@ def test_a_stall_between_commands_is_told_to_one_call_which_does_nothing(front: 
 
 
 @pytest.mark.usefixtures("ahead_of_others")
-@pytest.mark.parametrize("step", ["fork", "snapshot", "pause", "drain"])
+@pytest.mark.parametrize("step", ["fork", "snapshot", "pause", "drain", "eviction"])
 def test_a_stall_is_not_forgotten_with_its_lease(front_of_two_hosts: Front, step: str) -> None:
     front = front_of_two_hosts
     box = front.create()
@@ -98,10 +98,18 @@ def test_a_stall_is_not_forgotten_with_its_lease(front_of_two_hosts: Front, step
     elif step == "drain":
         front.cluster.call("cluster", "drain", host)
         eventually(lambda: front.host(box) not in (host, None))
+    elif step == "eviction":
+        front.cluster.call("cluster", "drain", host, "--pause")
     call = {"fork": box.fork, "snapshot": box.create_snapshot}.get(step, lambda: output(box, ":"))
     assert_unscored(call)
     call()
-    assert "e2b.harm" not in front.session(box)["labels"]
+    box.pause()
+    (child,) = front.another().connect(box).fork(timeout=3600)
+    output(child, "true")
+    if step == "fork":
+        with front.cluster.frozen(front.host(child)):
+            time.sleep(3)
+        assert_unscored(lambda: output(child, "true"))
 
 
 @pytest.mark.usefixtures("ahead_of_others")
@@ -274,6 +282,20 @@ def test_a_drain_moves_a_sandbox_only_if_it_could_not_tell(scene: Scene) -> None
     with pytest.raises(SandboxException, match=r'without its processes \["sleep"\]'):
         serving.connect()
     assert serving.connect(on_resume="reboot").files.read("note") == "kept\n"
+
+
+def test_a_drain_pauses_no_sandbox_that_has_nowhere_to_go(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runc", "--e2b", "--host-arg=--capacity=3", hosts=2)
+    front = Front.of(cluster)
+    cluster.call("cluster", "drain", "host-1")
+    boxes = [front.create() for _ in range(2)]
+    cluster.call("cluster", "drain", "host-1", "--undo")
+    parent = cluster.create("base")
+    cluster.call("fork", parent, "-n", 2, "--resume", "--host=host-1")
+    cluster.call("cluster", "drain", "host-0", "--deadline=600s")
+    eventually(lambda: "host-1" in map(front.host, boxes))
+    assert [output(it, "echo ran") for it in boxes] == ["ran\n"] * 2
+    assert sorted(map(front.host, boxes)) == ["host-0", "host-1"]
 
 
 def test_a_full_cluster_queues_a_sandbox_and_does_not_charge_it_for_that(scene: Scene) -> None:

@@ -3,7 +3,7 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from e2b import Sandbox, SandboxException
+from e2b import Sandbox, SandboxException, ServiceBusyException
 from harness import PATIENCE, TRIGGER, Scene, promise
 from harness.fronts import Front, output
 
@@ -28,7 +28,7 @@ def test_a_fork_that_the_sdk_repeats_applies_once(front: Front) -> None:
         Sandbox.fork(
             box.sandbox_id, count=3, timeout=600, **other.options | {"api_url": facade.url}
         )
-    except SandboxException:
+    except ServiceBusyException:
         assert TRIGGER
     link.to_client.set()
     running = Sandbox.list(**front.options).next_items()

@@ -58,11 +58,6 @@ def test_a_second_caller_waits_until_a_woken_sandbox_is_ready(front: Front) -> N
             promise(False, error)
 
 
-@known_issue(
-    harm="other",
-    text="A drain's deadline or a pause drops an E2B sandbox's polled watcher and its unread"
-    " events. The next poll raises a plain `NotFoundException`.",
-)
 def test_a_drain_drops_no_watcher_silently(front_of_two_hosts: Front) -> None:
     front = front_of_two_hosts
     box = front.create()

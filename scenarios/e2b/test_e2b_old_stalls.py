@@ -7,15 +7,10 @@ import time
 import pytest
 
 from e2b import SandboxException, TimeoutException
-from harness import TRIGGER, known_issue, promise
+from harness import TRIGGER, promise
 from harness.fronts import Front, output
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Through E2B, a stall of under 2 s while a sandbox is idle turns a later command's own"
-    ' timeout into "Do not score it".',
-)
 @pytest.mark.usefixtures("ahead_of_others")
 def test_an_idle_sandboxs_brief_stall_voids_no_later_timeout(front: Front) -> None:
     """A busy machine can stretch the stall to 2 s, which is rightly told. It then tries again."""

@@ -11,7 +11,7 @@ mod staging;
 mod transfers;
 mod watches;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::extract::Request;
@@ -20,7 +20,8 @@ use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use forklog_client::Client;
-use tokio::time::timeout;
+use forklog_core::LeaseId;
+use tokio::time::{Instant, timeout};
 
 use self::connect::{answer_streamed, answer_unary};
 pub use self::helper::HELPER_NAME;
@@ -48,6 +49,8 @@ struct Visit {
     /// It counts the failures of this request's calls, and of no other's.
     client: Client,
     waits: Arc<Waits>,
+    /// The lease that it has entered, that lease's stalls by then, and when that was.
+    entry: Arc<OnceLock<(LeaseId, Duration, Instant)>>,
 }
 
 impl Visit {
@@ -66,17 +69,26 @@ impl Visit {
     }
 
     fn new(front: Arc<Front>, id: SandboxId, user: Option<String>) -> Self {
-        Self { client: front.client.apart(), front, id, user, waits: Arc::default() }
+        Self {
+            client: front.client.apart(),
+            front,
+            id,
+            user,
+            waits: Arc::default(),
+            entry: Arc::default(),
+        }
     }
 
     async fn enter(&self) -> Result<Entered> {
-        self.front.enter(self.id, &self.client, &self.waits).await
+        let sandbox = self.front.enter(self.id, &self.client, &self.waits).await?;
+        let _ = self.entry.set((sandbox.lease, sandbox.stalls.lock().seen, Instant::now()));
+        Ok(sandbox)
     }
 
     /// For a command or a call on files, by whose result a trial may be scored.
     async fn enter_undisturbed(&self) -> Result<Entered> {
         let sandbox = self.enter().await?;
-        self.front.tell_of_stalls(&self.front.client, &sandbox).await.map(|()| sandbox)
+        sandbox.tell_of_stalls(&self.front.client).await.map(|()| sandbox)
     }
 }
 

@@ -159,14 +159,20 @@ impl OutageWatch {
         self.held_up()
     }
 
-    /// For how long the lease has been stalled since the front last asked before this call.
+    /// For how long the lease has been stalled since this call began.
     async fn ask_for_stalls(&self) -> Option<Duration> {
         let Visit { front, id, .. } = &self.visit;
         let live = front.live.get(&id.session)?;
         live.ask_for_stalls(&front.client).await.ok()?;
         let total = live.stalls.lock().seen;
         let before = self.stalled_before.filter(|it| it.0 == live.lease).map(|it| it.1);
-        Some(total.saturating_sub(before.unwrap_or_default()))
+        // The front may not have asked for minutes. Of what it then learnt on entering, the call has met no more
+        // than it waited, and nothing if the host answered at once.
+        let entry = self.visit.entry.get().filter(|it| it.0 == live.lease).map(|(_, seen, at)| {
+            let waited = *at - self.began;
+            if waited < TICK { *seen } else { seen.saturating_sub(waited) }
+        });
+        Some(total.saturating_sub(before.max(entry).unwrap_or_default()))
     }
 
     /// Finds that the call has lost at least so much time at the servers or here, which no host can see.

@@ -8,24 +8,27 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_client::Client;
-use forklog_core::{EndCause, Error, ErrorKind, LeaseId};
-use forklog_protocol::api::{BackgroundCommand, Exec, ListBackground, Show};
+use forklog_client::{Client, fresh_key};
+use forklog_core::{EndCause, Error, ErrorCode, ErrorKind, LeaseId};
+use forklog_protocol::api::{
+    BackgroundCommand, Exec, ListBackground, RollBack, RolledBack, Show, Unnoticed,
+};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedRwLockReadGuard, RwLock, watch};
 use tokio::time::Instant;
 
-use super::life::{resume, survey, unless_overtaken};
+use super::life::unless_overtaken;
 use super::machine::Request;
-use super::reading::obstacle;
 use super::record::{Info, Record, SandboxId};
 use super::settings::{SETTINGS, Settings};
-use super::stalls::LeaseStalls;
+use super::stalls::Stalls;
 use crate::front::Front;
 use crate::refusal::{Refusal, Result};
 
 /// A lease seldom ends in the moment between two calls.
 const LEASES_MAX: usize = 8;
+/// Each refusal of a move costs a commit.
+const MOVE_PAUSE: Duration = Duration::from_secs(2);
 /// E2B waits as long for a template to be ready.
 const READY_TIME_MAX: Duration = Duration::from_secs(600);
 
@@ -37,8 +40,9 @@ pub struct Live {
     pub info: Info,
     /// How many callers have connected to each process through this front, after its start.
     pub connected: watch::Sender<HashMap<u32, usize>>,
-    pub stalls: Mutex<LeaseStalls>,
+    pub stalls: Mutex<Stalls>,
     host: String,
+    refused_move: Mutex<Option<Instant>>,
     /// Each request shares it, and a move takes it alone.
     turn: Arc<RwLock<()>>,
 }
@@ -91,7 +95,9 @@ impl Front {
     }
 
     async fn find_lease(&self, id: SandboxId, client: &Client, waits: &Waits) -> Result<Entered> {
-        let is_settled = |it: &Arc<Live>| it.id == id && !self.schedule.should_leave(&it.host);
+        let is_settled = |it: &Arc<Live>| {
+            it.id == id && (it.must_stay() || !self.schedule.should_leave(&it.host))
+        };
         let mut live = self.live.get(&id.session).filter(is_settled);
         for _ in 0..LEASES_MAX {
             let found = match live.take() {
@@ -132,7 +138,7 @@ impl Front {
         let host = record.session.holder.as_ref().map(|it| it.host.clone()).unwrap_or_default();
         let settings = self.settings_of(&record.session).await?;
         let live = Live::new(record.id, record.lease, host, settings, record.info.clone());
-        live.stalls.lock().is_labelled = record.has_untold_stall();
+        *live.stalls.lock() = Stalls::of(record);
         Ok(live)
     }
 
@@ -142,39 +148,43 @@ impl Front {
         self.live.insert(live.id.session, live);
     }
 
-    /// Takes the next step of a move, and returns whether the sandbox may have changed.
+    /// Asks for a move that the sandbox could not tell of, and returns whether it may have changed. The host judges
+    /// that as it pauses, but cannot see a request of this front's that has yet to send its command.
     pub(super) async fn relocate(&self, record: &Record) -> Result<bool> {
-        match record.session.holder {
-            Some(_) => Ok(self.leave_draining_host(&*self.remember(record).await?).await),
-            None => resume(&self.client, record, true).await.map(|()| true),
-        }
-    }
-
-    /// Pauses the sandbox if it could not tell, and returns whether it has. Another front may start a command just
-    /// then. So the host looks again as it pauses, and only what it finds decides whether the sandbox goes on.
-    async fn leave_draining_host(&self, live: &Live) -> bool {
-        let Ok(_alone) = live.turn.try_write() else { return false };
-        let lease = live.lease;
-        let leave = async {
-            self.keep_untold_stall(&self.client, live).await?;
-            let commands = self
-                .client
-                .call_long(&ListBackground { lease, pid: None, outages: false })
-                .await?
-                .commands;
-            let left = survey(&self.client, lease).await?;
-            // A drain that has been undone would leave the pause looking like the owner's.
-            let is_draining = self.client.renew(lease).await?.draining;
-            let is_free = commands.iter().all(|it| it.answered)
-                && left.processes.is_empty()
-                && obstacle(&left).is_none();
-            if is_free && is_draining {
-                self.client.pause(lease).await?;
-                tracing::info!(sandbox = %live.id, host = live.host, "leaving a draining host");
-            }
-            Ok::<_, Error>(is_free && is_draining)
+        let live = match record.session.holder {
+            Some(_) => Some(self.remember(record).await?),
+            None => None,
         };
-        leave.await.unwrap_or_else(|error| error.kind == ErrorKind::Fenced)
+        let _alone = match &live {
+            Some(live) if live.must_stay() => return Ok(false),
+            Some(live) => match live.turn.try_write() {
+                Ok(alone) => Some(alone),
+                Err(_) => return Ok(false),
+            },
+            None => None,
+        };
+        let call = RollBack {
+            unnoticed: Some(Unnoticed::default()),
+            only_if: record.unchanged(false),
+            ..RollBack::move_of(record.lease, fresh_key())
+        };
+        match (self.client.roll_back_in_turn(&call, |_| true).await, &live) {
+            (Err(error), Some(live))
+                if error.is(ErrorCode::Obstacle) || error.is(ErrorCode::NoRoom) =>
+            {
+                *live.refused_move.lock() = Some(Instant::now());
+                Ok(false)
+            }
+            // Another front has moved it.
+            (Err(error), _) if error.kind == ErrorKind::Held && error.code.is_none() => Ok(true),
+            (answer, _) => {
+                if let Some(RolledBack { mount, .. }) = unless_overtaken(answer)? {
+                    tracing::info!(sandbox = %record.id, to = mount.host, "moved off a draining host");
+                    self.schedule.note_host(record.id.session, &mount.host);
+                }
+                Ok(true)
+            }
+        }
     }
 
     /// Starts the service of the lease's template, if it has one, and waits until that is ready. Gives false if the
@@ -214,8 +224,12 @@ impl Live {
         settings: Settings,
         info: Info,
     ) -> Arc<Self> {
-        let (connected, stalls, turn) = Default::default();
-        Arc::new(Self { id, lease, settings, info, connected, stalls, host, turn })
+        let (connected, stalls, refused_move, turn) = Default::default();
+        Arc::new(Self { id, lease, settings, info, connected, stalls, host, refused_move, turn })
+    }
+
+    fn must_stay(&self) -> bool {
+        self.refused_move.lock().is_some_and(|it| it.elapsed() < MOVE_PAUSE)
     }
 }
 

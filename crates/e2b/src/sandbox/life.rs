@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use forklog_client::{Client, fresh_key};
 use forklog_core::{Error, ErrorCode, ErrorKind, LeaseId, SessionId};
-use forklog_protocol::api::{Delete, Label, LeftBehind, ListProcesses, Resume, Wait};
+use forklog_protocol::api::{Delete, Label, LeftBehind, ListProcesses, Resume};
 use quick_cache::sync::Cache;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
@@ -115,7 +115,7 @@ impl Front {
                 }
                 Step::EndLease => self.end_lease(client, record).await?,
                 Step::Resume => {
-                    let resume = async { resume(client, record, false).await.map(|()| false) };
+                    let resume = async { resume(client, record).await.map(|()| false) };
                     waits.for_lease.during(self.prepare(client, id, resume)).await?
                 }
                 Step::Move => {
@@ -164,10 +164,6 @@ impl Front {
     }
 
     async fn end_lease(&self, client: &Client, record: &mut Record) -> Result<bool> {
-        // A front with another secret cannot read the sandbox, but must still be able to pause it.
-        if let Ok(live) = self.recall(record).await {
-            self.keep_untold_stall(client, &live).await?;
-        }
         self.live.remove(&record.id.session);
         let has_ended = unless_overtaken(client.pause(record.lease).await)?.is_some();
         if has_ended {
@@ -228,19 +224,14 @@ impl Front {
     }
 }
 
-pub(super) async fn survey(client: &Client, lease: LeaseId) -> forklog_core::Result<LeftBehind> {
+async fn survey(client: &Client, lease: LeaseId) -> forklog_core::Result<LeftBehind> {
     Ok(client.call_long_until(&ListProcesses { lease }, |it| !it.pending).await?.left_behind)
 }
 
 /// Returns once the sandbox has a new lease, or has changed in some other way.
-pub(super) async fn resume(
-    client: &Client,
-    record: &Record,
-    for_running_trial: bool,
-) -> Result<()> {
+async fn resume(client: &Client, record: &Record) -> Result<()> {
     let call = Resume {
         only_if: record.unchanged(false),
-        wait: Some(Wait { for_running_trial, ..Wait::default() }),
         ..Client::resume_call(record.id.session, Some("any"))
     };
     unless_overtaken(client.resume_in_turn(&call, |_| true).await).map(drop)

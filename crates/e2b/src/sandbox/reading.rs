@@ -99,7 +99,8 @@ impl Front {
         Ok(Some(match (cause, &shown.left_behind) {
             (Some(EndCause::Deleted), _) => return Ok(None),
             (Some(EndCause::Paused), _) => Lease::Paused,
-            (Some(EndCause::Drained), Some(left)) => {
+            // A roll-back has a survey only if it is a move that has yet to be finished.
+            (Some(EndCause::Drained | EndCause::RolledBack), Some(left)) => {
                 Lease::Drained { lost: Losses::of(left).any(), obstacle: obstacle(left) }
             }
             (Some(EndCause::Drained), None) => {
@@ -116,9 +117,13 @@ impl Front {
     }
 }
 
-/// What the sandbox would notice if it were moved to another host unasked.
-pub fn obstacle(left: &LeftBehind) -> Option<String> {
-    let service =
-        || (!left.services.is_empty()).then(|| "the state of its template's service".into());
-    Losses::of(left).any().or_else(service)
+/// Names what keeps the cluster from moving it unasked.
+fn obstacle(left: &LeftBehind) -> Option<String> {
+    left.obstacle(false)?;
+    let rest = if left.services.is_empty() {
+        "its watches and transfers"
+    } else {
+        "the state of its template's service"
+    };
+    Some(Losses::of(left).any().unwrap_or(rest.into()))
 }

@@ -4,6 +4,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use forklog_client::latest;
 use forklog_core::{Epoch, LeaseId, SessionId};
@@ -24,9 +25,12 @@ pub const END: &str = "e2b.end";
 const PHASE: &str = "e2b.pause";
 /// A sandbox has it if some of its metadata is in its settings, for want of room in its labels.
 pub const MORE: &str = "e2b.more";
-/// What the next caller must hear of: [`STALLED`], or when a failure broke off one of its downloads.
-pub const HARM: &str = "e2b.harm";
-pub const STALLED: &str = "stalled";
+/// Either [`TOLD`] and how many milliseconds of its stalls a caller has heard of, or when a failure broke off one of
+/// its downloads.
+const HARM: &str = "e2b.harm";
+const TOLD: &str = "told ";
+/// Fronts before 0.9 wrote this instead, while a stall of an ended lease was untold.
+const STALLED: &str = "stalled";
 const OWN_LABELS: [&str; 7] = [KIND, SEED, INFO, END, PHASE, MORE, HARM];
 /// An SDK asks why a download broke off as soon as it has read that far.
 const BREAK_SPAN_MS: u64 = 30_000;
@@ -160,6 +164,8 @@ impl Record {
         own.into_iter()
             .map(|(name, value)| (name.into(), value.into()))
             .chain(Self::changes(Some(phase), Some(end)))
+            // A fork inherits its parent's labels, but none of its stalls.
+            .chain(Self::told_labels(Duration::ZERO))
             .collect()
     }
 
@@ -220,8 +226,15 @@ impl Record {
         Ok(labels)
     }
 
-    pub fn has_untold_stall(&self) -> bool {
-        self.session.labels.get(HARM).is_some_and(|it| it == STALLED)
+    /// `None` if a stall is untold, however short the others have been.
+    pub fn told_stalls(&self) -> Option<Duration> {
+        let label = self.session.labels.get(HARM).map_or("", String::as_str);
+        let told = label.strip_prefix(TOLD).and_then(|it| it.parse().ok());
+        (label != STALLED).then(|| Duration::from_millis(told.unwrap_or_default()))
+    }
+
+    pub fn told_labels(told: Duration) -> Labels {
+        Labels::from([(HARM.into(), format!("{TOLD}{}", told.as_millis()))])
     }
 
     pub fn break_labels() -> Labels {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{Result, SessionId};
-use forklog_protocol::api::{HostInfo, Labels, ListHosts, ListSessions, Notices, ShowNotices};
+use forklog_protocol::api::{Labels, ListSessions, Notices, ShowNotices};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -39,7 +39,7 @@ const RESPITE_MAX: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub struct Schedule {
     sandboxes: Mutex<HashMap<SessionId, Entry>>,
-    /// The hosts that are draining while another has room, each with when this front heard of it.
+    /// The hosts that are draining, each with when this front heard of it.
     leaving: Mutex<HashMap<String, Instant>>,
     /// Each sandbox has at most one task of each kind.
     expiring: Mutex<HashSet<SessionId>>,
@@ -208,16 +208,8 @@ async fn hear_of_drains(front: &Front) -> Result<()> {
         let hosts = HashSet::<&String>::from_iter(sandboxes.values().flat_map(|it| &it.host));
         Vec::from_iter(hosts.into_iter().take(ShowNotices::HOSTS_MAX).cloned())
     };
-    let Notices { mut draining, time_ms, .. } = front.client.call(&ShowNotices { hosts }).await?;
+    let Notices { draining, time_ms, .. } = front.client.call(&ShowNotices { hosts }).await?;
     front.clock.note(time_ms);
-    let is_news = draining.iter().any(|it| !front.schedule.should_leave(it));
-    // A sandbox with nowhere to go is better off on its draining host than in the queue.
-    let has_room = |it: &HostInfo| {
-        it.live && !it.draining && it.containers.is_some() && it.leases.len() < it.capacity as usize
-    };
-    if is_news && !front.client.call(&ListHosts {}).await?.hosts.iter().any(has_room) {
-        draining.clear();
-    }
     let leaving = &mut *front.schedule.leaving.lock();
     leaving.retain(|host, _| draining.contains(host));
     for host in draining {
