@@ -105,7 +105,7 @@ impl Front {
                 None => {
                     let sandbox = self.read(&self.client, id).await?;
                     let request = Request::Enter { wakes: sandbox.record.info.woken_seconds() };
-                    let entered = Box::pin(self.carry_out(&self.client, sandbox, request, waits));
+                    let entered = self.carry_out(&self.client, sandbox, request, waits);
                     self.remember(&entered.await?.record).await?
                 }
             };

@@ -90,6 +90,17 @@ impl Front {
     pub async fn carry_out(
         &self,
         client: &Client,
+        sandbox: Sandbox,
+        request: Request,
+        waits: &Waits,
+    ) -> Result<Sandbox> {
+        // Every request would otherwise carry the state of all the steps that it could take.
+        Box::pin(self.take_steps(client, sandbox, request, waits)).await
+    }
+
+    async fn take_steps(
+        &self,
+        client: &Client,
         mut sandbox: Sandbox,
         request: Request,
         waits: &Waits,

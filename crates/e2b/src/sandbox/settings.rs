@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use forklog_core::Namespace;
 use forklog_protocol::api::{Labels, SessionInfo, Startup};
+use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
 use crate::front::Front;
@@ -62,15 +63,19 @@ impl Front {
     }
 
     /// When the cluster's fronts began to bind settings, in seconds by the clock that dates its sessions.
-    pub async fn bound_since(&self) -> Result<i64> {
-        let find = async || loop {
-            match show_base(&self.client, BOUND_SINCE).await? {
-                Some(base) => return Ok(base.created),
-                None => {
-                    store_text(&self.client, BOUND_SINCE, "keep", "E2B's fronts need this.").await?
+    pub fn bound_since(&self) -> BoxFuture<'_, Result<i64>> {
+        let find = async move {
+            loop {
+                match show_base(&self.client, BOUND_SINCE).await? {
+                    Some(base) => return Ok(base.created),
+                    None => {
+                        store_text(&self.client, BOUND_SINCE, "keep", "E2B's fronts need this.")
+                            .await?
+                    }
                 }
             }
         };
-        self.bound_since.get_or_try_init(find).await.copied()
+        // An import's state is too deep to be a part of every request's.
+        Box::pin(async { self.bound_since.get_or_try_init(|| find).await.copied() })
     }
 }
