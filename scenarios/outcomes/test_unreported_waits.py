@@ -8,11 +8,6 @@ from pathlib import Path
 from harness import PATIENCE, TRIGGER, Cluster, Reply, Scene, known_issue, promise, within
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If a host's new program takes a second or more to start, its upgrade stops no command's"
-    " clock, and erases the leases' earlier stalls.",
-)
 def test_a_slow_upgrade_is_a_stall(cluster: Cluster) -> None:
     """A lease nearly always loses the race with the host's first look, and one loss is enough."""
     session, host = cluster.create(cluster.image()), cluster.pid("host-0")

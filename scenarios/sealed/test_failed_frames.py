@@ -3,17 +3,12 @@
 import socket
 from pathlib import Path
 
-from harness import TRIGGER, Scene, eventually, known_issue, promise
+from harness import TRIGGER, Scene, eventually, promise
 from harness.processes import listening_shim
 
 from .slow_saves import NEAR, SlowSaves
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If one `send` in a sealed container's shim fails, as for want of memory, the container's"
-    " network is gone for good, and its commands' failures are scored.",
-)
 def test_a_network_outlasts_one_failed_send(own_network: None, scene: Scene) -> None:
     saves, trace = SlowSaves.start(scene, "--sealed", f"--network={NEAR}/32"), Path("trace")
     threads = Path(f"/proc/{listening_shim(saves.mount)}/task").iterdir()

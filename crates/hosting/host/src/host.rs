@@ -226,6 +226,11 @@ impl Host {
         }
     }
 
+    /// Those that are still being mounted are among them.
+    pub fn leases(&self) -> Vec<LeaseId> {
+        self.0.table.ids()
+    }
+
     /// The time for which the store or the servers have been failing this program.
     pub fn outages(&self) -> Outages {
         self.0.resources.servers().outages().clone()

@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub use self::stall_watch::StallWatch;
 use self::stalls::{Stalls, TimeUsed};
+use crate::network::frames;
 use crate::registry::{ACCEPT_PAUSE, address};
 
 const SOCKET: &str = "outages";
@@ -55,6 +56,8 @@ struct Reading {
     stalls: Stalls,
     /// For how long stalls have held back its frames or forwarded bytes.
     traffic_stalled: Duration,
+    /// The age of a silence that has held them back, and may yet prove to be a stall.
+    traffic_doubt: Duration,
     /// For how long cuts have held up its callers, which stops no clock of its own.
     calls_held: Duration,
     /// Whether it would be stalled if it waited now.
@@ -92,6 +95,10 @@ pub struct Clock {
     /// Whether the command may have run past its limit while the clock waited for its host's word.
     may_be_late: bool,
     has_lacked_input: bool,
+    /// When the latest reading arrived.
+    read_at: Instant,
+    /// Whether its container's frames have waited long between two readings that had a stall between them.
+    has_lacked_network: bool,
 }
 
 impl Clock {
@@ -105,6 +112,8 @@ impl Clock {
             readings: None,
             may_be_late: false,
             has_lacked_input: false,
+            read_at: Instant::now(),
+            has_lacked_network: false,
         }
     }
 
@@ -165,9 +174,18 @@ impl Clock {
     /// Takes the last reading. A host that does not answer leaves the measurements out, and its lease in
     /// doubt, which the caller finds out by itself.
     pub async fn stop(&mut self) -> Result<()> {
-        match self.read(Streams::default(), self.last_patience()).await {
-            Ok(()) => self.check_traffic(),
-            Err(_) => Ok(()),
+        let ended = Instant::now();
+        loop {
+            let waited = ended.elapsed();
+            if self.read(Streams::default(), self.last_patience()).await.is_err() {
+                return Ok(());
+            }
+            self.check_traffic()?;
+            // A program may give up early in a silence that holds its traffic, so that one is waited out.
+            if self.readings.is_none_or(|(_, last)| last.traffic_doubt <= waited) {
+                return Ok(());
+            }
+            sleep(READ_INTERVAL_MIN).await;
         }
     }
 
@@ -219,8 +237,12 @@ impl Clock {
             // A host that was frozen as the command started has counted that already.
             let late = Some(self.started.elapsed()).filter(|it| *it >= STALL_MIN);
             let total = answer.stalls.total.saturating_sub(late.unwrap_or_default());
-            (Reading { stalls: Stalls { total, ..answer.stalls }, ..answer }, answer)
+            let first = Reading { stalls: Stalls { total, ..answer.stalls }, ..answer };
+            (first, first)
         });
+        let since = std::mem::replace(&mut self.read_at, Instant::now());
+        self.has_lacked_network |=
+            answer.stalls.total > last.stalls.total && frames::were_held(since.into_std());
         // The counts of a lease that is ending are gone, and the command keeps what it had.
         if answer.stalls.total >= last.stalls.total.max(first.stalls.total) {
             *last = answer;
@@ -231,11 +253,10 @@ impl Clock {
 
     /// Programs see their own timeouts while their traffic is held, whatever this clock does.
     fn check_traffic(&self) -> Result<()> {
-        match self.readings {
-            Some((first, last)) if last.traffic_stalled > first.traffic_stalled => {
-                Err(killed("a stall held back its container's network".into()))
-            }
-            _ => Ok(()),
+        let (first, last) = self.readings.unwrap_or_default();
+        match self.has_lacked_network || last.traffic_stalled > first.traffic_stalled {
+            true => Err(killed("a stall held back its container's network".into())),
+            false => Ok(()),
         }
     }
 

@@ -292,8 +292,8 @@ impl StallWatch {
         let (at, outages) = (counts.looked_at, self.host.outages());
         let (mut causes, mut sync_held) = (BTreeMap::new(), Silence::default());
         let with_waits = |lease| Some((lease, self.host.waits_of(lease, false).ok()?));
-        let mounts = self.host.status().mounts;
-        let leases = BTreeMap::from_iter(mounts.iter().filter_map(|it| with_waits(it.lease)));
+        // After an upgrade, programs wait for leases that are not yet mounted again.
+        let leases = BTreeMap::from_iter(self.host.leases().into_iter().filter_map(with_waits));
         counts.leases.retain(|lease, _| leases.contains_key(lease));
         // `sync(2)` waits for each mount in turn, and nothing says which lease has called it.
         let is_sync_waiting = leases.values().any(|it| it.has_syncfs);
@@ -385,6 +385,7 @@ impl StallWatch {
         Reading {
             stalls: Stalls { in_doubt, ..all },
             traffic_stalled: traffic.total,
+            traffic_doubt: silence.age * u32::from(!traffic.in_doubt.is_zero()),
             calls_held,
             is_in_stall: silence.is_stall,
             waits,

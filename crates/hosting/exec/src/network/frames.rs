@@ -6,20 +6,23 @@
 //! interface's own queue, so nothing here grows in an outage.
 //!
 //! The shim opens a connection with its lease's id and a line break. Each byte after that is a
-//! question, and the answer is one byte, [`PASS`] or [`NEVER`].
+//! question, and the answer is one byte, [`PASS`] or [`NEVER`]. The connection also tells the host that
+//! the lease has a network, so the shim makes a new one after an upgrade without waiting for a frame.
 
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
-use forklog_core::LeaseId;
+use forklog_core::{LeaseId, STALL_MIN};
 use forklog_host::Host;
 use forklog_workspace::Output;
-use rustix::event::{PollFd, PollFlags, poll};
-use rustix::io::{Errno, ioctl_fionbio, read, retry_on_intr, write};
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::{ioctl_fionbio, read, retry_on_intr, write};
 use rustix::net::sockopt::set_socket_send_buffer_size_force;
 use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType, send, socketpair};
 use rustix::process::geteuid;
@@ -37,6 +40,21 @@ const NEVER: u8 = 0;
 const FRAME_BYTES_MAX: usize = MTU as usize + 64;
 /// The most that a shim holds of a container's frames.
 const BATCH_BYTES: usize = 1 << 20;
+
+/// A shim serves one lease, so these are that lease's.
+static WAITS: Mutex<Waits> = Mutex::new(Waits { began: None, last_long_ended: None });
+
+/// The waits of frames for their host's answer. A host that stands still cannot time those itself.
+struct Waits {
+    began: Option<Instant>,
+    last_long_ended: Option<Instant>,
+}
+
+/// Whether frames have been in a wait of [`STALL_MIN`] or more at any time `since`.
+pub fn were_held(since: Instant) -> bool {
+    let waits = WAITS.lock();
+    waits.began.is_some_and(|it| it.elapsed() >= STALL_MIN) || waits.last_long_ended >= Some(since)
+}
 
 /// Answers shims for as long as the host runs.
 pub fn serve(host: Host, mount_dir: &Path) -> io::Result<()> {
@@ -62,6 +80,7 @@ async fn answer(host: Host, shim: tokio::net::UnixStream) -> io::Result<()> {
     // It is taken once, so that the last frames of a lease that is being paused still leave.
     let gate = OutputGate::of(&host, lease.trim_end().parse().map_err(io::Error::other)?).await;
     let Ok(gate) = gate else { return shim.write_u8(NEVER).await };
+    gate.note_network();
     let outages = host.outages();
     loop {
         shim.read_u8().await?;
@@ -84,7 +103,8 @@ impl FrameGate {
         Self { registry, lease, host: None }
     }
 
-    /// Gives what the helper is to take for its interface. The threads end with the helper.
+    /// Gives what the helper is to take for its interface. The threads end with the helper or the lease.
+    /// An error costs only a frame, as on any link, since nobody would notice that a thread had gone.
     pub fn interpose(self, tap: OwnedFd) -> io::Result<OwnedFd> {
         let (ours, helpers) =
             socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
@@ -105,44 +125,69 @@ impl FrameGate {
     }
 
     /// Once it has returned, no frame ever leaves again.
-    fn let_out(mut self, tap: &OwnedFd, helper: &OwnedFd) -> io::Result<()> {
+    fn let_out(mut self, tap: &OwnedFd, helper: &OwnedFd) {
         self.host = self.connect().ok();
         let (mut batch, mut ends) = (vec![0; BATCH_BYTES], Vec::new());
-        loop {
-            let mut polled =
-                [PollFd::new(tap, PollFlags::IN), PollFd::new(helper, PollFlags::empty())];
-            retry_on_intr(|| poll(&mut polled, None))?;
-            if !polled[1].revents().is_empty() {
-                return Ok(());
-            }
+        while self.await_frames(tap, helper) {
             let mut len = 0;
             while len + FRAME_BYTES_MAX <= BATCH_BYTES {
-                match read(tap, &mut batch[len..]) {
-                    Err(Errno::AGAIN) => break,
-                    frame => len += frame?,
-                }
+                let Ok(frame) = read(tap, &mut batch[len..]) else { break };
+                len += frame;
                 ends.push(len);
             }
-            if !self.may_pass() {
-                return Ok(());
+            if ends.is_empty() {
+                // The error may last, and must not take a whole core.
+                std::thread::sleep(ACCEPT_PAUSE);
+            } else if !self.may_pass() {
+                return;
             }
             let mut start = 0;
             for end in ends.drain(..) {
-                retry_on_intr(|| send(helper, &batch[start..end], SendFlags::NOSIGNAL))?;
+                let _ = retry_on_intr(|| send(helper, &batch[start..end], SendFlags::NOSIGNAL));
                 start = end;
+            }
+        }
+    }
+
+    /// Returns false once the helper has gone.
+    fn await_frames(&mut self, tap: &OwnedFd, helper: &OwnedFd) -> bool {
+        let pause = Timespec::try_from(ACCEPT_PAUSE).ok();
+        loop {
+            let host = self.host.as_ref().map_or(helper.as_fd(), AsFd::as_fd);
+            let mut polled = [
+                PollFd::new(tap, PollFlags::IN),
+                PollFd::new(helper, PollFlags::empty()),
+                PollFd::new(&host, PollFlags::empty()),
+            ];
+            // After a failure no event is set, and so it tries again.
+            let _ = poll(&mut polled, pause.as_ref().filter(|_| self.host.is_none()));
+            match polled.map(|it| !it.revents().is_empty()) {
+                [_, true, _] => return false,
+                [true, ..] => return true,
+                [.., true] => self.host = None,
+                _ if self.host.is_none() => self.host = self.connect().ok(),
+                _ => {}
             }
         }
     }
 
     /// A host's upgrade closes the connection, and its successor is then asked.
     fn may_pass(&mut self) -> bool {
-        loop {
+        let (lease, began) = (*self.lease.wait(), Instant::now());
+        WAITS.lock().began = Some(began);
+        let may_pass = loop {
             match self.ask() {
-                Ok(answer) => return answer == PASS,
-                Err(_) if !is_listed(&self.registry, *self.lease.wait()) => return false,
+                Ok(answer) => break answer == PASS,
+                Err(_) if !is_listed(&self.registry, lease) => break false,
                 Err(_) => std::thread::sleep(ACCEPT_PAUSE),
             }
+        };
+        let (waits, ended) = (&mut *WAITS.lock(), Instant::now());
+        waits.began = None;
+        if ended - began >= STALL_MIN {
+            waits.last_long_ended = Some(ended);
         }
+        may_pass
     }
 
     fn ask(&mut self) -> io::Result<u8> {
@@ -162,11 +207,14 @@ impl FrameGate {
     }
 }
 
-fn let_in(tap: &OwnedFd, helper: &OwnedFd) -> io::Result<()> {
+fn let_in(tap: &OwnedFd, helper: &OwnedFd) {
     let mut frame = vec![0; FRAME_BYTES_MAX];
-    while let len @ 1.. = retry_on_intr(|| read(helper, &mut frame[..]))? {
-        // An interface may drop a frame, as it does if the helper writes to it directly.
-        let _ = write(tap, &frame[..len]);
+    loop {
+        match retry_on_intr(|| read(helper, &mut frame[..])) {
+            Ok(0) => return,
+            // An interface may drop a frame, as it does if the helper writes to it directly.
+            Ok(len) => _ = write(tap, &frame[..len]),
+            Err(_) => std::thread::sleep(ACCEPT_PAUSE),
+        }
     }
-    Ok(())
 }

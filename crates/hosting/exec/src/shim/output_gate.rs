@@ -52,6 +52,11 @@ impl OutputGate {
         host.live_workspace(lease).await.map(Self)
     }
 
+    /// Says that a container's frames will pass it.
+    pub fn note_network(&self) {
+        self.0.note_network();
+    }
+
     /// Call it once `output` has been taken from the container, and send on only what it returns.
     /// An error is an output too. It fails with `Fenced` if the save that it needs can never be made.
     pub async fn pass<T>(&self, kind: Output, Ungated(output): Ungated<T>) -> Result<T> {

@@ -108,6 +108,12 @@ impl OutputGate {
         state.covered = state.syncs;
     }
 
+    /// Whether a sync has been answered whose save has not yet begun.
+    pub fn owes_save(&self) -> bool {
+        let state = self.state.lock();
+        state.syncs > state.covered
+    }
+
     /// The count to give to [`Self::note_saved`] once the save is committed. It is `None` if no sync
     /// depends on this save.
     pub fn covered(&self) -> Option<u64> {

@@ -37,6 +37,9 @@ const METADATA_BYTES_BEFORE_SAVE: usize = 16 << 20;
 /// The data that a workspace may hold during a flush of mapped pages, whatever the budget says.
 /// Uploading starts by itself well below this, so waiting for it never waits for a cut.
 const FLUSHING_DATA_BYTES: u64 = 4 * AHEAD_BYTES as u64;
+/// Frames wait for all the data of the save that a sync needs, while programs' own timeouts run. So in a
+/// lease with a network, that save has at most about this much to upload.
+const GATED_DATA_BYTES_MAX: u64 = 2 * AHEAD_BYTES as u64;
 /// How long a change waits for orphans to be forgotten. The kernel does that right after a removal,
 /// unless the file is open.
 pub const ORPHAN_ROOM_TIMEOUT: Duration = Duration::from_secs(1);
@@ -88,6 +91,8 @@ pub struct Saver {
     gate: Gate,
     /// Only a sealed lease has one.
     output_gate: Option<OutputGate>,
+    /// Whether a container's frames pass that gate.
+    has_network: AtomicBool,
     /// Whether mapped pages have been written back since the last cut.
     saw_mmap_writes: AtomicBool,
     /// Whether mapped pages have come too late for the last cut of all.
@@ -168,6 +173,7 @@ impl Saver {
             expects_mount: AtomicBool::default(),
             gate: Gate::default(),
             output_gate: is_sealed.then(OutputGate::default),
+            has_network: AtomicBool::default(),
             saw_mmap_writes: AtomicBool::default(),
             lost_mmap_writes: AtomicBool::default(),
             is_closing: AtomicBool::default(),
@@ -236,6 +242,7 @@ impl Saver {
             *self.phase.borrow() == Phase::Running
                 && !self.is_closing.load(SeqCst)
                 && self.shared.failure.get().is_none()
+                && !self.would_hold_network_up()
                 && gate.admit_sync()
         };
         let is_admitted = self.output_gate.as_ref().is_some_and(admit);
@@ -243,6 +250,18 @@ impl Saver {
             self.cut_within(SAVE_INTERVAL);
         }
         is_admitted
+    }
+
+    pub fn note_network(&self) {
+        self.has_network.store(true, SeqCst);
+    }
+
+    fn would_hold_network_up(&self) -> bool {
+        self.has_network.load(SeqCst) && self.unsent_data_bytes() > GATED_DATA_BYTES_MAX
+    }
+
+    fn unsent_data_bytes(&self) -> u64 {
+        self.account.held().saturating_sub(self.metadata.lock().bytes())
     }
 
     pub async fn release(self: &Arc<Self>, output: Output) -> Result<()> {
@@ -481,14 +500,15 @@ impl Saver {
     }
 
     fn has_room(&self, touches: Touches) -> bool {
-        if self.account.has_room() {
+        // A large write after a small sync must not get into that sync's save.
+        let swells_owed_save = self.output_gate.as_ref().is_some_and(OutputGate::owes_save)
+            && self.would_hold_network_up();
+        if self.account.has_room() && !swells_owed_save {
             return true;
         }
         // A cut waits for the flush, and the flush for these, so they cannot wait for the cut.
         let is_needed = touches != Touches::Metadata && self.gate.is_shut();
-        is_needed
-            && self.account.held().saturating_sub(self.metadata.lock().bytes())
-                < FLUSHING_DATA_BYTES
+        is_needed && self.unsent_data_bytes() < FLUSHING_DATA_BYTES
     }
 
     pub fn cut_now(self: &Arc<Self>) {
