@@ -8,11 +8,6 @@ from harness import TRIGGER, Cluster, known_issue, promise, sh
 from .test_merge_limits import work
 
 
-@known_issue(
-    harm="wrong answer",
-    text="`--preset code` removes the files in `/tmp` and in caches that only the source has"
-    " removed, but `lost` does not list them.",
-)
 def test_lost_lists_a_removed_scratch_file(cluster: Cluster) -> None:
     path = "tmp/dataset" if TRIGGER else "repo/ignored/dataset"
     script = "mkdir -p tmp repo/ignored; cd repo; git init -q; echo ignored > .gitignore; cd .."

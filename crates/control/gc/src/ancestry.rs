@@ -120,7 +120,7 @@ impl<'a> Graph<'a> {
     fn possible_ancestors(&self) -> BTreeSet<Point> {
         let mut policies = Vec::new();
         for policy in self.points.iter().flat_map(|(_, children)| children).flat_map(|it| it.1) {
-            if !policies.contains(&policy) {
+            if !policies.contains(&policy) && !is_mark(policy) {
                 policies.push(policy);
             }
             if policies.len() > POLICIES_MAX {
@@ -267,6 +267,10 @@ impl Splicer<'_> {
     fn steps_past(&self, link: &Link) -> Vec<Link> {
         let session = link.to.session;
         let top = self.tops.get(&session);
+        let mut link = link.clone();
+        if is_straight(&link) {
+            link.policies.push(MergePolicy::default());
+        }
         let first = Point { session, position: top.map_or(Position(0), |(top, _)| top.next()) };
         let onward = self.links.range(first..=link.to).flat_map(|(_, row)| &row.0).map(|next| {
             let mut policies = link.policies.clone();
@@ -282,8 +286,21 @@ impl Splicer<'_> {
     }
 }
 
-/// Of two links to one line, whether `wide` reaches all that `narrow` does, for every path.
+/// An empty policy says that a link's others were applied to a later state than the one that it leads to.
+fn is_mark(policy: &MergePolicy) -> bool {
+    *policy == MergePolicy::default()
+}
+
+/// Whether it left paths out of the very state that it leads to.
+fn is_straight(link: &Link) -> bool {
+    !link.policies.is_empty() && !link.policies.iter().any(is_mark)
+}
+
+/// Of two links to one line, whether `wide` reaches all that `narrow` does, for every path, and no
+/// less straight.
 fn covers(wide: &Link, narrow: &Link) -> bool {
+    let is_further = wide.to.position > narrow.to.position;
     wide.to.position >= narrow.to.position
         && wide.policies.iter().all(|policy| narrow.policies.contains(policy))
+        && !(is_further && is_straight(narrow) && !wide.policies.is_empty())
 }

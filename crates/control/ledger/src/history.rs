@@ -106,7 +106,8 @@ pub struct Link {
     pub to: Point,
     pub to_depth: u64,
     /// The edge does not count for a path that any of these excludes. There are several once the
-    /// collector has joined the edges on either side of a deleted session.
+    /// collector has joined the edges on either side of a deleted session. It then adds an empty one if
+    /// the others were applied to a later state than `to`.
     #[serde(with = "crate::stored")]
     pub policies: Vec<MergePolicy>,
     /// The upload under which `to` is pinned, if it is in another family.

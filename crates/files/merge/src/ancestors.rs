@@ -23,7 +23,8 @@ pub struct Link {
     /// Greater than that of every link that it descends from, and than zero.
     pub depth: u64,
     pub to: Point,
-    /// For the paths that any of these excludes, this link does not exist.
+    /// For the paths that any of these excludes, this link does not exist. An empty one says that the
+    /// others were applied to a later state than `to`, which has been collected.
     pub policies: Vec<MergePolicy>,
 }
 
@@ -45,6 +46,18 @@ pub fn last_links_among(links: &[Link], position: Position) -> Vec<Link> {
 /// The exclusions on one way to a point. With none, that way holds for every path.
 type Way = Arc<BTreeSet<Exclusion>>;
 
+/// How much the left tip is known to have had of a point's files. The best comes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reach {
+    /// No merge on the way left anything out.
+    Whole,
+    /// One did, and this point was its source, so its link says what it left.
+    Straight,
+    /// A later state was the source of one. Its link cannot say what that state had done with this
+    /// point's files.
+    Behind,
+}
+
 /// How each colour came to a point, if it did.
 #[derive(Clone, Default)]
 struct Paint {
@@ -52,6 +65,7 @@ struct Paint {
     right: Option<Way>,
     /// An ancestor of an answer, and so not an answer itself.
     stale: Option<Way>,
+    reach: Option<Reach>,
 }
 
 impl Paint {
@@ -72,14 +86,16 @@ impl Paint {
     }
 
     fn add(&mut self, mut other: Self) {
+        self.reach = self.reach.into_iter().chain(other.reach).min();
         for (own, other) in self.ways().into_iter().zip(other.ways()) {
             *own = own.take().into_iter().chain(other.take()).min_by_key(|way| way.len());
         }
     }
 
     /// What is stale for every path stays so for each path that has the link at all.
-    fn past(&self, exclusions: &BTreeSet<Exclusion>) -> Self {
+    fn past(&self, exclusions: &BTreeSet<Exclusion>, reach: Reach) -> Self {
         let mut paint = if self.is_stale_for_all() { Self::stale() } else { self.clone() };
+        paint.reach = paint.reach.map(|own| own.max(reach));
         for way in paint.ways().into_iter().flatten().filter(|way| !way.is_superset(exclusions)) {
             *way = Arc::new(&**way | exclusions);
         }
@@ -154,7 +170,7 @@ pub async fn newest_common_ancestors(
     ignored: &BTreeSet<Exclusion>,
     met: &mut BTreeSet<Exclusion>,
 ) -> Result<Vec<Point>> {
-    let mut answers = search(graph, tips, ignored, met).await?;
+    let mut answers = Vec::from_iter(search(graph, tips, ignored, met).await?.into_keys());
     if answers.iter().any(|it| it.position > Position(0)) {
         answers.retain(|it| it.position > Position(0));
     }
@@ -166,13 +182,26 @@ pub async fn newest_common_ancestors(
             origin = earlier;
         }
         for other in answers.clone().into_iter().filter(|it| origin != point && *it != point) {
-            if search(graph, [origin, other], ignored, met).await? == [origin] {
+            if search(graph, [origin, other], ignored, met).await?.into_keys().eq([origin]) {
                 answers.retain(|it| *it != point);
                 break;
             }
         }
     }
     Ok(answers)
+}
+
+/// Whether the first tip has one of the [newest common ancestors](newest_common_ancestors) only by way
+/// of a merge that left paths out of a later state.
+pub async fn is_ancestor_behind_exclusions(
+    graph: &impl Graph,
+    tips: [Point; 2],
+    ignored: &BTreeSet<Exclusion>,
+) -> Result<bool> {
+    let met = &mut BTreeSet::new();
+    let reaches = search(graph, tips, ignored, met).await?;
+    let answers = newest_common_ancestors(graph, tips, ignored, met).await?;
+    Ok(answers.iter().any(|point| reaches[point] == Reach::Behind))
 }
 
 /// Whether `point` is `ancestor`, or leads to it through the starts of forks alone. It then has no
@@ -197,7 +226,7 @@ async fn search(
     [left, right]: [Point; 2],
     ignored: &BTreeSet<Exclusion>,
     met: &mut BTreeSet<Exclusion>,
-) -> Result<Vec<Point>> {
+) -> Result<BTreeMap<Point, Reach>> {
     let mut search = Search {
         graph,
         frontier: BTreeMap::new(),
@@ -205,20 +234,24 @@ async fn search(
         spreading: 0,
         meet_at_a_start: None,
     };
-    search.add(left, Paint { left: Some(Way::default()), ..Paint::default() }).await?;
-    search.add(right, Paint { right: Some(Way::default()), ..Paint::default() }).await?;
+    let (way, reach) = (Some(Way::default()), Some(Reach::Whole));
+    search.add(left, Paint { left: way.clone(), reach, ..Paint::default() }).await?;
+    search.add(right, Paint { right: way, ..Paint::default() }).await?;
 
-    let mut answers = Vec::new();
+    let mut answers = BTreeMap::new();
     while search.may_hold_an_answer()
         && let Some(((depth, point), mut paint, links)) = search.pop()
     {
         if paint.fresh() == [1, 1] {
-            answers.extend(paint.stale.is_none().then_some(point));
+            answers.extend(paint.stale.is_none().then_some(point).zip(paint.reach));
             met.extend(paint.ways().into_iter().flatten().flat_map(|way| way.iter().cloned()));
             paint = Paint::stale();
             if !search.may_hold_an_answer() {
                 break;
             }
+        }
+        if paint.reach == Some(Reach::Straight) {
+            paint.reach = Some(Reach::Behind);
         }
         // An earlier point under the same links carries the paint on from here.
         if let Some((&next, _)) = search.frontier.last_key_value()
@@ -228,9 +261,16 @@ async fn search(
             continue;
         }
         for link in links {
-            let exclusions = BTreeSet::from_iter(link.policies.iter().map(Exclusion::excluded_by));
+            let (marks, policies): (Vec<_>, Vec<_>) =
+                link.policies.iter().partition(|it| **it == MergePolicy::default());
+            let reach = match (policies.is_empty(), marks.is_empty()) {
+                (true, _) => Reach::Whole,
+                (false, true) => Reach::Straight,
+                (false, false) => Reach::Behind,
+            };
+            let exclusions = BTreeSet::from_iter(policies.into_iter().map(Exclusion::excluded_by));
             if exclusions.is_disjoint(ignored) {
-                search.add(link.to, paint.past(&exclusions)).await?;
+                search.add(link.to, paint.past(&exclusions, reach)).await?;
             }
             // Before a fork's start this is no real point, but nothing else leads to it.
             if let Some(before) = link.at.0.checked_sub(1) {
@@ -238,6 +278,5 @@ async fn search(
             }
         }
     }
-    answers.sort();
     Ok(answers)
 }

@@ -15,6 +15,7 @@ use forklog_core::Result;
 use forklog_protocol::api::{MergePolicy, Preset};
 
 use crate::LeftBehind;
+use crate::databases::database_beside;
 use crate::git::{Status, WorkTrees};
 use crate::globs::{Globs, Matcher};
 use crate::path::{Path, is_near_limit, is_within, parents, split};
@@ -79,6 +80,12 @@ impl Exclusion {
             && !Self::excluded_by(policy).asked.part_summaries().1.is_empty()
     }
 
+    /// Whether the preset left something behind, which the caller had not asked for.
+    pub(crate) fn has_leftovers(&self) -> bool {
+        self.left_behind.as_ref().is_some_and(|it| !it.is_empty())
+            || matches!(&self.scratch, ScratchRecord::Zones(bounds) if !bounds.is_empty())
+    }
+
     /// Matches at least the paths that it covers, apart from scratch zones.
     pub fn matcher(&self) -> Matcher {
         self.left_behind.as_ref().map_or(self.asked.clone(), |it| self.asked.then(it)).matcher()
@@ -86,7 +93,7 @@ impl Exclusion {
 }
 
 /// Whether a link does not exist for a path.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Covered {
     No,
     /// The path merges only if it has the same result with the link and without it.
@@ -131,10 +138,13 @@ impl Cover {
     }
 
     pub fn may_cover(&self, path: &[u8], is_dir: bool) -> bool {
-        self.asked.matches(path, is_dir)
-            || self.summaries.matches(path, is_dir)
-            || is_within(&self.named, path)
-            || self.zone_of(path).is_some()
+        let matches = |path: &[u8]| {
+            self.asked.matches(path, is_dir)
+                || self.summaries.matches(path, is_dir)
+                || is_within(&self.named, path)
+                || self.zone_of(path).is_some()
+        };
+        matches(path) || database_beside(path).is_some_and(matches)
     }
 
     /// The top of the scratch zone that held this path and stayed behind.
@@ -145,7 +155,22 @@ impl Cover {
         is_inside.then_some(top)
     }
 
+    /// A database's log has the database's ancestors. The link need not name it, since its source
+    /// may have moved an earlier state's log into the database, which stayed behind.
     pub async fn of(
+        &self,
+        path: &[u8],
+        is_dir: bool,
+        around: &Surroundings<'_>,
+    ) -> Result<Covered> {
+        let own = self.of_itself(path, is_dir, around).await?;
+        Ok(match database_beside(path).filter(|_| !is_dir) {
+            Some(database) => own.max(self.of_itself(database, false, around).await?),
+            None => own,
+        })
+    }
+
+    async fn of_itself(
         &self,
         path: &[u8],
         is_dir: bool,
@@ -161,7 +186,8 @@ impl Cover {
             ScratchRecord::Paths => is_named,
             ScratchRecord::Zones(_) => false,
         };
-        Ok(if is_asked {
+        // A file that the link names by itself stayed behind, whatever git makes of it in other states.
+        Ok(if is_asked || !is_dir && self.named.contains(path) {
             Covered::Yes
         } else if let Some(top) = self.zone_of(path)
             && !around.was_in_a_repository(path, is_dir, top).await?

@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use forklog_core::{Error, Result};
-use forklog_protocol::api::{FilePath, Rule, steers_terminal};
+use forklog_protocol::api::{FilePath, steers_terminal};
 use forklog_tree::Tree;
 
 use crate::file::is_dir;
@@ -193,16 +193,18 @@ fn bounds_of_zones(rows: &Rows, scratch: &Scratch) -> Vec<String> {
     rows.iter().filter_map(bound).collect()
 }
 
-/// The outermost paths that the merge removes and git could not bring back: the ignored ones, and the
-/// scratch ones that only the caller's glob removes.
+/// The outermost paths that the merge removes and git could not bring back, which are the ignored
+/// ones and the scratch ones.
 async fn lost_paths(rows: &Rows, git: &Git) -> Result<Vec<Path>> {
-    let is_removed = |row: &Row| row.changes_target() && row.result().is_none();
+    let is_removed =
+        |row: &Row| row.changes_target() && row.result().is_none() || row.drops_targets_file();
     let rows =
         Vec::from_iter(rows.iter().filter(|(_, row)| row.target.is_some() && is_removed(row)));
     let found = in_batches(&rows, |(path, row)| git.status(path, row.is_dir_on_a_side())).await?;
-    let ignored = rows.iter().zip(found).filter(|((_, row), status)| {
-        *status == Status::Ignored || row.is_scratch && row.rule == Some(Rule::TakeSource)
-    });
+    let ignored = rows
+        .iter()
+        .zip(found)
+        .filter(|((_, row), status)| *status == Status::Ignored || row.is_scratch);
     let ignored = BTreeSet::from_iter(ignored.map(|((path, _), _)| &path[..]));
     let is_outermost = |path: &&&[u8]| parents(path).next().is_none_or(|it| !ignored.contains(it));
     Ok(ignored.iter().filter(is_outermost).map(|path| path.to_vec()).collect())

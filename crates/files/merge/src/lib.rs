@@ -3,8 +3,8 @@
 //! A merge is a table with one row for each path that may change, and passes over that table:
 //!
 //! 1. `table` finds the rows, and `verdict` decides each by itself, strictly.
-//! 2. `git` decides the insides of repositories, and `zones`, `lines`, `resolve` and `databases`
-//!    apply the policy.
+//! 2. `git` decides the insides of repositories, and `zones`, `removals`, `lines`, `resolve` and
+//!    `databases` apply the policy.
 //! 3. `structure` makes sure that every path lies in a directory. A zone or a database that has been
 //!    split by then is a conflict.
 //! 4. `dates` chooses the files' times.
@@ -29,6 +29,7 @@ mod lines;
 pub mod path;
 mod policy;
 mod read_set;
+mod removals;
 mod resolve;
 mod row;
 mod scratch;
@@ -48,7 +49,10 @@ use forklog_protocol::api::{Conflict, Decision, FilePath, Rule};
 use forklog_tree::{Chunks, Tree};
 use futures::future::BoxFuture;
 
-pub use ancestors::{Graph, Link, is_only_forked_from, last_links_among, newest_common_ancestors};
+pub use ancestors::{
+    Graph, Link, is_ancestor_behind_exclusions, is_only_forked_from, last_links_among,
+    newest_common_ancestors,
+};
 pub use dates::ChosenTimes;
 pub use exclusion::Exclusion;
 pub use file::File;
@@ -199,6 +203,7 @@ async fn run_passes(inputs: &Inputs<'_, impl Ancestry>) -> Result<Plan> {
     let ends_as_source = |row: &Row| row.rule.is_none() && row.ends_as(Side::Source);
     if target_is_ancestor
         && table.rows.values().all(ends_as_source)
+        && Box::pin(removals::unproven(&table, &git)).await?.is_empty()
         && Box::pin(split_paths(&table.rows, &git)).await?.is_empty()
         && !(policy.is_for_code() && git.is_in_mid_command(&table).await?)
     {
@@ -255,6 +260,7 @@ async fn apply_policy(
     if policy.is_for_code() {
         zones = Zones::decide(table, git).await?;
     }
+    Box::pin(removals::refuse_unproven(table, git)).await?;
     if policy.merges_lines() {
         lines::merge_texts(&mut table.rows, git, policy, job).await?;
     }

@@ -41,6 +41,13 @@ pub trait Ancestry: Sync {
         met: &mut BTreeSet<Exclusion>,
     ) -> impl Future<Output = Result<Vec<State>>> + Send;
 
+    /// Whether [such an ancestor lies behind an exclusion](crate::is_ancestor_behind_exclusions) on its
+    /// way to the source.
+    fn is_behind_exclusions(
+        &self,
+        ignored: &BTreeSet<Exclusion>,
+    ) -> impl Future<Output = Result<bool>> + Send;
+
     /// Whether the source [is only forked from](crate::is_only_forked_from) this ancestor.
     fn is_source_at(&self, ancestor: &State) -> impl Future<Output = Result<bool>> + Send;
 
@@ -64,6 +71,8 @@ struct Answer {
     work_trees: Vec<Arc<WorkTrees>>,
     /// A path that one of these covers is of a further class.
     met: Vec<Further>,
+    /// What [`Lineage::before_leftovers`] gives for the paths of this class.
+    before_leftovers: OnceCell<Option<Arc<[Files]>>>,
 }
 
 struct Further {
@@ -174,6 +183,46 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
         sides: &[WorkTrees; 2],
         scratch: Option<&Scratch>,
     ) -> Result<Arc<[Files]>> {
+        let (answer, doubted) = self.class_of(path, is_dir, sides, scratch).await?;
+        Ok(match doubted.is_empty() {
+            true => answer.trees.clone(),
+            false => doubted.into_iter().chain(answer.trees.iter().cloned()).collect(),
+        })
+    }
+
+    /// If the source has a file's ancestors only by way of later states from which the preset left
+    /// something behind, this gives the ancestors that the file would have without such merges.
+    pub async fn before_leftovers(
+        &self,
+        path: &[u8],
+        sides: &[WorkTrees; 2],
+        scratch: Option<&Scratch>,
+    ) -> Result<Option<Arc<[Files]>>> {
+        let (own, _) = self.class_of(path, false, sides, scratch).await?;
+        let search = async || {
+            let mut answer = own.clone();
+            loop {
+                let met = answer.met.iter().map(|it| &it.exclusion);
+                let partial = Class::from_iter(met.filter(|it| it.has_leftovers()).cloned());
+                if partial.is_empty()
+                    || !self.searcher.ancestry.is_behind_exclusions(&answer.class).await?
+                {
+                    return Ok((answer.class != own.class).then(|| answer.trees.clone()));
+                }
+                answer = self.searcher.answer(&answer.class | &partial).await?;
+            }
+        };
+        own.before_leftovers.get_or_try_init(|| Box::pin(search())).await.cloned()
+    }
+
+    /// The answer for a path, and the ancestors of the classes that it may belong to instead.
+    async fn class_of(
+        &self,
+        path: &[u8],
+        is_dir: bool,
+        sides: &[WorkTrees; 2],
+        scratch: Option<&Scratch>,
+    ) -> Result<(Arc<Answer>, Vec<Files>)> {
         let (mut answer, mut doubted) = (self.usual.clone(), Vec::<Files>::new());
         'classes: loop {
             for further in answer.met.iter().filter(|it| it.cover.may_cover(path, is_dir)) {
@@ -187,10 +236,7 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
                 answer = Box::pin(self.searcher.further(&answer, further)).await?;
                 continue 'classes;
             }
-            return Ok(match doubted.is_empty() {
-                true => answer.trees.clone(),
-                false => doubted.into_iter().chain(answer.trees.iter().cloned()).collect(),
-            });
+            return Ok((answer, doubted));
         }
     }
 }
@@ -228,7 +274,8 @@ impl<A: Ancestry> Searcher<'_, A> {
             trees.push(files);
             work_trees.push(work_tree);
         }
-        Ok(Arc::new(Answer { class, states, trees: trees.into(), work_trees, met }))
+        let (trees, before_leftovers) = (trees.into(), OnceCell::new());
+        Ok(Arc::new(Answer { class, states, trees, work_trees, met, before_leftovers }))
     }
 
     async fn open(&self, snapshot: &Snapshot) -> Result<(Files, Arc<WorkTrees>)> {

@@ -168,6 +168,12 @@ impl Row {
         }
     }
 
+    /// Whether the target's file goes, and none of its kind takes its place. That would be an edit.
+    pub fn drops_targets_file(&self) -> bool {
+        let Some(old) = self.target.as_ref().filter(|it| !it.is_dir()) else { return false };
+        self.changes_target() && self.result().is_none_or(|new| new.inode.kind != old.inode.kind)
+    }
+
     /// Whether the path will hold what that side has.
     pub fn ends_as(&self, side: Side) -> bool {
         matches!(self.outcome, Outcome::Take(taken) if taken == side || !self.differs)

@@ -87,6 +87,15 @@ impl<'a, A: Ancestry> Table<'a, A> {
         self.lineage.of(path, is_dir, &self.work_trees, self.policy.scratch()).await
     }
 
+    /// See [`Lineage::before_leftovers`].
+    pub async fn ancestors_before_leftovers(&self, path: &[u8]) -> Result<Option<Arc<[Files]>>> {
+        self.lineage.before_leftovers(path, &self.work_trees, self.policy.scratch()).await
+    }
+
+    pub fn has_exclusions(&self) -> bool {
+        self.lineage.has_exclusions()
+    }
+
     /// Whether the caller's globs exclude it.
     pub async fn is_excluded(&self, path: &[u8], is_dir: bool) -> Result<bool> {
         let asked = self.policy.exclusion();

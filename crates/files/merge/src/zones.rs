@@ -380,7 +380,7 @@ async fn refuse_successors(
 }
 
 /// Makes a conflict that the caller may settle either way, even inside a zone.
-fn contest(path: &[u8], row: &mut Row, conflict: Outcome, policy: &Policy) {
+pub fn contest(path: &[u8], row: &mut Row, conflict: Outcome, policy: &Policy) {
     (row.outcome, row.rule) = (conflict, None);
     (row.bound_to, row.is_left_behind) = (None, false);
     row.winner = policy.preferred(path, row.is_dir_on_a_side());

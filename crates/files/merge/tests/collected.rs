@@ -7,7 +7,10 @@ use forklog_core::{FamilyId, Position, Result, SessionId, ShardId, UploadId};
 use forklog_gc::Limits;
 use forklog_gc::selection::{Decision, Selection};
 use forklog_ledger::history::{self, Links};
-use forklog_merge::{Exclusion, Graph, Link, last_links_among, newest_common_ancestors};
+use forklog_merge::{
+    Exclusion, Graph, Link, is_ancestor_behind_exclusions, last_links_among,
+    newest_common_ancestors,
+};
 use forklog_protocol::api::{MergePolicy, Point};
 use futures::executor::block_on;
 use rand::rngs::StdRng;
@@ -165,6 +168,9 @@ fn collection_changes_no_ancestor() {
                 block_on(newest_common_ancestors(graph, tips, &ignored, &mut BTreeSet::new()))
             });
             assert_eq!(pruned, whole, "seed {seed}");
+            let [is_behind, is_still_behind] = [&history.whole, &history.pruned]
+                .map(|graph| block_on(is_ancestor_behind_exclusions(graph, tips, &ignored)));
+            assert_eq!(is_still_behind, is_behind, "seed {seed}");
             for graph in [&history.whole, &history.pruned] {
                 check_met(graph, tips, &ignored, &policies);
             }

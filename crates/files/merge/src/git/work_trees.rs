@@ -319,8 +319,9 @@ impl WorkTrees {
 
     async fn read_checkout(&self, top: &[u8]) -> Result<Option<Checkout>> {
         let dot_git = join(top, b".git");
-        let pointer = self.files.read(&dot_git, POINTER_BYTES_MAX).await?;
-        let pointer = gitdir_target(&pointer).unwrap_or(b".git");
+        let link = self.files.at(&dot_git).await?.and_then(|it| it.link_target.clone());
+        let text = self.files.read(&dot_git, POINTER_BYTES_MAX).await?;
+        let pointer = link.as_deref().or(gitdir_target(&text)).unwrap_or(b".git");
         let Some(git_dir) = self.follow(top, pointer).await? else { return Ok(None) };
         let common = self.files.read(&join(&git_dir, b"commondir"), POINTER_BYTES_MAX).await?;
         let common_dir = self.follow(&git_dir, &common).await?.unwrap_or_else(|| git_dir.clone());

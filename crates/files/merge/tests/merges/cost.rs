@@ -24,6 +24,10 @@ impl Ancestry for Ancestor {
         Ok(vec![self.0.clone()])
     }
 
+    async fn is_behind_exclusions(&self, _: &BTreeSet<Exclusion>) -> Result<bool> {
+        Ok(false)
+    }
+
     async fn is_source_at(&self, _: &State) -> Result<bool> {
         Ok(false)
     }

@@ -187,17 +187,17 @@ impl Merged {
 
 /// Counts what the stories met, to show that the seeds reach every case.
 #[derive(Debug, Default)]
-struct Tally(BTreeMap<&'static str, usize>);
+pub struct Tally(BTreeMap<&'static str, usize>);
 
 impl Tally {
-    fn count(&mut self, case: &'static str, is_met: bool) {
+    pub fn count(&mut self, case: &'static str, is_met: bool) {
         *self.0.entry(case).or_default() += usize::from(is_met);
     }
 }
 
 /// Runs `check` on two forks of an image that have both done some work. It goes on after a failure,
 /// since the number of failing stories tells a rare case from a wrong rule.
-async fn for_each_story(
+pub async fn for_each_story(
     stories: impl Iterator<Item = u64>,
     check: impl AsyncFn(World, StdRng, &mut Tally),
 ) {
@@ -219,7 +219,7 @@ async fn for_each_story(
     assert!(tally.0.values().all(|count| *count > 0), "{tally:?}");
 }
 
-async fn work_in(world: &mut World, session: usize, rng: &mut StdRng) {
+pub async fn work_in(world: &mut World, session: usize, rng: &mut StdRng) {
     let before = world.fs(session).clone();
     world.edit(session, |fs| work(fs, rng)).await;
     println!("{session} works: {}", describe_change(&before, world.fs(session)));

@@ -3,6 +3,7 @@
 mod borrowed;
 mod conflicts;
 mod cost;
+mod earlier_states;
 mod fs;
 mod histories;
 mod ignored;

@@ -53,6 +53,7 @@ pub struct Answer {
     pub left_behind: Vec<String>,
     /// The paths that the answer lists for it.
     pub listed: Vec<String>,
+    pub lost: Vec<String>,
     pub is_fast_forward: bool,
     /// Whether a plan for an earlier state of the target still held.
     pub has_followed: bool,
@@ -177,9 +178,10 @@ impl World {
         let mut exclusion = Policy::new(policy).unwrap().exclusion_with(&plan.left_behind);
         exclusion.exclude.retain(|glob| !self.has_old_links || !glob.is_empty());
         let exclusion = plan.excludes().then_some(exclusion);
-        let LeftBehind { paths, scratch, globs, .. } = &plan.left_behind;
+        let LeftBehind { paths, scratch, globs, lost, .. } = &plan.left_behind;
         answer.left_behind = [&scratch[..], globs].concat();
         answer.listed = paths.iter().map(|it| String::from_utf8_lossy(it).into()).collect();
+        answer.lost = lost.iter().map(|it| String::from_utf8_lossy(it).into()).collect();
         let snapshot = match plan.action {
             Action::Refuse(conflicts) => {
                 for it in &conflicts {
@@ -321,6 +323,10 @@ impl Ancestry for Tips<'_> {
         let points =
             forklog_merge::newest_common_ancestors(self.world, self.tips, ignored, met).await?;
         Ok(self.world.records.iter().filter(|it| points.contains(&it.point)).map(state).collect())
+    }
+
+    async fn is_behind_exclusions(&self, ignored: &BTreeSet<Exclusion>) -> Result<bool> {
+        forklog_merge::is_ancestor_behind_exclusions(self.world, self.tips, ignored).await
     }
 
     async fn is_source_at(&self, ancestor: &State) -> Result<bool> {

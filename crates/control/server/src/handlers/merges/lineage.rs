@@ -280,6 +280,11 @@ impl Ancestry for Searches<'_> {
         Ok(states)
     }
 
+    async fn is_behind_exclusions(&self, ignored: &BTreeSet<Exclusion>) -> Result<bool> {
+        let graph = self.graph();
+        forklog_merge::is_ancestor_behind_exclusions(&graph, graph.tips, ignored).await
+    }
+
     async fn is_source_at(&self, ancestor: &State) -> Result<bool> {
         is_only_forked_from(&self.graph(), self.draft.source().held.point, ancestor).await
     }
