@@ -1,15 +1,10 @@
 """A refresh of git's index hides no change from git."""
 
-from harness import TRIGGER, Cluster, known_issue, promise, sh
+from harness import TRIGGER, Cluster, promise, sh
 
 from .tools import build, context
 
 
-@known_issue(
-    harm="wrong answer",
-    text="`--refresh-git-index` ignores `core.attributesFile`, so `git status` can call a file"
-    " clean that it would have called modified.",
-)
 def test_a_refresh_heeds_the_attributes_that_a_setting_names(cluster: Cluster) -> None:
     cluster.image("", "--name=busybox")
     script = r"""git init -q repo; cd repo; printf 'line\r\n' > file; touch -d @1000 file; git add .

@@ -3,18 +3,13 @@
 import os
 import signal
 
-from harness import TRIGGER, Result, Scene, eventually, known_issue, promise
+from harness import TRIGGER, Result, Scene, eventually, promise
 from harness.loads import is_alive
 
 ROUNDS, LEASES = 4, 24
 """About half of the leases of each round lose the race."""
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A host that is stopped while resumes wait for its sessions, on a store that takes 2 s for"
-    " each request, says that it could not save leases that it has saved.",
-)
 def test_a_stopped_host_blames_no_lease_that_it_has_saved(scene: Scene) -> None:
     cluster = scene.up(servers=2, hosts=2, shards=2)
     base = cluster.base()

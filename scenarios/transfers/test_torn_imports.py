@@ -1,16 +1,12 @@
 """An import gives files that were in its directory at one time."""
 
+import mmap
 import subprocess
 from pathlib import Path
 
-from harness import BINARY, PATIENCE, TRIGGER, Cluster, Result, eventually, known_issue, promise, sh
+from harness import BINARY, PATIENCE, TRIGGER, Cluster, Result, eventually, promise, sh
 
 
-@known_issue(
-    harm="wrong answer",
-    text="An import or a build's context can have files that never were together, if a program"
-    " fills an empty file meanwhile, or writes two files through mappings.",
-)
 def test_an_import_notices_that_an_empty_file_was_filled(cluster: Cluster) -> None:
     top, trace = Path("tree").absolute(), Path("trace")
     sh("mkdir -p tree/a/b; touch trace tree/data; echo old > tree/a/b/done", Path())
@@ -30,3 +26,23 @@ def test_an_import_notices_that_an_empty_file_was_filled(cluster: Cluster) -> No
         return
     data, mark = (cluster.cli("cat", done.json["base"], it) for it in ("data", "a/b/done"))
     promise(data == "new" or mark == "old", (data, mark))
+
+
+def test_an_import_notices_stores_to_two_mapped_files(cluster: Cluster) -> None:
+    top, trace = Path("tree").absolute(), Path("trace")
+    sh("mkdir tree; touch trace; printf old | tee tree/data > tree/done", Path())
+    with (top / "data").open("r+b") as first, (top / "done").open("r+b") as second:
+        maps = [mmap.mmap(it.fileno(), 0) for it in (first, second)]
+    # A store to a page that is dirty already moves no time.
+    for mapping in maps:
+        mapping[:] = b"old"
+    words = ["strace", "--follow-forks", f"--output={trace}", f"--trace-path={top}/done"]
+    words += ["--trace=pread64", f"--inject=pread64:delay_enter={PATIENCE}s:when=1"]
+    words += [BINARY, "--json", "import", top]
+    tracer = cluster.scene.spawn(*words, env=cluster.environment, stdout=subprocess.PIPE)
+    eventually(lambda: "pread64(" in trace.read_text())
+    for mapping in maps:
+        mapping[:] = b"new"
+    tracer.kill()
+    done = Result.of(tracer)
+    promise("changed during the import" in done.out, done)

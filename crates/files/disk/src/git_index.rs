@@ -105,7 +105,7 @@ fn conversions(index: &Index, rules: Option<Rules>) -> Vec<Conversion> {
     conversions
 }
 
-/// It is `None` if there is too much to read.
+/// It is `None` if there is too much to read, or if a setting names a further file of rules.
 async fn read_rules(
     draft: &Draft,
     contents: &impl Contents,
@@ -134,7 +134,8 @@ async fn read_rules(
         texts.push((path.to_vec(), contents.read(ino, size).await?));
     }
     let attributes = texts.split_off(1);
-    Ok(Config::parse(&texts[0].1).map(|config| Rules { config, attributes }))
+    let config = Config::parse(&texts[0].1).filter(|it| it.get("core.attributesfile").is_none());
+    Ok(config.map(|config| Rules { config, attributes }))
 }
 
 /// A regular file or a symlink, and what its entry in an index records.

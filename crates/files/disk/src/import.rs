@@ -222,25 +222,11 @@ impl Part {
         self.range.end - self.range.start
     }
 
-    fn is_all_of(&self, found: &Found) -> bool {
-        found.data == [self.range.clone()]
-    }
-
-    /// A write through a mapping moves none of a file's times. But two reads of all of it, one after
-    /// the other, agree only on what it held between them.
-    fn read_again(&self, file: &File) -> io::Result<Vec<u8>> {
-        let mut data = vec![0; self.len() as usize];
-        file.read_exact_at(&mut data, self.range.start).map(|()| data)
-    }
-
     /// Fills `data`. With a file's first part, it returns those of its xattrs that the scan left.
     pub fn read(&self, found: &Found, place: Place, data: &mut [u8]) -> io::Result<Xattrs> {
         let start = self.range.start;
         found.with_file(place, |file: &File| {
             file.read_exact_at(data, start)?;
-            if self.is_all_of(found) && self.read_again(file)? != *data {
-                return Err(changed());
-            }
             if found.xattrs.is_none() && start == 0 { xattrs_of(file) } else { Ok(Xattrs::new()) }
         })
     }
@@ -280,25 +266,25 @@ async fn store_data(
             }
             progress.files += u64::from(part.is_last);
             progress.bytes += part.len();
-            let is_last = part.is_last;
-            read_once.extend(hash.map(|hash| (part, hash)));
-            if is_last && !read_once.is_empty() {
-                require_same_again(source.clone(), std::mem::take(&mut read_once)).await?;
-            }
+            read_once.push((part, hash));
         }
         options.progress.iter().for_each(|report| report(progress));
     }
+    require_same_again(source.clone(), read_once).await?;
     Ok(items)
 }
 
-/// For a file of several parts, once all have been read.
+/// A write through a mapping moves none of a file's times. But if a second reading begins once the
+/// first has ended, the two agree only on what all the files held between them.
 async fn require_same_again(source: Arc<Source>, parts: Vec<(Part, blake3::Hash)>) -> Result<()> {
     let compare = move |parts: Vec<(Part, blake3::Hash)>| {
-        let mut cursor = source.root.cursor();
+        let (mut cursor, mut data) = (source.root.cursor(), Vec::new());
         parts.iter().try_for_each(|(part, hash)| {
             let found = source.found(part.ino);
+            data.resize(part.len() as usize, 0);
             let compare = |file: &File| {
-                (blake3::hash(&part.read_again(file)?) == *hash).then_some(()).ok_or_else(changed)
+                file.read_exact_at(&mut data, part.range.start)?;
+                (blake3::hash(&data) == *hash).then_some(()).ok_or_else(changed)
             };
             cursor.at(&found.location, |place| found.with_file(place, compare))
         })
@@ -306,8 +292,8 @@ async fn require_same_again(source: Arc<Source>, parts: Vec<(Part, blake3::Hash)
     in_parallel(batches(parts, |(part, _)| part.len()), compare).try_collect().await
 }
 
-/// A part's pieces, what [`Part::read`] returned, its digest, and its hash if it has to be read again.
-type Read = (Part, Vec<Piece>, Xattrs, PartDigest, Option<blake3::Hash>);
+/// A part's pieces, what [`Part::read`] returned, its digest, and the hash of its bytes.
+type Read = (Part, Vec<Piece>, Xattrs, PartDigest, blake3::Hash);
 
 fn read_parts(
     source: &Source,
@@ -322,8 +308,7 @@ fn read_parts(
         let xattrs = cursor.at(&found.location, |place| part.read(found, place, data))?;
         let digest = PartDigest::new(&part, found, data, &xattrs);
         let pieces = if replacements.contains_key(&part.ino) { vec![] } else { cutter.cut(data) };
-        let hash = (!part.is_all_of(found)).then(|| blake3::hash(data));
-        Ok((part, pieces, xattrs, digest, hash))
+        Ok((part, pieces, xattrs, digest, blake3::hash(data)))
     };
     parts.into_iter().map(read).collect()
 }

@@ -47,11 +47,16 @@ pub(super) async fn scan(root: &Arc<Root>, filter: Option<PathFilter>) -> Result
 }
 
 /// A file that moved from a directory that was yet to be listed to one that had been is in neither
-/// listing. If no directory has changed since its own, they all held at one moment.
+/// listing. If no directory has changed since its own, they all held at one moment. A file with no data
+/// is looked at here too, since nothing will read it.
 async fn require_same_names(root: &Arc<Root>, all: &[Found]) -> Result<()> {
-    let dirs = all.iter().filter(|found| found.inode.kind == Kind::Directory);
-    let dirs = Vec::from_iter(dirs.map(|it| (it.location.clone(), it.identity, it.inode)));
-    let (root, batches) = (root.clone(), dirs.chunks(NAMES_PER_BATCH).map(<[_]>::to_vec).collect());
+    let is_unread =
+        |it: &&Found| matches!(it.inode.kind, Kind::Directory | Kind::File) && it.data.is_empty();
+    let unread =
+        all.iter().filter(is_unread).map(|it| (it.location.clone(), it.identity, it.inode));
+    let unread = Vec::from_iter(unread);
+    let (root, batches) =
+        (root.clone(), unread.chunks(NAMES_PER_BATCH).map(<[_]>::to_vec).collect());
     let check = move |batch: Vec<(Location, _, Inode)>| {
         let mut cursor = root.cursor();
         batch.iter().try_for_each(|(location, identity, inode)| {

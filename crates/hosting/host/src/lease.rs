@@ -498,7 +498,12 @@ impl Lease {
             return Err(cause);
         }
         workspace.offer_release(release.clone());
-        let position = workspace.close().await?;
+        // After a revocation, this may still be asking whether its last record came first.
+        let position = tokio::select! {
+            biased;
+            closed = workspace.close() => closed?,
+            () = host.stopped.cancelled() => return Err(Error::lease_ended(self.id)),
+        };
         self.all_saved.cancel();
         if workspace.has_released() {
             self.note_committed_end();

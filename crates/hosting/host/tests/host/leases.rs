@@ -96,6 +96,25 @@ async fn a_pause_that_hears_of_its_own_release_first_has_succeeded() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_pause_takes_no_slow_answer_about_its_last_record_for_a_loss() {
+    let rig = Rig::start().await;
+    let (grant, _) = rig.resume_and_write().await;
+    rig.session.loses_answer.store(true, SeqCst);
+    let revoke = async {
+        sleep(MOMENT).await;
+        rig.session.acquire();
+        rig.session.stall(true);
+        rig.call(Revoke { lease: grant.lease }).await.unwrap();
+    };
+    let recover = async {
+        sleep(LEASE_TERM).await;
+        rig.session.stall(false);
+    };
+    let (paused, (), ()) = tokio::join!(rig.flush(&grant, AfterFlush::Pause), revoke, recover);
+    assert_eq!(paused, Ok(Position(1)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_pause_outlasts_an_outage_and_its_caller() {
     let rig = Rig::start().await;
     let (grant, workspace) = rig.resume_and_write().await;

@@ -3,15 +3,11 @@
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
 
 use forklog_core::Position;
+use forklog_core::retry::FOREVER;
 use forklog_protocol::Servers;
 use forklog_protocol::node::{Append, Release};
-
-/// The leader has just been heard from, and its answer takes one read of the store. Without an answer
-/// the host only reports a loss that may not have happened.
-const REPEAT_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct LastRecord {
@@ -42,9 +38,10 @@ impl LastRecord {
     }
 
     /// The news that the lease has ended can overtake the answer to the very record that ended it. A
-    /// repeat tells that from a loss, since it gets the first answer.
+    /// repeat tells that from a loss, since it gets the first answer. Silence tells neither, so this waits as
+    /// long as the save itself would have.
     pub async fn repeat(&self, servers: &Servers) -> Option<Position> {
-        let appended = servers.call(self.sent.get()?, REPEAT_TIMEOUT).await.ok()?;
+        let appended = servers.call(self.sent.get()?, FOREVER).await.ok()?;
         self.note_committed();
         Some(appended.position)
     }
