@@ -10,6 +10,6 @@
 
 **On the way.** To compare the two tokens would need a way into the transport, and tells no more than the server's next answer.
 
-**Test.** `test_a_transfer_outlasts_its_token`.
+**Test.** `test_a_transfer_outlasts_its_token` for Python, and `test_a_put_outlasts_a_rotation_of_the_key` for Rust.
 
 **Cost.** A forwarded connection has no offsets, and still ends with its token.

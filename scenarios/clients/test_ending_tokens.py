@@ -37,18 +37,12 @@ def test_a_command_that_has_started_is_never_denied(cluster: Cluster) -> None:
             client.exec(mount.lease, "true")
 
 
-@pytest.mark.parametrize("caller", ["python", "rust"])
-def test_a_transfer_outlasts_its_token(cluster: Cluster, caller: str) -> None:
+def test_a_transfer_outlasts_its_token(cluster: Cluster) -> None:
     mount, size = cluster.container(), 64 << 20
     cluster.exec(mount, f"truncate -s {size} /work/large").ok()
     os.mkfifo("pipe")
     with cluster.client() as client, ThreadPoolExecutor() as pool:
-        words = mount.lease, "/work/large", "pipe"
-        getting = (
-            pool.submit(client.get, *words)
-            if caller == "python"
-            else pool.submit(cluster.cli, "get", *words)
-        )
+        getting = pool.submit(client.get, mount.lease, "/work/large", "pipe")
         with Path("pipe").open("rb") as pipe:
             count = len(pipe.read(4 << 20))
             retire_tokens(cluster)
