@@ -81,3 +81,17 @@ fn a_credential_that_is_replaced_in_a_shared_home_ends_the_sandbox() {
     cluster.sh(&format!("cd {home}; cp -p .netrc new; mv new .netrc"));
     running.expect_error("interrupted");
 }
+
+#[test]
+fn a_lease_can_replace_and_remove_its_credentials() {
+    let cluster = Cluster::with(SMALL);
+    for (forklog, owner) in both_users(&cluster) {
+        let (_dir, home) = new_home(&cluster, owner);
+        let mount = cluster.resume(&cluster.session(""), owner);
+        let script = "cd; sed -i s/a/b/ .netrc .docker/config.json; rm .npmrc; rm -r .aws
+            mkdir .aws; mv .docker .moved || true; grep -Rls dummy . || true; ls -A .aws";
+        let enter = format!("HOME={home} {forklog} enter {}", mount.path.display());
+        assert_eq!(cluster.sh(&format!("{enter} -- sh -ec '{script}'")), "");
+        assert_eq!(cluster.sh(&format!("HOME={home}; {LOOK}")), ALL);
+    }
+}

@@ -86,7 +86,7 @@ fn add_layer(home: &Path, own: &File) -> io::Result<()> {
         return Ok(());
     }
     let dir = tempfile::tempdir_in(LATER_LAYERS)?;
-    attach(&overlay(home, dir.path())?, home).map(|()| _ = dir.keep())
+    attach(&overlay(home, dir.path(), &[])?.0, home).map(|()| _ = dir.keep())
 }
 
 /// Such a mount may be the workspace, a shared path or the cover of a secret.

@@ -13,6 +13,7 @@ use rustix::fs::{
 };
 use rustix::mount::MountAttrFlags;
 
+use super::credentials::Blank;
 use super::layer_disks::DiskRequest;
 use crate::file_systems::{
     Access, Depth, FileSystem, MEMORY_MAX, attach, clone_mount, give_owner, make_dir_like,
@@ -123,28 +124,41 @@ impl Staged {
         Ok(clone_mount(&Path::new(STAGE).join(path), Depth::Alone, Access::Unchanged)?)
     }
 
-    /// `lower` with a layer on it, or else read-only.
-    pub fn overlay(&self, lower: &OwnedFd, dir: &Path) -> io::Result<OwnedFd> {
+    /// Gives the stand-in `dir` these `blanks`, and returns whether it has them all.
+    pub fn blank_out(&self, dir: &Path, blanks: &[Blank]) -> bool {
+        blanks.iter().all(|it| it.make(&Path::new(STAGE).join(dir), None).is_ok())
+    }
+
+    /// `lower` with a layer on it, or else read-only. Also returns whether it has all the `blanks`.
+    pub fn overlay(
+        &self,
+        lower: &OwnedFd,
+        dir: &Path,
+        blanks: &[Blank],
+    ) -> io::Result<(OwnedFd, bool)> {
         let dir = Path::new(STAGE).join(dir);
         let place = dir.join("lower");
         if fs::create_dir(&place).and_then(|()| attach(lower, &place)).is_err() {
-            return lower.try_clone();
+            return Ok((lower.try_clone()?, false));
         }
-        overlay(&place, &dir).or_else(|_| Ok(clone_mount(&place, Depth::Alone, Access::ReadOnly)?))
+        overlay(&place, &dir, blanks)
+            .or_else(|_| Ok((clone_mount(&place, Depth::Alone, Access::ReadOnly)?, false)))
     }
 }
 
-/// A mount of `lower` whose changes go to `dir`. It leaves the process in another directory.
-pub fn overlay(lower: &Path, dir: &Path) -> io::Result<OwnedFd> {
+/// A mount of `lower` whose changes go to `dir`, and whether it has all the `blanks`. It leaves the
+/// process in another directory.
+pub fn overlay(lower: &Path, dir: &Path, blanks: &[Blank]) -> io::Result<(OwnedFd, bool)> {
     let (upper, work) = (dir.join("upper"), dir.join("work"));
     make_dir_like(CWD, &upper, &lower.metadata()?)?;
     fs::create_dir(&work)?;
     // Only the machine's root has trusted attributes, and a directory of `lower` can be renamed only
     // with them.
-    let attributes = match setxattr(&work, "trusted.forklog", b"", XattrFlags::empty()) {
-        Ok(()) => ("redirect_dir", "on"),
-        Err(_) => ("userxattr", ""),
+    let (attributes, opaque) = match setxattr(&work, "trusted.forklog", b"", XattrFlags::empty()) {
+        Ok(()) => (("redirect_dir", "on"), "trusted.overlay.opaque"),
+        Err(_) => (("userxattr", ""), "user.overlay.opaque"),
     };
+    let has_blanks = blanks.iter().all(|it| it.make(&upper, Some(opaque)).is_ok());
     let (lowers, mut flags) = (statvfs(lower)?.f_flag, MountAttrFlags::MOUNT_ATTR_NODEV);
     flags.set(MountAttrFlags::MOUNT_ATTR_NOSUID, lowers.contains(StatVfsMountFlags::NOSUID));
     flags.set(MountAttrFlags::MOUNT_ATTR_NOEXEC, lowers.contains(StatVfsMountFlags::NOEXEC));
@@ -160,5 +174,5 @@ pub fn overlay(lower: &Path, dir: &Path) -> io::Result<OwnedFd> {
         // Nothing here outlives the lease, so `fsync` has nothing to wait for.
         ("volatile", ""),
     ];
-    Ok(FileSystem::of("overlay", "forklog-layer", &options, flags)?.mount)
+    Ok((FileSystem::of("overlay", "forklog-layer", &options, flags)?.mount, has_blanks))
 }

@@ -197,20 +197,30 @@ fn build_root(steps: Vec<Step>, layers: Option<Layers>, bare: Option<&OwnedFd>) 
     mount_change("/", ISOLATED)?;
     let staged = layers.map(Layers::stage).transpose()?;
     let mut mounts = Vec::with_capacity(steps.len());
-    for Step { source, path, is_named } in steps {
+    for (number, Step { source, path, is_named, blanks, blank_in }) in steps.into_iter().enumerate()
+    {
         let layers = || staged.as_ref().expect("only a view with layers plans them");
-        let mount = match source {
-            Source::Mount(mount) => Ok(mount),
-            Source::Layer { lower, dir } => layers().overlay(&lower, &dir),
-            Source::InLayers(dir) => layers().part(&dir),
+        let made = match source {
+            Source::Mount(mount) => Ok((mount, false)),
+            Source::Layer { lower, dir } => layers().overlay(&lower, &dir, &blanks),
+            Source::InLayers(dir) => {
+                layers().part(&dir).map(|it| (it, layers().blank_out(&dir, &blanks)))
+            }
         };
-        unless_out_of_reach(mount.map(|mount| mounts.push((mount, path, is_named))))?;
+        unless_out_of_reach(made.map(|(mount, has_blanks)| {
+            mounts.push((mount, path, is_named, has_blanks.then_some(number), blank_in))
+        }))?;
     }
     let mut mounts = mounts.into_iter();
-    let root = mounts.next().filter(|(_, path, _)| path == Path::new("/"));
+    let root = mounts.next().filter(|(_, path, ..)| path == Path::new("/"));
     replace_root(&root.ok_or_else(|| io::Error::other("the root cannot be copied"))?.0)?;
-    for (mount, path, is_named) in mounts {
-        unless_out_of_reach(if is_named { lay(&mount, &path) } else { attach(&mount, &path) })?;
+    // A credential does without its cover only once its blank is known to be in place.
+    let mut blanked = BTreeSet::new();
+    for (mount, path, is_named, with_blanks, blank_in) in mounts {
+        if blank_in.is_none_or(|step| !blanked.contains(&step)) {
+            let attached = if is_named { lay(&mount, &path) } else { attach(&mount, &path) };
+            unless_out_of_reach(attached.map(|()| blanked.extend(with_blanks)))?;
+        }
     }
     Ok(())
 }

@@ -16,7 +16,7 @@ use forklog_fuse::{mount_dir_of, mount_table};
 use rustix::fs::{FileType, mkdirat, mknodat, symlinkat};
 use rustix::io::Errno;
 
-use super::credentials::blank_for;
+use super::credentials::{Blank, blank_for};
 use super::layers::{LATER_LAYERS, Layers};
 use super::rules::{Rule, Rules, is_writable};
 use super::{DIRECTORY_MODE, run_dir, unless_out_of_reach};
@@ -69,6 +69,16 @@ pub struct Step {
     pub path: PathBuf,
     /// Whether a rule names the path, which is then made if a private directory lacks it.
     pub is_named: bool,
+    /// Those of the credentials that it would show.
+    pub blanks: Vec<Blank>,
+    /// For the cover of a credential, the number of the step whose blank makes it needless.
+    pub blank_in: Option<usize>,
+}
+
+impl Step {
+    fn new(source: Source, path: &Path, is_named: bool) -> Self {
+        Self { source, path: path.to_owned(), is_named, blanks: Vec::new(), blank_in: None }
+    }
 }
 
 pub enum Source {
@@ -105,7 +115,21 @@ impl<'a> Plan<'a> {
             plan.ruled = path;
             unless_out_of_reach(plan.follow(path, rule))?;
         }
+        rules.credentials.iter().for_each(|path| _ = plan.add_blank(path));
         Ok((plan.steps, plan.stand_ins))
+    }
+
+    /// `None` if the credential at `path` is in no layer, so that only a mount can cover it.
+    fn add_blank(&mut self, path: &Path) -> Option<()> {
+        let cover = self.steps.iter().rposition(|it| it.path == path)?;
+        let holder = self.steps[..cover].iter().rposition(|it| path.starts_with(&it.path))?;
+        let Step { source, path: top, blanks, .. } = &mut self.steps[holder];
+        if matches!(source, Source::Mount(_)) {
+            return None;
+        }
+        blanks.push(Blank::of(path, top).ok()?);
+        self.steps[cover].blank_in = Some(holder);
+        Some(())
     }
 
     fn follow(&mut self, path: &Path, rule: Rule) -> io::Result<()> {
@@ -129,7 +153,7 @@ impl<'a> Plan<'a> {
                 self.add(run_dir::fresh(self.machine)?, path);
                 if let Some(layers) = &mut self.layers {
                     let source = Source::InLayers(layers.make_dir()?);
-                    self.steps.push(Step { source, path: LATER_LAYERS.into(), is_named: true });
+                    self.steps.push(Step::new(source, LATER_LAYERS.as_ref(), true));
                 }
             }
             Rule::Sys => match FileSystem::new("sysfs", &[]) {
@@ -151,7 +175,7 @@ impl<'a> Plan<'a> {
     }
 
     fn add_source(&mut self, source: Source, path: &Path) {
-        self.steps.push(Step { source, path: path.to_owned(), is_named: path == self.ruled });
+        self.steps.push(Step::new(source, path, path == self.ruled));
     }
 
     /// Whether the rule that is being followed decides what `path` shows.
