@@ -4,14 +4,9 @@ import os
 import subprocess
 from pathlib import Path
 
-from harness import TRIGGER, Cluster, Result, known_issue, promise, sh
+from harness import TRIGGER, Cluster, Result, promise, sh
 
 
-@known_issue(
-    harm="other",
-    text="A pause or a fork during a `put` keeps half a file for good, under a name that starts"
-    " with `.forklog-put-`.",
-)
 def test_a_fork_during_a_put_has_no_half_file(cluster: Cluster) -> None:
     mount = cluster.resume()
     put = cluster.start("put", mount.lease, "/dev/stdin", "data", stdin=subprocess.PIPE)
@@ -25,11 +20,6 @@ def test_a_fork_during_a_put_has_no_half_file(cluster: Cluster) -> None:
     promise(".forklog-put-" not in names, names)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="`put --tar` gives directories the present time if the archive lists them all ahead of"
-    " their files, as `tar -g` does.",
-)
 def test_put_keeps_the_times_of_directories_that_are_listed_first(cluster: Cluster) -> None:
     mount, order = cluster.resume(), "a b a/file b/file" if TRIGGER else "a a/file b b/file"
     sh("mkdir a b; touch a/file b/file; touch -d @1000 a b", Path())

@@ -40,7 +40,7 @@ def test_a_draft_that_a_program_removes_is_no_missing_session(cluster: Cluster) 
     with Stream(cluster, "put/stream", mount.lease, "key") as stream:
         stream.receive()
         stream.send(b"x")
-        eventually(lambda: list(mount.path.glob("tests/.forklog-put-*")))
+        eventually((mount.path / "tests").exists)
         sh("rm -r tests" if TRIGGER else ":", mount.path)
         stream.send(b"x")
         stream.send(b"")

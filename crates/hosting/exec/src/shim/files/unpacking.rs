@@ -1,15 +1,16 @@
 //! Unpacks the tar archive of a `put`, as it arrives.
 
+use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
-use forklog_core::{Result, WorkBudget};
+use forklog_core::{Result, Timestamp, WorkBudget};
 use forklog_disk::{TarKind, TarMember, TarReader};
 use forklog_protocol::api::{FilePath, PutFile};
-use rustix::fs::OFlags;
+use rustix::fs::{OFlags, fstat};
 use tokio::io::AsyncRead;
 
 use super::paths::LastLink;
@@ -28,6 +29,8 @@ struct Unpacker<'a> {
     has_made_top: bool,
     /// The directories that the latest member is in. Each gets its status once the archive has left it.
     entered: Vec<(PathBuf, OwnedFd, Status)>,
+    /// The times of those that it has left, by their inodes, since it may come back to any.
+    dated: HashMap<u64, Timestamp>,
 }
 
 /// `top` is where the entry's path leads.
@@ -44,7 +47,8 @@ pub async fn unpack(
     let has_made_top = writer.root.open(top, OFlags::PATH | OFlags::DIRECTORY).is_err();
     writer.directory(top).map_err(|cause| unwritable(&entry.path, &cause))?;
     let (top, keeps_times) = (writer.root.seen_at.join(top), entry.keeps_times);
-    let mut unpacker = Unpacker { writer, top, keeps_times, has_made_top, entered: Vec::new() };
+    let (entered, dated) = Default::default();
+    let mut unpacker = Unpacker { writer, top, keeps_times, has_made_top, entered, dated };
     while let Some(member) = next {
         unpacker.add(&member, &mut archive).await.map_err(|cause| {
             let path = unpacker.top.join(OsStr::from_bytes(&member.path));
@@ -63,6 +67,7 @@ impl Unpacker<'_> {
     ) -> io::Result<()> {
         let (name, writer) = (relative(&member.path)?, self.writer);
         self.leave_all_but(Some(&name))?;
+        self.come_back_for(&name)?;
         let is_top = name.file_name().is_none();
         let mtime = (self.keeps_times && !is_top).then_some(member.mtime);
         let (path, status) =
@@ -108,7 +113,27 @@ impl Unpacker<'_> {
     fn leave_all_but(&mut self, name: Option<&Path>) -> io::Result<()> {
         let is_below = |dir: &Path| name.is_some_and(|name| name.starts_with(dir) && name != dir);
         while let Some((_, dir, status)) = self.entered.pop_if(|(dir, ..)| !is_below(dir)) {
+            let inode = fstat(&dir)?.st_ino;
+            self.dated.extend(status.mtime.map(|mtime| (inode, mtime)));
             set_directory_status(dir, status)?;
+        }
+        Ok(())
+    }
+
+    /// Enters the directories above `name` that have been dated, and are about to lose their times.
+    fn come_back_for(&mut self, name: &Path) -> io::Result<()> {
+        if self.dated.is_empty() {
+            return Ok(());
+        }
+        let last = self.entered.last().map_or_else(PathBuf::new, |it| it.0.clone());
+        let above = Vec::from_iter(name.ancestors().skip(1).take_while(|dir| *dir != last));
+        for dir in above.into_iter().rev() {
+            let Ok(opened) = self.writer.root.open(&self.resolve(dir)?, OFlags::DIRECTORY) else {
+                continue;
+            };
+            if let Some(&mtime) = self.dated.get(&fstat(&opened)?.st_ino) {
+                self.entered.push((dir.into(), opened, Status { mode: None, mtime: Some(mtime) }));
+            }
         }
         Ok(())
     }

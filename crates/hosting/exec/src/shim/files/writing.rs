@@ -1,7 +1,8 @@
 //! Writes what a `put` brings, and replaces each name as `tar` does.
 //!
-//! A save or a program can look at any moment. So each file and link is made as a private draft beside
-//! its name, and is renamed once it has all of its bytes, its owner and its mode.
+//! A save or a program can look at any moment. So each file is made as a private draft with no name,
+//! which no save keeps, and is linked once it has all of its bytes, its owner and its mode. Only a rename
+//! can replace a name, so what is to do that first gets another one beside it.
 //!
 //! Everything here blocks. It is `async` only so that it can wait for its input.
 
@@ -9,13 +10,13 @@ use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{self, ErrorKind as Io};
 use std::ops::Range;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::{FileExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
 use forklog_core::{Error, ErrorKind, Result, Timestamp};
 use forklog_protocol::api::{FilePath, Owner, PutFile, PutKind};
-use rustix::fs::{AtFlags, FileType, Gid, Mode, OFlags, Stat, Timespec, Timestamps, Uid};
+use rustix::fs::{AtFlags, CWD, FileType, Gid, Mode, OFlags, Stat, Timespec, Timestamps, Uid};
 use rustix::fs::{chownat, fchmod, fstat, futimens, linkat, mkdirat, openat, renameat};
 use rustix::fs::{statat, symlinkat, unlinkat, utimensat};
 use rustix::io::Errno;
@@ -50,7 +51,7 @@ struct Name<'a>(OwnedFd, &'a OsStr);
 pub struct Draft<'a> {
     pub file: File,
     name: Name<'a>,
-    /// It is `None` once the file has its own name.
+    /// Its name for the time being, if it has one.
     temporary: Option<OsString>,
     mode: u32,
 }
@@ -71,8 +72,17 @@ impl Draft<'_> {
     pub fn finish(mut self, status: Status) -> io::Result<()> {
         fchmod(&self.file, (status.mode.unwrap_or(self.mode) & PERMISSION_BITS).into())?;
         status.mtime.map_or(Ok(()), |mtime| futimens(&self.file, &times(mtime)))?;
-        let temporary = self.temporary.as_deref().expect("only this takes it");
-        // Programs have run since the draft was made.
+        if self.temporary.is_none() {
+            let own = format!("/proc/self/fd/{}", self.file.as_raw_fd());
+            let link =
+                |name: &OsStr| linkat(CWD, &own, &self.name.0, name, AtFlags::SYMLINK_FOLLOW);
+            match link(self.name.1) {
+                Err(Errno::EXIST) => link(self.temporary.insert(draft_name()))?,
+                linked => return Ok(linked?),
+            }
+        }
+        let temporary = self.temporary.as_deref().expect("it has just been given one");
+        // Programs have run since it got that name.
         let found = statat(&self.name.0, temporary, AtFlags::SYMLINK_NOFOLLOW)?;
         if found.st_nlink != 1 || found.st_ino != self.file.metadata()?.ino() {
             return Err(io::Error::other("it was replaced or linked while it was written"));
@@ -157,11 +167,19 @@ impl<'a> Writer<'a> {
     }
 
     pub fn new_file<'p>(&self, path: &'p Path) -> io::Result<Draft<'p>> {
-        let (name, temporary) = (self.name(path)?, draft_name());
+        let (name, mut temporary) = (self.name(path)?, None);
         let (owner, mode) = self.owner_and_mode(&name)?;
-        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-        let file = openat(&name.0, &temporary, flags, Mode::RUSR | Mode::WUSR)?.into();
-        let draft = Draft { file, name, temporary: Some(temporary), mode };
+        let open = |path: &OsStr, flags| {
+            openat(&name.0, path, flags | OFlags::WRONLY | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)
+        };
+        let file = match open(".".as_ref(), OFlags::TMPFILE) {
+            // An overlay has such files only since Linux 6.10.
+            Err(Errno::OPNOTSUPP) => {
+                open(temporary.insert(draft_name()), OFlags::CREATE | OFlags::EXCL)
+            }
+            unnamed => unnamed,
+        };
+        let draft = Draft { file: file?.into(), name, temporary, mode };
         fchown(&draft.file, Some(owner.uid), Some(owner.gid)).map(|()| draft)
     }
 
@@ -294,7 +312,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_draft_is_private_and_gets_its_mode_when_it_is_whole() {
+    async fn a_draft_has_no_name_and_gets_its_mode_when_it_is_whole() {
         let dir = tempfile::tempdir().unwrap();
         let modes = || {
             let entries = std::fs::read_dir(dir.path()).unwrap().flatten();
@@ -303,7 +321,7 @@ mod tests {
         let paths = Paths { workspace: dir.path().into(), seen_at: "/".into(), covered: vec![] };
         let file = PutFile { path: FilePath::new(b"f"), mode: Some(0o444), ..PutFile::default() };
         let pieces = stream::iter(0..3).map(|_| {
-            assert_eq!(modes(), [0o600]);
+            assert!(modes().is_empty());
             io::Result::Ok(Bytes::from(vec![1; WRITE_BYTES]))
         });
         Writer::new(&paths, None).unwrap().write(&file, StreamReader::new(pieces)).await.unwrap();
