@@ -5,15 +5,11 @@ import subprocess
 from pathlib import Path
 
 from buckets import Bucket
-from harness import BINARY, TRIGGER, Result, Scene, eventually, known_issue, promise, sh
+from harness import BINARY, TRIGGER, Result, Scene, eventually, promise, sh
 
 NOBODY = ["setpriv", "--reuid=65534", "--regid=65534"]
 
 
-@known_issue(
-    harm="crash or hang",
-    text="`enter` aborts, with no outcome, if its user's limit on processes leaves it no thread.",
-)
 def test_enter_reports_that_it_has_no_thread(scene: Scene) -> None:
     nobody = [*NOBODY, "--clear-groups"]
     bucket, own = Bucket(scene), Path("own").absolute()

@@ -19,7 +19,6 @@ use forklog_core::{Error, Result};
 use forklog_exec::{LeaseMount, Sandbox, Sharing, to_cover};
 use forklog_protocol::api::Network;
 use serde_json::Value;
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
 
 use self::flags::Environment;
@@ -157,14 +156,24 @@ impl<'a> Launcher<'a> {
     ) -> Result<T> {
         let (mount, now) = (self.mount.clone(), Instant::now());
         let deadline = (now + self.cx.timeout).min(self.deadline.max(now) + OVERTIME_MAX);
-        match timeout_at(deadline, spawn_blocking(move || question(&mount))).await {
-            Ok(answer) => answer.map_err(|panic| Error::internal(panic.to_string()))?,
+        match timeout_at(deadline, in_thread(move || question(&mount))).await {
+            Ok(answer) => answer,
             Err(_) => Err(Error::unavailable(format!(
                 "the mount of {} does not answer",
                 self.mount.lease
             ))),
         }
     }
+}
+
+/// Runs `work` that blocks. `spawn_blocking` would panic if the caller may start no more threads.
+async fn in_thread<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let (done, outcome) = tokio::sync::oneshot::channel();
+    let thread = std::thread::Builder::new().spawn(move || _ = done.send(work()));
+    thread.map_err(|cause| Error::unavailable(format!("cannot start a thread: {cause}")))?;
+    outcome.await.map_err(|_| Error::internal("a thread has panicked"))?
 }
 
 pub fn refuse_in_sandbox(command: &str) -> Result<()> {

@@ -12,7 +12,6 @@ use futures::future::OptionFuture;
 use rustix::process::{Signal, getpgrp};
 use rustix::termios::tcgetpgrp;
 use tokio::sync::SetOnce;
-use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::{Launcher, Purpose, Reporter};
@@ -157,8 +156,8 @@ async fn watch(sandbox: Option<Arc<Sandbox>>) -> Error {
     loop {
         sleep(WATCH_INTERVAL).await;
         let sandbox = sandbox.clone();
-        match spawn_blocking(move || sandbox.check_view()).await {
-            Ok(Err(error)) if error.kind == ErrorKind::Interrupted => return error,
+        match super::in_thread(move || sandbox.check_view()).await {
+            Err(error) if error.kind == ErrorKind::Interrupted => return error,
             _ => {}
         }
     }
