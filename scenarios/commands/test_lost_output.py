@@ -1,25 +1,15 @@
 """A command's caller gets all of its output, or is told that some is missing."""
 
-from harness import TRIGGER, Cluster, eventually, known_issue, promise, within
+from harness import TRIGGER, Cluster, eventually, promise, within
 from harness.labs import with_programs
 
 
-@known_issue(
-    harm="wrong answer",
-    text="With a terminal, output ends 0.5 s after the command's exit, and not 2 s. What a"
-    " detached job prints later is dropped with no `output_open`.",
-)
 def test_a_terminal_says_that_its_output_is_still_open(cluster: Cluster) -> None:
     script = "trap '' HUP; setsid sleep 999 &"
     done = cluster.exec(cluster.container(), script, "--json", *["--tty"] * TRIGGER).ok()
     promise(done.json.get("output_open"), done)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A command with a terminal and `kills_daemons` loses up to 20 KB of its last output if"
-    " its caller is behind, and nothing says so.",
-)
 def test_a_terminal_is_read_to_its_end_when_daemons_are_killed(cluster: Cluster) -> None:
     """Some of these sizes fill the host's buffer and its pipe, and end in the terminal."""
     mount, sizes = cluster.container(), range(560_000, 620_000, 4000)
@@ -33,11 +23,6 @@ def test_a_terminal_is_read_to_its_end_when_daemons_are_killed(cluster: Cluster)
             promise(len(end.stdout) == size or end.truncated or end.output_open, size)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A command that sets `O_DIRECT` on its output, as `dd oflag=direct` does, loses bytes if"
-    " its caller is behind, and nothing says so.",
-)
 def test_a_pipe_in_packet_mode_loses_no_bytes(cluster: Cluster) -> None:
     """It prints a little more than the host's buffer holds, and its pipe takes the rest."""
     mount, flag = cluster.container(with_programs("dd")), "oflag=direct" * TRIGGER
@@ -48,3 +33,9 @@ def test_a_pipe_in_packet_mode_loses_no_bytes(cluster: Cluster) -> None:
         end = command.wait()
     assert end.returncode == 0, end.stderr
     promise(len(end.stdout) == 3000 * 185 or end.truncated or end.output_open, len(end.stdout))
+
+
+def test_a_terminal_that_a_daemon_keeps_is_hung_up_after_the_outcome(cluster: Cluster) -> None:
+    mount = cluster.container()
+    cluster.exec(mount, "trap '' HUP; setsid sleep 999 &", "--tty").ok()
+    eventually(lambda: cluster.exec(mount, "ls /dev/pts").ok().out == "ptmx\n")

@@ -32,11 +32,6 @@ def test_a_slow_upgrade_is_a_stall(cluster: Cluster) -> None:
         promise(all(new - it >= 2 for it, new in zip(before, after, strict=True)), (before, after))
 
 
-@known_issue(
-    harm="crash or hang",
-    text="If a host cannot use the store, `exec` waits for its save whatever its `--timeout`, and"
-    " then reports no outage.",
-)
 def test_exec_gives_up_on_a_save_that_the_store_refuses(scene: Scene) -> None:
     cluster, proxy = scene.up_behind_proxy("--runtime=runc")
     mount, script = cluster.container(), "head -c 300000 /dev/urandom > large"

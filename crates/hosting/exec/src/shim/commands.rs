@@ -208,7 +208,8 @@ impl Commands {
         peeks: bool,
     ) -> Result<ExecProgress> {
         let progress = while_wanted(async { Ok(command.progress(from, patience).await) }).await?;
-        if !progress.as_ref().is_ok_and(|it| it.outcome.is_none()) {
+        if progress.as_ref().map_or_else(|it| !it.is(ErrorCode::Saving), |it| it.outcome.is_some())
+        {
             self.table.lock().note_sent(key);
             command.attention.get().inspect(|it| it.is_answered.store(true, Ordering::Relaxed));
         }

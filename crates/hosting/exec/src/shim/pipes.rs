@@ -105,11 +105,13 @@ pub struct Reader {
     end: Arc<End>,
     /// A read whose future was dropped. The next one takes its bytes.
     unfinished: Option<Call<Vec<u8>>>,
+    /// What has left the pipe, and nobody has had room for yet.
+    rest: Vec<u8>,
 }
 
 impl Reader {
     pub fn new(end: OwnedFd) -> io::Result<Self> {
-        Ok(Self { end: End::new(end, Interest::READABLE)?, unfinished: None })
+        Ok(Self { end: End::new(end, Interest::READABLE)?, unfinished: None, rest: Vec::new() })
     }
 
     pub fn has_writer(&self) -> bool {
@@ -118,22 +120,26 @@ impl Reader {
 
     /// Takes up to `len` bytes, or `None` at the end. Dropping the future loses nothing.
     pub async fn read(&mut self, len: usize) -> Option<Vec<u8>> {
-        if self.unfinished.is_none() {
-            let events = self.end.ready(Interest::READABLE, PollFlags::IN).await.ok()?;
-            self.unfinished = events.contains(PollFlags::IN).then(|| self.start_read(len));
+        if self.rest.is_empty() {
+            if self.unfinished.is_none() {
+                let events = self.end.ready(Interest::READABLE, PollFlags::IN).await.ok()?;
+                self.unfinished = events.contains(PollFlags::IN).then(|| self.start_read());
+            }
+            let data = (&mut self.unfinished.as_mut()?.task).await;
+            self.unfinished = None;
+            self.rest = data.ok()?;
         }
-        let data = (&mut self.unfinished.as_mut()?.task).await;
-        self.unfinished = None;
-        data.ok()
+        let later = self.rest.split_off(len.min(self.rest.len()));
+        Some(std::mem::replace(&mut self.rest, later))
     }
 
     /// Takes what is in the pipe now, since a background process may go on filling it for ever. Also
     /// returns whether one keeps it locked, so that some was left.
     pub async fn drain(&mut self) -> (Vec<u8>, bool) {
-        let mut data = Vec::new();
+        let mut data = std::mem::take(&mut self.rest);
         for is_last in [false, true] {
             if is_last && self.end.events(PollFlags::IN).contains(PollFlags::IN) {
-                self.unfinished = Some(self.start_read(usize::MAX));
+                self.unfinished = Some(self.start_read());
             }
             if let Some(read) = &mut self.unfinished {
                 let Some(more) = read.unless_locked().await else { return (data, true) };
@@ -144,12 +150,15 @@ impl Reader {
         (data, false)
     }
 
-    fn start_read(&self, len: usize) -> Call<Vec<u8>> {
+    /// Takes all that the pipe holds. A writer that sets `O_DIRECT` makes packets, of which a read takes
+    /// one at most, and drops whatever it has no room for.
+    fn start_read(&self) -> Call<Vec<u8>> {
         let end = self.end.clone();
         Call::start(move || {
-            let mut data = Vec::with_capacity(len.min(ioctl_fionread(&end).unwrap_or(0) as usize));
-            if data.capacity() > 0 {
-                let _ = rustix::io::read(&end, spare_capacity(&mut data));
+            let mut data = Vec::with_capacity(ioctl_fionread(&end).unwrap_or(0) as usize);
+            while data.len() < data.capacity()
+                && rustix::io::read(&end, spare_capacity(&mut data)).is_ok_and(|len| len > 0)
+            {
             }
             data
         })

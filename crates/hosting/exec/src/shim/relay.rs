@@ -151,7 +151,7 @@ impl Relay {
         };
         let answer = tokio::select! {
             biased;
-            answer = gated => answer,
+            answer = gated => ask_again.judge(answer, &self.host, lease).await,
             answer = ask_again.when_due(&self.host, lease) => answer,
         };
         // The end of a lease can make a command, or the shim, fail in any way at all.

@@ -28,6 +28,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::checkpoint::Checkpointer;
 use super::WAIT_MAX;
 use super::background::Attention;
+use super::long_saves::{HOLD_MAX, still_saving};
 use super::pipes::{Reader, Writer};
 use super::streams::{Input, Output};
 use crate::clock::{Clock, Streams, seconds};
@@ -99,6 +100,7 @@ pub struct Launched {
     pub kills_daemons: bool,
     /// It has one if it is to save.
     pub checkpointer: Option<Checkpointer>,
+    has_terminal: bool,
     tenancy: Tenancy,
     supervisor: Arc<Supervisor>,
     clock: Clock,
@@ -128,6 +130,7 @@ impl Launched {
         Ok(Self {
             kills_daemons: false,
             checkpointer: None,
+            has_terminal: matches!(kind, InputKind::Tty),
             tenancy,
             supervisor: supervisor.into(),
             clock,
@@ -231,7 +234,9 @@ impl Command {
         let has = |bytes: usize| {
             move |state: &State| {
                 let mut outputs = state.outputs.iter().zip(from);
-                state.outcome.is_some() || outputs.any(|(it, from)| it.end() >= from + bytes as u64)
+                state.outcome.is_some()
+                    || state.is_saving
+                    || outputs.any(|(it, from)| it.end() >= from + bytes as u64)
             }
         };
         if patience.is_zero() {
@@ -242,9 +247,9 @@ impl Command {
         } else if timeout(patience, self.until(has(1))).await.is_ok() {
             let _ = timeout(GATHER_TIME, self.until(has(PIECE_BYTES_MAX))).await;
         }
-        // One answer then brings the last output and the position, and an outage runs the caller's
-        // timeout down as it does for `sync`.
-        self.until(|state| !state.is_saving || state.outcome.is_some()).await;
+        // One answer then brings the last output and the position.
+        let saved = self.until(|state| !state.is_saving || state.outcome.is_some());
+        timeout(HOLD_MAX, saved).await.map_err(|_| still_saving())?;
         let State { outputs: [stdout, stderr], outcome, ran, left_behind, .. } =
             &*self.state.borrow();
         let outcome = outcome.clone().transpose()?;
@@ -301,6 +306,7 @@ impl Command {
         let Launched {
             kills_daemons,
             checkpointer,
+            has_terminal,
             tenancy,
             supervisor,
             mut clock,
@@ -347,7 +353,8 @@ impl Command {
         let mut output_open = false;
         if matches!(evidence.ending, Ok(Ending::Exited(_)))
             && evidence.verdict().is_ok()
-            && !kills_daemons
+            // The init may still be emptying a terminal whose processes are all gone.
+            && (has_terminal || !kills_daemons)
         {
             let late = self.await_late_output([&mut stdout, &mut stderr], &mut clock).await;
             evidence.ending = late.and(evidence.ending);
@@ -393,8 +400,11 @@ impl Command {
             state.outcome = Some(outcome.map(|it| clock.stamp(it)));
         });
         on_end();
-        // A background process would be killed by its next write if the pipes closed.
-        tokio::join!(discard(stdout), discard(stderr));
+        // A background process would be killed by its next write if the pipes closed. A terminal is
+        // hung up instead, since a container has only so many.
+        if !has_terminal {
+            tokio::join!(discard(stdout), discard(stderr));
+        }
     }
 
     /// Returns when no process has the streams any more, or their time is up.

@@ -19,7 +19,7 @@ use super::process_tree::{Found, Killer, each_process, forget_proc, keep_proc};
 use super::supervisor::{Attachment, Will, obey, run_directly, stop_tracing, supervise};
 use super::survey::Fingerprints;
 use super::sys::{self, Change, Child, ChildSignals, Fd, Pages, Pid, Polled, Result};
-use super::terminal::{QUIET_MS, Relay, Terminal};
+use super::terminal::{Relay, SETTLED_MS, Terminal};
 use super::wire::{FIRST_HAS_ENDED, Order, Report, Step, VERSION};
 
 const CHANNEL: Fd = 0;
@@ -146,7 +146,7 @@ impl Init {
         let mut used = first_caller;
         for (relay, pair) in self.relays().iter().zip(polled[4..].as_chunks_mut().0) {
             *pair = relay.awaited().unwrap_or(*pair);
-            pause = pause.or(relay.is_timed().then_some(QUIET_MS / 4));
+            pause = pause.or(relay.is_timed().then_some(SETTLED_MS));
         }
         for ((at, slot), will) in (first_caller..).zip(&self.slots).zip(&*self.wills.0) {
             match slot {

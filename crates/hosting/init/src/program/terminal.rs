@@ -3,6 +3,7 @@
 //! It has to be one of the container's own, for `/dev/tty` and job control to work, and gVisor lets
 //! no descriptor out. So the init, which no command can kill, copies between its master and the pipes.
 //! It holds the output pipe until the terminal closes, which ends the output as for any command.
+//! The shim decides for how long that may be after the command, and then closes its end, which hangs up.
 
 use core::ffi::CStr;
 
@@ -11,10 +12,8 @@ use super::wire::Size;
 
 /// Ctrl-D. It first ends a line that is unfinished, and then the input.
 const END_OF_INPUT: u8 = 4;
-/// Once the command has exited, a terminal that is still open but quiet for this long is hung up.
-pub const QUIET_MS: u32 = 500;
 /// A shell that still has lines to run changes the terminal's mode again sooner than this.
-const SETTLED_MS: u64 = 100;
+pub const SETTLED_MS: u32 = 100;
 
 #[derive(Clone, Copy)]
 pub struct Terminal {
@@ -91,23 +90,22 @@ impl Relay {
     /// The command has ended.
     pub fn release(&mut self) {
         sys::close(self.terminal.replica);
-        (self.is_held, self.last_active) = (false, sys::milliseconds());
+        self.is_held = false;
         if !self.is_open {
             sys::close(self.terminal.master);
         }
     }
 
     pub fn awaited(&self) -> Option<[Polled; 2]> {
-        self.is_open.then(|| [self.typed.awaited(), self.shown.awaited()])
+        // The end that writes to a pipe is never readable, so it is ready only once the other has closed.
+        let first =
+            if self.is_held { self.typed.awaited() } else { Polled::readable(self.pipes[1]) };
+        self.is_open.then(|| [first, self.shown.awaited()])
     }
 
     /// Whether it must [`advance`](Self::advance) before long, even if nothing is ready.
     pub fn is_timed(&self) -> bool {
-        self.may_hang_up() || self.is_open && self.is_held && self.typed.has_ended()
-    }
-
-    fn may_hang_up(&self) -> bool {
-        self.is_open && !self.is_held && self.shown.unwritten.is_empty()
+        self.is_open && self.is_held && self.typed.has_ended()
     }
 
     /// Acts on what has become of the [`awaited`](Self::awaited).
@@ -115,7 +113,8 @@ impl Relay {
         if !self.is_open {
             return;
         }
-        if typed.is_ready() && !self.typed.advance() {
+        let is_unheard = !self.is_held && typed.is_ready();
+        if self.is_held && typed.is_ready() && !self.typed.advance() {
             self.typed.end_input();
         }
         let now = sys::milliseconds();
@@ -125,13 +124,13 @@ impl Relay {
         if self.is_held && self.typed.has_ended() {
             if sys::edits_lines(self.terminal.replica) {
                 self.may_lose_end = true;
-            } else if self.may_lose_end && now - self.last_active >= SETTLED_MS {
+            } else if self.may_lose_end && now - self.last_active >= SETTLED_MS.into() {
                 self.typed.repeat_end();
                 self.may_lose_end = false;
             }
         }
         let has_closed = shown.is_ready() && !self.shown.advance();
-        if has_closed || self.may_hang_up() && now - self.last_active >= QUIET_MS.into() {
+        if has_closed || is_unheard {
             self.is_open = false;
             self.pipes.into_iter().for_each(sys::close);
             if !self.is_held {
