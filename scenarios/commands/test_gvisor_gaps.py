@@ -44,16 +44,22 @@ def plain(cluster: Cluster, script: str, setup: str = ":", uid: int = 0) -> Resu
     return Result.of(cluster.scene.spawn(*words, stdout=PIPE, stderr=PIPE))
 
 
-def test_a_fifo_is_saved_if_the_runtime_puts_it_on_a_disk(cluster: Cluster) -> None:
-    mount, script = cluster.container(), "touch file; mkfifo pipe"
-    cluster.exec(mount, script).ok()
-    cluster.call("sync", mount.lease)
+def test_a_fifo_is_saved_or_refused(cluster: Cluster) -> None:
+    mount = cluster.container()
+    made = cluster.exec(mount, "mknod device c 1 3; touch file; mkfifo pipe", "--sync")
     names = cluster.cli("ls", mount.session, "work").split()
-    saved = {it.removeprefix("work/") for it in names if it.startswith("work/")}
-    plain(cluster, script).ok()
-    on_disk = {it.name for it in Path("bundle/root/work").iterdir()}
-    assert "file" in on_disk
-    promise(saved == on_disk, (saved, on_disk))
+    assert "work/file" in names
+    promise(("work/pipe" in names) == (made.code == 0), (made, names))
+
+
+def test_the_limit_on_processes_counts_only_the_containers_own(scene: Scene) -> None:
+    flags = [f"--runtime={RUNTIME}", "--host-arg=--container-processes=32"]
+    cluster = scene.up(*flags, name="limited")
+    mount = cluster.container()
+    start = "(for _ in $(seq {}); do sleep 999 & done) > /dev/null"
+    promise(cluster.exec(mount, start.format(20) + " 2>&1").code == 0)
+    refused = cluster.exec(mount, start.format(20) + " 2> errors; read line < errors; echo $line")
+    promise("can't fork" in refused.out, refused)
 
 
 def test_a_time_limit_kills_a_daemon(cluster: Cluster) -> None:
@@ -90,14 +96,6 @@ def test_a_container_finds_the_memory_limit_that_the_runtime_shows(cluster: Clus
     script = "cat /sys/fs/cgroup/memory.max /sys/fs/cgroup/memory/memory.limit_in_bytes; :"
     read = cluster.exec(cluster.container("", f"--memory={MEMORY}"), script).ok()
     promise(read.out == plain(cluster, script).ok().out, read)
-
-
-def test_a_fifo_takes_a_hard_link_if_it_does_under_the_runtime(cluster: Cluster) -> None:
-    script = "mkfifo /tmp/pipe || exit 9; ln /tmp/pipe /tmp/link"
-    done = cluster.exec(cluster.resume(), script, f"--image={cluster.image()}")
-    expected = plain(cluster, script, "mkdir -p tmp; touch tmp/on-disk")
-    assert expected.code != 9
-    promise(done == expected, (done, expected))
 
 
 def test_gvisor_spares_its_first_process_no_signal(cluster: Cluster) -> None:

@@ -9,8 +9,7 @@ from harness import Scene, promise
 
 SOURCE = Path(__file__).with_name("sync_calls.c")
 WAYS = re.findall(r'is\("(.*?)"\)', SOURCE.read_text())
-# gVisor refuses these calls, but for the last, whose flag it ignores.
-NOT_IN_GVISOR = ["O_SYNC-copy", "RWF_SYNC", "RWF_DSYNC", "RWF_DSYNC-direct", "aio-RWF_DSYNC-direct"]
+NOT_IN_GVISOR = [it for it in WAYS if it == "O_SYNC-copy" or it.startswith(("RWF_", "aio-"))]
 
 
 @pytest.mark.parametrize(
@@ -20,12 +19,15 @@ def test_a_write_is_saved_before_the_outcome_that_follows_its_sync(
     scene: Scene, runtime: str, file_system: str
 ) -> None:
     cluster = scene.up(f"--runtime={runtime}")
-    ways = [it for it in WAYS if runtime != "runsc" or it not in NOT_IN_GVISOR]
     image = cluster.image(f"cc -static -o program {SOURCE}")
     mount = cluster.resume(cluster.create(image, "--sealed", f"--file-system={file_system}"))
     # On an overlay the first change of an inherited file would itself count as a sync.
     make = "mkdir $way; head -c 4096 /dev/zero > $way/$way; echo > $way/other"
-    cluster.exec(mount, f"for way in {' '.join(ways)}; do {make}; done; sync -f .").ok()
-    for way in ways:
-        cluster.exec(mount, f"cd {way}; /program {way}").ok()
+    cluster.exec(mount, f"for way in {' '.join(WAYS)}; do {make}; done; sync -f .").ok()
+    for way in WAYS:
+        done = cluster.exec(mount, f"cd {way}; /program {way}")
+        if runtime == "runsc" and way in NOT_IN_GVISOR:
+            promise(done.code == 1, f"{way} was not refused")
+            continue
+        done.ok()
         promise(cluster.cli("cat", f"{mount.session}@saved", f"work/{way}/{way}")[0] == "x", way)

@@ -8,6 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use nix::sys::signal::{SigHandler, SigSet, SigmaskHow, Signal, signal};
 use nix::unistd::{ForkResult, dup2_stderr, dup2_stdin, dup2_stdout};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use rustix::process::{Pid, WaitOptions, waitpid};
 use rustix::thread::UnshareFlags;
@@ -77,6 +78,11 @@ pub async fn exited(pidfd: OwnedFd) -> io::Result<()> {
     // SAFETY: an `OwnedFd` stays open and the same for as long as it is owned.
     let process = unsafe { AsyncFd::register_with_interest(pidfd, Interest::READABLE) }?;
     process.readable().await.map(drop)
+}
+
+pub fn has_exited(pidfd: &OwnedFd) -> bool {
+    let mut polled = [PollFd::new(pidfd, PollFlags::IN)];
+    poll(&mut polled, Some(&Timespec::default())) == Ok(1)
 }
 
 /// Keeps the start of what a long-lived helper writes to its standard error, for when it fails.

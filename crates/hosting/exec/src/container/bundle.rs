@@ -123,7 +123,7 @@ impl Contents {
 pub fn write(
     Shape { runtime, filter, limits: session }: &Shape,
     limits: &ContainerLimits,
-    id: &str,
+    cgroup: PathBuf,
     contents: &Contents,
     gate: Option<FrameGate>,
 ) -> io::Result<Option<ContainerNetwork>> {
@@ -135,20 +135,21 @@ pub fn write(
         binds.push(spec::bind(EMPTY_FILE, table, Access::ReadOnly));
     }
     let (mut args, seen_at) = (vec![INIT], contents.seen_at.to_string_lossy());
+    let processes = runtime.processes.to_string();
     if runtime.is_gvisor() {
         // gVisor's `sync` reaches only the file systems in which it has something open.
-        args.extend(["container", &seen_at]);
+        args.extend(["container", &seen_at, &processes]);
         binds.push(keep_tmp(contents.root)?);
     }
     let network = ContainerNetwork::open(&limits.network, limits.memory, NETWORK.as_ref(), gate)?;
     let plan = Plan {
-        cgroup: runtime.cgroup_for(id),
+        cgroup,
         root: contents.root,
         args: &args,
         cwd: Path::new("/"),
         binds,
         limits,
-        processes: runtime.processes,
+        processes: runtime.machines_processes(),
         is_gvisor: runtime.is_gvisor(),
         is_on_overlay: session.is_on_overlay(),
         network: network.is_some().then_some(NETWORK.as_ref()),

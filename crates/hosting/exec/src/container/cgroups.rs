@@ -7,7 +7,6 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,12 +16,16 @@ use forklog_core::{LeaseId, Result};
 use forklog_host::Sandboxes;
 use forklog_protocol::api::{LeftBehind, Limits};
 use nix::fcntl::{FcntlArg, fcntl};
+use rustix::mount::mount_bind;
 use rustix::process::Pid;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::bundle::BUNDLE;
 use super::command_cgroups::remove_with_cells;
+use super::commons::{name_for, tag_of};
+use super::counters::locate;
 
 const MOUNT_POINT: &str = "/sys/fs/cgroup";
 /// The leases that end meanwhile share the next sweep.
@@ -33,6 +36,7 @@ const BUSY_INTERVAL: Duration = Duration::from_millis(500);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 /// A host that stops leaves the rest to its next start.
 const LAST_SWEEP_TIMEOUT: Duration = Duration::from_secs(5);
+const REAL_ROOTS: &str = "cgroups";
 const DIGITS: usize = 8;
 /// Version 1 has the first three, and version 2 the others.
 const CPU_LIMITS: [&str; 5] =
@@ -79,6 +83,27 @@ impl Claim {
         format!("forklog-{lease}-{tag}{number:0DIGITS$x}{own:0DIGITS$x}")
     }
 
+    /// What the runtime is told of the cgroups of the container `id`.
+    pub fn path_of(&self, id: &str) -> PathBuf {
+        near_own(&Path::new(&name_for(&self.tag)).join(id))
+    }
+
+    /// Returns whether the container had cgroups, and all of them have gone.
+    pub fn remove_those_of(&self, id: &str) -> bool {
+        let outcomes = places_of(&self.tag).into_iter().map(|dir| remove_with_cells(&dir.join(id)));
+        // A cgroup that is in use is busy, so a directory that is not empty is none.
+        let is_no_cgroup = |cause: &io::Error| {
+            matches!(cause.kind(), io::ErrorKind::NotFound | io::ErrorKind::DirectoryNotEmpty)
+        };
+        let found = Vec::from_iter(outcomes.filter(|it| !it.as_ref().is_err_and(is_no_cgroup)));
+        !found.is_empty() && found.iter().all(io::Result::is_ok)
+    }
+
+    /// A shim that outlives its host may be the last to use the commons. They stay while they are in use.
+    pub fn remove_commons(&self) {
+        remove_commons(&self.tag, &places_of(&self.tag));
+    }
+
     fn is_held(locks: &File, number: u32) -> bool {
         let mut lock = byte_lock(libc::F_WRLCK, number);
         fcntl(locks, FcntlArg::F_OFD_GETLK(&mut lock)).is_err()
@@ -86,10 +111,10 @@ impl Claim {
     }
 }
 
-/// `None` if the machine has no cgroups.
+/// `None` if the machine has no cgroups. In version 1 it is the root of a controller that looks the same
+/// in [every view](super::runtime::Runtime::adapt_mounts).
 fn directory_of_locks() -> io::Result<Option<File>> {
-    let top = Path::new(MOUNT_POINT);
-    match File::open(if are_version_2() { top.to_owned() } else { top.join("memory") }) {
+    match File::open(root_of("devices")) {
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
         opened => opened.map(Some),
     }
@@ -100,10 +125,50 @@ fn byte_lock(kind: libc::c_int, offset: u32) -> libc::flock {
     libc::flock { l_type, l_whence, l_start: offset.into(), l_len: 1, l_pid: 0 }
 }
 
+pub fn root_of(controller: &str) -> PathBuf {
+    Path::new(MOUNT_POINT).join(if are_version_2() { "" } else { controller })
+}
+
+/// Makes this process's cgroup the root that the thread sees, and keeps the real one in `bundle`.
+pub fn narrow_root(controller: &str, bundle: &Path) -> io::Result<()> {
+    let aside = bundle.join(REAL_ROOTS).join(controller);
+    fs::create_dir_all(&aside)?;
+    mount_bind(root_of(controller), aside)?;
+    Ok(mount_bind(own_dir(controller), root_of(controller))?)
+}
+
+/// For a shim, the root from before any [`narrow_root`].
+pub fn real_root_of(controller: &str) -> PathBuf {
+    let aside = Path::new(BUNDLE).join(REAL_ROOTS).join(controller);
+    if aside.exists() { aside } else { Path::new(MOUNT_POINT).join(controller) }
+}
+
+/// This process's cgroup. A mount may start at that very cgroup, as it does in a pod.
+pub fn own_dir(controller: &str) -> PathBuf {
+    let table = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let own = group_in(&table, if are_version_2() { "" } else { controller });
+    let dir = locate(&root_of(controller), own.unwrap_or_default());
+    if dir.is_dir() { dir } else { root_of(controller) }
+}
+
+/// Several controllers may share a line, as in `3:cpu,cpuacct:/group`. Version 2 names none.
+pub fn group_in<'a>(table: &'a str, controller: &str) -> Option<&'a str> {
+    let mut lines = table.lines().filter_map(|line| line.split_once(':')?.1.split_once(':'));
+    Some(lines.find(|(names, _)| names.split(',').any(|name| name == controller))?.1)
+}
+
+/// The path with which every runtime puts a cgroup below this process's own. In version 2 that can give
+/// no limits to those below it, since it has processes, and so the new one lies beside it.
+pub fn near_own(path: &Path) -> PathBuf {
+    match are_version_2() {
+        true => beside(&fs::read_to_string("/proc/self/cgroup").unwrap_or_default(), path),
+        false => path.into(),
+    }
+}
+
 /// The absolute path of a sibling of the cgroup that `table` gives for version 2.
-pub fn beside(table: &str, id: &str) -> PathBuf {
-    let own = table.lines().find_map(|line| line.strip_prefix("0::"));
-    own.and_then(|own| Path::new(own).parent()).unwrap_or("/".as_ref()).join(id)
+fn beside(table: &str, path: impl AsRef<Path>) -> PathBuf {
+    group_in(table, "").and_then(|own| Path::new(own).parent()).unwrap_or("/".as_ref()).join(path)
 }
 
 /// Gives a network's `helper` a cgroup with the same share of cores as its `container`'s.
@@ -125,21 +190,6 @@ pub fn limit_helper(container: &Path, id: &str, helper: Pid) -> io::Result<()> {
     fs::write(own.join("cgroup.procs"), helper.to_string())
 }
 
-/// Returns whether the container had cgroups, and all of them have gone.
-pub fn remove_those_of(id: &str) -> bool {
-    let outcomes = parents().into_iter().map(|parent| remove_with_cells(&parent.join(id)));
-    // A cgroup that is in use is busy, so a directory that is not empty is none.
-    let is_no_cgroup = |cause: &io::Error| {
-        matches!(cause.kind(), io::ErrorKind::NotFound | io::ErrorKind::DirectoryNotEmpty)
-    };
-    let found = Vec::from_iter(outcomes.filter(|it| !it.as_ref().is_err_and(is_no_cgroup)));
-    !found.is_empty() && found.iter().all(io::Result::is_ok)
-}
-
-fn tag_of(mount_dir: &Path) -> String {
-    blake3::hash(mount_dir.as_os_str().as_bytes()).to_hex()[..12].to_owned()
-}
-
 /// Removes the cgroups of a lease soon after the `sandboxes` have killed its processes.
 pub struct CgroupSweeper<S> {
     sandboxes: S,
@@ -150,14 +200,15 @@ pub struct CgroupSweeper<S> {
 
 struct Places {
     tag: String,
-    /// The directories in which a runtime that this process starts may make cgroups.
+    /// The directories in which its containers may have cgroups.
     parents: BTreeSet<PathBuf>,
 }
 
 impl<S> CgroupSweeper<S> {
     /// It begins with those of this host's earlier runs.
     pub fn new(sandboxes: S, mount_dir: &Path) -> Self {
-        let places = Arc::new(Places { tag: tag_of(mount_dir), parents: real_parents() });
+        let tag = tag_of(mount_dir);
+        let places = Arc::new(Places { parents: places_of(&tag), tag });
         let is_wanted = Arc::new(Notify::new());
         let task = tokio::spawn(places.clone().keep_swept(is_wanted.clone()));
         Self { sandboxes, places, is_wanted, _task: AbortOnDropHandle::new(task) }
@@ -189,6 +240,7 @@ impl<S: Sandboxes> Sandboxes for CgroupSweeper<S> {
 
     async fn close(&self) {
         let _ = timeout(LAST_SWEEP_TIMEOUT, self.places.clone().sweep()).await;
+        remove_commons(&self.places.tag, &self.places.parents);
     }
 }
 
@@ -229,8 +281,16 @@ impl Places {
     }
 }
 
-fn real_parents() -> BTreeSet<PathBuf> {
-    parents().into_iter().filter_map(|dir| dir.canonicalize().ok()).collect()
+/// The commons, and their parents, where a cgroup lies that no runtime has made.
+fn places_of(tag: &str) -> BTreeSet<PathBuf> {
+    let real = parents().into_iter().filter_map(|dir| dir.canonicalize().ok());
+    real.flat_map(|parent| [parent.join(name_for(tag)), parent]).collect()
+}
+
+fn remove_commons(tag: &str, places: &BTreeSet<PathBuf>) {
+    for commons in places.iter().filter(|dir| dir.ends_with(name_for(tag))) {
+        let _ = fs::remove_dir(commons);
+    }
 }
 
 /// Runtimes differ on where a relative path starts: at their own cgroup, its parent, or the root.

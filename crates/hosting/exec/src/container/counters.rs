@@ -15,8 +15,12 @@ use rustix::event::{EventfdFlags, eventfd};
 use rustix::process::Pid;
 use tokio::time::{Instant, sleep};
 
+use super::cgroups::{group_in, real_root_of};
 use super::command_cgroups::{Cells, Tenant};
+use super::commons;
 use super::cpu_times::CpuTimes;
+use super::refusals::Refusals;
+use super::runtime::Runtime;
 
 const HIERARCHY: &str = "/sys/fs/cgroup";
 const VERSION_1_FILES: [&str; 2] = ["memory.max_usage_in_bytes", "memory.usage_in_bytes"];
@@ -30,7 +34,7 @@ pub struct Counters {
     pub cpu: CpuTimes,
     /// The cgroup that limits its processes, if that is its own and they are this kernel's.
     pub pids: Option<PathBuf>,
-    refused_forks: Counter,
+    refusals: Refusals,
     /// Those outside its cells.
     kills: Counter,
     cells: Option<Cells>,
@@ -51,7 +55,13 @@ pub struct Counts {
     pub foreign_kills: u64,
     /// How often it has run out of its own memory. `None` if the machine does not count that.
     shortages: Option<u64>,
-    pub refused_forks: u64,
+    /// How many forks the machine's cgroup has refused it for its own limit.
+    pub own_refusals: u64,
+    /// How many were refused to it below that limit, for one that it shares with others.
+    foreign_refusals: u64,
+    /// How many such a limit has refused to anyone, where the kernel does not say to whom.
+    shared_refusals: u64,
+    processes: u64,
 }
 
 impl Counts {
@@ -60,6 +70,19 @@ impl Counts {
         self.foreign_kills > earlier.foreign_kills
             && self.shortages.is_some()
             && self.shortages == earlier.shortages
+    }
+
+    /// Whether it may have been refused a fork since `earlier`, although it was within its limit. Between
+    /// commands, one that has only its init asks for none.
+    pub fn has_foreign_refusal(self, earlier: Self, had_command: bool) -> bool {
+        let may_have_asked = had_command || self.processes.max(earlier.processes) > 1;
+        self.foreign_refusals > earlier.foreign_refusals
+            || may_have_asked && self.shared_refusals > earlier.shared_refusals
+    }
+
+    /// It grows with each thing that the host's shortages do to the container.
+    pub fn foreign_harms(self) -> u64 {
+        self.foreign_kills + self.foreign_refusals + self.shared_refusals
     }
 }
 
@@ -111,20 +134,18 @@ impl Group {
 impl Counters {
     /// The control group of a container's `init`. What the machine does not count reads as 0.
     ///
-    /// `may_have_cells` needs commands that are processes of this kernel.
-    pub fn of(init: Pid, id: &str, may_have_cells: bool) -> io::Result<Self> {
+    /// It also sets the limits of the commons above that.
+    pub fn of(init: Pid, id: &str, runtime: &Runtime) -> io::Result<Self> {
         let groups = fs::read_to_string(format!("/proc/{}/cgroup", init.as_raw_pid()));
         let groups = groups.unwrap_or_default();
-        // Several controllers may share a line, as in `3:cpu,cpuacct:/group`. Version 2 names none.
-        let find = |controller: &str| {
-            let mut lines =
-                groups.lines().filter_map(|line| line.split_once(':')?.1.split_once(':'));
-            Some(lines.find(|(names, _)| names.split(',').any(|name| name == controller))?.1)
-        };
-        let dir_of = |controller| match find(controller) {
-            Some(group) => locate(&Path::new(HIERARCHY).join(controller), group),
+        let find = |controller: &str| group_in(&groups, controller);
+        // Cells need commands that are processes of this kernel.
+        let may_have_cells = !runtime.is_gvisor();
+        let dir_of = |controller: &str| match find(controller) {
+            Some(group) => locate(&real_root_of(controller), group),
             None => locate(HIERARCHY.as_ref(), find("").unwrap_or_default()),
         };
+        commons::limit(dir_of, id, runtime.process_ids)?;
         let group = Group { dir: dir_of("memory"), is_version_1: find("memory").is_some() };
         let [peak, current] = if group.is_version_1 { VERSION_1_FILES } else { VERSION_2_FILES };
         // A runtime may have been told to leave its containers in the host's own cgroup.
@@ -132,7 +153,10 @@ impl Counters {
         Ok(Self {
             cpu: CpuTimes::of(dir_of, find("cpu").is_some()),
             pids: Some(dir_of("pids")).filter(|it| may_have_cells && it.ends_with(id)),
-            refused_forks: Counter::open(&dir_of("pids").join("pids.events"), "max "),
+            refusals: Some(dir_of("pids"))
+                .filter(|it| it.ends_with(id))
+                .map(Refusals::of)
+                .unwrap_or_default(),
             kills: group.kills(),
             cells: is_own.then(|| Cells::open(&group, init)).transpose()?,
             shortages: Shortages::of(&group),
@@ -157,9 +181,18 @@ impl Counters {
         if has_become_pending {
             tokio::spawn(self.clone().settle());
         }
-        let refused_forks = self.refused_forks.read();
+        let [own_refusals, foreign_refusals, shared_refusals, processes] = self.refusals.read();
         let init_kills = stray_kills + self.cells.as_ref().map_or(0, Cells::init_kills);
-        Counts { kills, init_kills, foreign_kills, shortages, refused_forks }
+        Counts {
+            kills,
+            init_kills,
+            foreign_kills,
+            shortages,
+            own_refusals,
+            foreign_refusals,
+            shared_refusals,
+            processes,
+        }
     }
 
     /// Only a reading ends a shortage, which must not answer for a kill that comes much later.
@@ -234,6 +267,7 @@ impl Shortages {
 }
 
 /// A number that only grows. It keeps its last value once the group is gone.
+#[derive(Default)]
 pub struct Counter {
     file: Option<File>,
     label: &'static str,
@@ -241,7 +275,7 @@ pub struct Counter {
 }
 
 impl Counter {
-    fn open(path: &Path, label: &'static str) -> Self {
+    pub fn open(path: &Path, label: &'static str) -> Self {
         Self { file: File::open(path).ok(), label, last: AtomicU64::new(0) }
     }
 
@@ -265,7 +299,7 @@ mod tests {
         let counters = Arc::new(Counters {
             pids: None,
             cpu: CpuTimes::default(),
-            refused_forks: counter("max "),
+            refusals: Refusals::default(),
             kills: counter("oom_kill "),
             cells: None,
             shortages: Some(Shortages::Counted(counter("oom "))),

@@ -20,7 +20,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::bundle::{self, BUNDLE, Contents, INIT_FILE};
-use super::cgroups::{self, Claim};
+use super::cgroups::Claim;
 use super::children::{self, Children, Exits};
 use super::limits::ContainerLimits;
 use super::runtime::Runtime;
@@ -128,10 +128,15 @@ impl Launcher {
         let Some(container) = current.or_else(|| self.spare.lock().take()) else { return };
         container.end().await;
         // All else that such a runtime has made goes with this process.
-        let sweep = || sweeper == Sweeper::Host || cgroups::remove_those_of(&container.id);
+        let sweep = || sweeper == Sweeper::Host || self.claim.remove_those_of(&container.id);
         if !(self.shape.runtime.is_plain() && sweep()) {
             self.delete(&container.id).await;
         }
+    }
+
+    /// Call it once the host has gone, and this shim has no container left.
+    pub fn remove_commons(&self) {
+        self.claim.remove_commons();
     }
 
     async fn take_empty(&self) -> io::Result<Arc<Container>> {
@@ -164,9 +169,9 @@ impl Launcher {
         let has_network = limits.network != Network::None;
         write_init()?;
         let gate = || FrameGate::new(self.registry.clone(), self.lease.clone());
-        let (shape, own_id, gate) =
-            (self.shape.clone(), id.to_owned(), session.is_sealed().then(gate));
-        let write = move || bundle::write(&shape, &limits, &own_id, &contents, gate);
+        let (shape, cgroup, gate) =
+            (self.shape.clone(), self.claim.path_of(id), session.is_sealed().then(gate));
+        let write = move || bundle::write(&shape, &limits, cgroup, &contents, gate);
         let network = spawn_blocking(write).await??;
         let (log, mut run) = (ErrorLog::new()?, runtime.command(Path::new(BUNDLE), has_network));
         let (mut channel, inits_end) = Channel::new()?;
@@ -184,7 +189,7 @@ impl Launcher {
         let gofers_exit = gofer.map(|gofer| follow(exits, gofer));
         let first_ended = self.first_ended.clone();
         let container =
-            Container::new(id, started, gofers_exit, channel, network, is_gvisor, first_ended)?;
+            Container::new(id, started, gofers_exit, channel, network, runtime, first_ended)?;
         let container = Arc::new(container);
         tokio::spawn(container.clone().watch_signals());
         container.depend_on_network().map(|()| container)

@@ -443,11 +443,21 @@ impl Containers {
         let _ = tokio::time::timeout(STOP_TIMEOUT, stop).await;
     }
 
+    /// See [`Launcher::remove_commons`].
+    pub fn remove_commons(&self) {
+        self.launcher.as_ref().inspect(|it| it.remove_commons());
+    }
+
     /// Call it when one of the task's own programs becomes process 1.
     pub fn expect_zombies(&self, container: &Container) {
         if let (Some(group), Ok(runtime)) = (container.counters.pids.clone(), self.runtime()) {
             let (init, limit) = (container.process, runtime.processes as usize);
-            tokio::spawn(super::zombies::make_room(group, init, limit, runtime.zombies));
+            tokio::spawn(super::zombies::make_room(
+                group,
+                init,
+                limit,
+                runtime.process_ids as usize,
+            ));
         }
     }
 

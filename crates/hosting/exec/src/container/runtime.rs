@@ -11,9 +11,9 @@ use forklog_protocol::node::Offer;
 use rustix::mount::mount_bind;
 use serde::{Deserialize, Serialize};
 
-use super::cgroups;
 use super::limits::{ContainerLimits, OfferArgs};
 use super::spec::{self, Plan};
+use super::{cgroups, commons};
 use crate::file_systems::Access;
 use crate::view::isolate_mounts;
 
@@ -54,8 +54,8 @@ pub struct Runtime {
     arguments: Vec<String>,
     pub offer: Offer,
     pub(crate) processes: u32,
-    #[serde(default)]
-    pub(crate) zombies: usize,
+    /// The machine's, as its host sees them.
+    pub(crate) process_ids: u64,
     spares: u16,
 }
 
@@ -81,7 +81,7 @@ impl RuntimeArgs {
             arguments: self.runtime_arg.clone(),
             offer,
             processes: self.container_processes,
-            zombies: super::zombies::allowance(),
+            process_ids: commons::machines_process_ids(),
             spares: self.spare_containers,
         }))
     }
@@ -128,7 +128,7 @@ impl Runtime {
         let system = SYSTEM_DIRECTORIES.into_iter().filter(|dir| Path::new(dir).exists());
         let state = spec::bind(&state, "/state", Access::ReadOnly);
         let plan = Plan {
-            cgroup: self.cgroup_for(&id),
+            cgroup: cgroups::near_own(id.as_ref()),
             root: &root,
             args: &["/bin/sh", "-c", script],
             cwd: Path::new("/"),
@@ -137,7 +137,7 @@ impl Runtime {
                 .chain([state])
                 .collect(),
             limits: &limits,
-            processes: self.processes,
+            processes: self.machines_processes(),
             is_gvisor: self.is_gvisor(),
             is_on_overlay,
             network: None,
@@ -164,12 +164,16 @@ impl Runtime {
 
     /// crun refuses a machine that has both versions of cgroups, although the second has no
     /// controller there. It still writes there, so the place is covered with a new directory in `bundle`.
+    /// In version 1 it also starts every path at the root, so the root becomes this process's own cgroup.
     /// The thread must have a mount namespace of its own.
     pub(crate) fn adapt_mounts(&self, bundle: &Path) {
         if self.kind == CRUN && !cgroups::are_version_2() {
             let cover = bundle.join("unified");
             let _ = fs::create_dir(&cover);
             let _ = mount_bind(&cover, cgroups::HYBRID_MOUNT_POINT);
+            for controller in commons::CONTROLLERS {
+                let _ = cgroups::narrow_root(controller, bundle);
+            }
         }
     }
 
@@ -199,14 +203,11 @@ impl Runtime {
         command
     }
 
-    /// In version 2, gVisor switches controllers on from the root down only if the path is absolute.
-    pub(crate) fn cgroup_for(&self, id: &str) -> PathBuf {
-        match self.is_gvisor() && cgroups::are_version_2() {
-            true => {
-                cgroups::beside(&fs::read_to_string("/proc/self/cgroup").unwrap_or_default(), id)
-            }
-            false => id.into(),
-        }
+    /// How many of the machine's process ids a container may take. gVisor keeps to the container's own
+    /// limit by itself, and needs an unknown number of threads for that, so it gets half of what all share.
+    pub(crate) fn machines_processes(&self) -> u32 {
+        let half = (commons::share_of_ids(self.process_ids) / 2).try_into().unwrap_or(u32::MAX);
+        if self.is_gvisor() { self.processes.max(half) } else { self.processes }
     }
 
     pub(crate) fn is_gvisor(&self) -> bool {

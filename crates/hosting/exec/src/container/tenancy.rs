@@ -28,6 +28,7 @@ use super::counters::{Counters, Counts};
 use super::first_process::{Attaches, Fate, FirstProcess};
 use super::losses::{Loss, Subject};
 use super::processes::{self, Stat};
+use super::runtime::Runtime;
 use super::termination::{OwnSigterms, Sender, sender_of_sigterm};
 use crate::greeting;
 use crate::network::ContainerNetwork;
@@ -107,8 +108,6 @@ pub struct Container {
     started: AtomicU64,
     /// The counts for which a command has answered.
     judged: Mutex<Counts>,
-    /// The forks that it had been refused before the start of a command that it has answered.
-    survived_refusals: AtomicU64,
     /// Whether its death has been put down to a command.
     is_self_inflicted: AtomicBool,
     network: Option<ContainerNetwork>,
@@ -132,17 +131,16 @@ impl Container {
         gofers_exit: Option<Exit>,
         channel: Channel,
         network: Option<ContainerNetwork>,
-        is_gvisor: bool,
+        runtime: &Runtime,
         first_ended: Arc<AtomicBool>,
     ) -> io::Result<Self> {
         static MADE: AtomicU64 = AtomicU64::new(0);
-        let counters = Arc::new(Counters::of(process, id, !is_gvisor)?);
+        let counters = Arc::new(Counters::of(process, id, runtime)?);
         if let Some(network) = &network {
             limit_helper(&counters.cpu.group, id, network.helpers_id)?;
         }
         Ok(Self {
             judged: Mutex::new(counters.counts()),
-            survived_refusals: AtomicU64::new(counters.counts().refused_forks),
             is_self_inflicted: AtomicBool::new(false),
             id: id.to_owned(),
             process,
@@ -161,7 +159,7 @@ impl Container {
             attaches: OnceLock::new(),
             first_ended,
             shims_sigterms: OwnSigterms::from_now()?,
-            tracing: (!is_gvisor).then(Default::default),
+            tracing: (!runtime.is_gvisor()).then(Default::default),
         })
     }
 
@@ -336,8 +334,8 @@ impl Container {
     async fn loss_between(&self, before: Counts, now: Counts, is_alive: bool) -> Option<Loss> {
         if self.started.load(Relaxed) == 0 || self.is_self_inflicted.load(Relaxed) {
             None
-        } else if now.has_foreign_kill(before) {
-            Some(self.loss(host_out_of_memory(), is_alive.then_some(now)))
+        } else if let Some(shortage) = self.hosts_shortage(before, now, false) {
+            Some(self.loss(shortage, is_alive.then_some(now)))
         } else if !is_alive && self.own_death(before).await.is_none() {
             Some(self.death("since its last command"))
         } else {
@@ -364,31 +362,40 @@ impl Container {
         } else if now.init_kills > before.init_kills {
             return Some(ExecOutcome { out_of_memory: true, ..killed });
         }
-        // The limit on processes applies to gVisor's own threads, and it dies for want of one.
-        let lacked_thread = self.tracing.is_none() && now.refused_forks > before.refused_forks;
-        (lacked_thread || self.has_gvisor_ended_itself(now).await).then_some(killed)
+        self.has_gvisor_ended_itself().await.then_some(killed)
+    }
+
+    /// What the host has lacked between two counts, if that has harmed the container.
+    fn hosts_shortage(&self, before: Counts, now: Counts, had_command: bool) -> Option<Error> {
+        // gVisor keeps the container's limit itself, so the machine refuses only its own threads.
+        let lacked_thread = self.tracing.is_none() && now.own_refusals > before.own_refusals;
+        let message = if now.has_foreign_kill(before) {
+            "the host ran out of memory, and a process in the container was killed for it"
+        } else if lacked_thread || now.has_foreign_refusal(before, had_command) {
+            "the host ran out of process ids, while the container was within its limit"
+        } else {
+            return None;
+        };
+        let hint = "do not score it; give the host a lower --capacity";
+        Some(Error::interrupted(message).with_hint(hint))
     }
 
     /// Linux keeps a container's signals from its first process. gVisor does not, and then exits with
     /// the status that a shell would give, whereas a kill from outside shows as a signal. It exits in the
     /// same way when it loses its file server, which otherwise follows it, with success.
-    ///
-    /// Either of the two takes a moment to crash for want of a thread, and commands may start and end
-    /// meanwhile. So a refusal explains a crash until a command that started after it has been answered.
-    async fn has_gvisor_ended_itself(&self, now: Counts) -> bool {
+    async fn has_gvisor_ended_itself(&self) -> bool {
         let Some(gofers) = self.gofers_exit.clone() else { return false };
         let exits = timeout(DEATH_TIMEOUT, join(self.exit.clone(), gofers)).await;
-        let was_refused = now.refused_forks > self.survived_refusals.load(Relaxed);
         exits.is_ok_and(|(own, gofers)| {
             let is_own = |status| own.exit_status() == Some(i32::from(status));
             (is_own(128 + KILLED) || is_own(FIRST_HAS_ENDED)) && gofers.exit_status() == Some(0)
-                || was_refused && [own, gofers].into_iter().any(is_go_crash)
         })
     }
 
     /// It has `counts` only if it lives on. Its death comes after any number of kills.
     fn loss(&self, error: Error, counts: Option<Counts>) -> Loss {
-        let serial = (self.ordinal, counts.map_or(u64::MAX, |it| it.foreign_kills));
+        let serial =
+            (self.ordinal, counts.map_or(u64::MAX, |it| it.foreign_harms() + it.own_refusals));
         Loss { subject: Subject::Container, serial, error }
     }
 
@@ -540,8 +547,9 @@ impl Tenancy {
             has_own: self.cell.is_some_and(|cell| cell.kills() > 0),
             in_lease: now.kills - self.counts.kills,
         };
-        let surroundings = if now.has_foreign_kill(self.counts) {
-            Err(container.loss(host_out_of_memory(), lives_on.then_some(now)))
+        let surroundings = if let Some(shortage) = container.hosts_shortage(self.counts, now, true)
+        {
+            Err(container.loss(shortage, lives_on.then_some(now)))
         } else if container.is_cut_off() {
             Err(container.death("under the command"))
         } else if let Ok(Ending::Unknown) = ending {
@@ -553,9 +561,6 @@ impl Tenancy {
             Ok(())
         };
         let surroundings = surroundings.map_err(note);
-        if let Ok(Ending::Exited(_)) = ending {
-            container.survived_refusals.fetch_max(self.counts.refused_forks, Relaxed);
-        }
         match lives_on {
             true => *container.judged.lock() = now,
             // An init that has failed this command would fail the next too.
@@ -572,16 +577,4 @@ impl Tenancy {
         };
         (evidence, Some(counters.peak_bytes()).filter(|bytes| *bytes > 0))
     }
-}
-
-/// A Go program that panics exits with 2, or aborts if it is to leave a core.
-fn is_go_crash(status: WaitStatus) -> bool {
-    status.exit_status() == Some(2) || status.terminating_signal() == Some(Signal::ABORT.as_raw())
-}
-
-fn host_out_of_memory() -> Error {
-    Error::interrupted(
-        "the host ran out of memory, and a process in the container was killed for it",
-    )
-    .with_hint("do not score it; give the host a lower --capacity")
 }

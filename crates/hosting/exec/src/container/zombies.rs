@@ -5,35 +5,30 @@
 
 use std::collections::HashSet;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use rustix::process::Pid;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use super::commons::number_in;
 use crate::process::children;
 
 const INTERVAL: Duration = Duration::from_millis(200);
 /// Each still takes one of the machine's process ids, so a container gets one part in this many of those.
 const SHARE: usize = 16;
 
-/// How many a container may have beyond its limit. A shim would see its own namespace's ids.
-pub fn allowance() -> usize {
-    let limits = ["pid_max", "threads-max"].map(|it| Path::new("/proc/sys/kernel").join(it));
-    limits.iter().filter_map(|it| number_in(it)).min().unwrap_or(0) / SHARE
-}
-
 /// Returns once the container's `group` has gone.
-pub async fn make_room(group: PathBuf, init: Pid, limit: usize, allowance: usize) -> Option<()> {
+pub async fn make_room(group: PathBuf, init: Pid, limit: usize, process_ids: usize) -> Option<()> {
     let (mut zombies, mut last) = (HashSet::new(), 0);
     loop {
         sleep(INTERVAL).await;
-        let current = number_in(&group.join("pids.current"))?;
+        let current = number_in(&group.join("pids.current"))? as usize;
         // A process's death changes no count, which matters only near the limit.
         if std::mem::replace(&mut last, current) != current || current > zombies.len() + limit / 2 {
             zombies = spawn_blocking(move || find(init, &zombies)).await.ok()?;
-            let raised = limit + zombies.len().min(allowance);
+            let raised = limit + zombies.len().min(process_ids / SHARE);
             fs::write(group.join("pids.max"), raised.to_string()).ok()?;
         }
     }
@@ -49,8 +44,4 @@ fn find(init: Pid, known: &HashSet<i32>) -> HashSet<i32> {
 fn shows(process: i32, field: &str, end: &str) -> bool {
     let status = fs::read(format!("/proc/{process}/status")).unwrap_or_default();
     String::from_utf8_lossy(&status).lines().any(|it| it.starts_with(field) && it.ends_with(end))
-}
-
-fn number_in(file: &Path) -> Option<usize> {
-    fs::read_to_string(file).ok()?.trim().parse().ok()
 }

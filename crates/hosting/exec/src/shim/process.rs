@@ -41,7 +41,7 @@ use crate::container::limits::ContainerLimits;
 use crate::container::overlay;
 use crate::container::runtime::{Runtime, no_runtime};
 use crate::file_systems::{Access, Depth, clone_mount};
-use crate::process::{close_all_but, exited};
+use crate::process::{close_all_but, exited, has_exited};
 use crate::registry::{ACCEPT_PAUSE, address, is_listed, listen, registry_of};
 use crate::view::{HostMounts, RuntimeView, lay};
 use crate::{LeaseMount, greeting};
@@ -185,6 +185,7 @@ impl Newcomer {
             // The host has no more use for it, or has gone.
             (Err(cause), Some(launcher)) => {
                 launcher.stop(None, Sweeper::Shim).await;
+                has_exited(&self.host).then(|| launcher.remove_commons());
                 return Err(cause);
             }
             (settings, _) => settings?,
@@ -294,6 +295,7 @@ impl Shim {
             }
         };
         containers.stop(sweeper).await;
+        (sweeper == Sweeper::Shim).then(|| containers.remove_commons());
         Ok(())
     }
 }

@@ -92,7 +92,7 @@ pub const PRETEND: u32 = 0x5_0000;
 /// The call waits for the answer of whoever has the filter's descriptor.
 pub const HOLD: u32 = 0x7fc0_0000;
 /// With `EPERM`, as under Docker.
-const REFUSE: u32 = 0x5_0001;
+pub const REFUSE: u32 = 0x5_0001;
 /// With `EAGAIN`, as if another process had the file open.
 const REFUSE_LEASE: u32 = 0x5_000b;
 /// Without it, kernels before 5.16 slow a filtered process down against speculation.

@@ -15,6 +15,7 @@ use core::sync::atomic::Ordering::SeqCst;
 
 use super::attaches::Attaches;
 use super::first_process::mount_proc;
+use super::gvisor;
 use super::process_tree::{Found, Killer, each_process, forget_proc, keep_proc};
 use super::supervisor::{Attachment, Will, obey, run_directly, stop_tracing, supervise};
 use super::survey::Fingerprints;
@@ -96,9 +97,9 @@ struct Init {
     attaches: Option<Attaches>,
 }
 
-/// Returns when the shim closes the channel. Until then it has the directory `kept_open` open,
-/// which it is given under gVisor alone.
-pub fn serve(kept_open: Option<&CStr>) -> Result {
+/// Returns when the shim closes the channel. Under gVisor it is given a directory to keep open until
+/// then, and the container's limit on processes.
+pub fn serve(under_gvisor: Option<(&CStr, &CStr)>) -> Result {
     // `prlimit` reaches only a process whose three group ids all equal the caller's. So no command can
     // take away the descriptors or the memory that this process and the supervisors need.
     sys::set_saved_group(NO_GROUP)?;
@@ -109,7 +110,9 @@ pub fn serve(kept_open: Option<&CStr>) -> Result {
     let nowhere = sys::open(sys::AT_FDCWD, c"/dev/null", sys::O_RDWR_NOCTTY)?;
     (1..3).try_for_each(|stream| sys::dup_to(nowhere, stream))?;
     sys::close(nowhere);
-    if let Some(dir) = kept_open {
+    if let Some((dir, processes)) = under_gvisor {
+        gvisor::refuse_unsaved_calls()?;
+        gvisor::limit_processes(processes)?;
         sys::open(sys::AT_FDCWD, dir, sys::O_RDONLY)?;
         // gVisor lets any process stop this one, which would then start no command and keep no limit.
         sys::repeat_signal(sys::SIGCONT, WAKE_INTERVAL_MS)?;

@@ -8,6 +8,7 @@ mod datagrams;
 pub mod egress;
 mod files;
 pub mod first_process;
+mod gvisor;
 pub mod helper;
 mod job;
 mod joiner;
@@ -25,7 +26,7 @@ use core::ffi::CStr;
 /// The first argument says which part it plays:
 ///
 /// ```text
-/// [container DIRECTORY]                    a container's first process
+/// [container DIRECTORY PROCESSES]          a container's first process
 /// sandbox LEASE [root]                     a sandbox's
 /// join CALLER TIMED
 ///     [INIT NAMESPACES [MOUNTS]]           the parent of a command of `enter`
@@ -62,7 +63,7 @@ pub unsafe fn main(words: &[usize]) -> ! {
         Some(b"files") => Some(files::serve(|at| word(at + 2))),
         _ if sys::getpid() != 1 => None,
         Some(b"sandbox") => Some(sandbox::serve(word(2)?, word(3).is_some())),
-        Some(b"container") | None => Some(container::serve(word(2))),
+        Some(b"container") | None => Some(container::serve(word(2).zip(word(3)))),
         Some(_) => None,
     };
     sys::exit((played() != Some(Ok(()))).into())

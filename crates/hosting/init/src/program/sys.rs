@@ -680,6 +680,11 @@ pub fn mount(source: &CStr, target: &CStr, flags: usize) -> Result {
     syscall!(SYS_mount, source.as_ptr(), target.as_ptr(), source.as_ptr(), flags).map(drop)
 }
 
+pub fn mount_cgroups(controller: &CStr, target: &CStr) -> Result {
+    let kind = c"cgroup".as_ptr();
+    syscall!(SYS_mount, kind, target.as_ptr(), kind, 0, controller.as_ptr()).map(drop)
+}
+
 /// Unlocks the replica of a pseudo-terminal, and returns its number.
 pub fn unlock_terminal(master: Fd) -> Result<u32> {
     const TIOCSPTLCK: usize = 0x4004_5431;

@@ -1,0 +1,89 @@
+//! The cgroup that holds all of a host's containers, which is called their *commons*.
+//!
+//! Containers' limits reserve nothing, so together they may ask for more than the machine has. The
+//! limits of the commons make them run short first, while the host still has the memory, the process
+//! ids and the cores to save their files and to say what has happened.
+
+use std::fs;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use rustix::param::page_size;
+
+use super::cgroups::{are_version_2, own_dir};
+
+pub const CONTROLLERS: [&str; 3] = ["memory", "pids", "cpu"];
+/// One part in this many of the memory and of the process ids is left to the host.
+const HOSTS_PART: u64 = 4;
+/// A large machine leaves it less than that: what its settings allow at most by default, and its shims.
+const HOSTS_BYTES_MAX: u64 = 6 << 30;
+
+/// A machine may have several hosts. `mount_dir` is a real name.
+pub fn tag_of(mount_dir: &Path) -> String {
+    blake3::hash(mount_dir.as_os_str().as_bytes()).to_hex()[..12].to_owned()
+}
+
+pub fn name_for(tag: &str) -> String {
+    format!("forklog.{tag}")
+}
+
+/// How many processes and threads the machine allows. A shim would see its own namespace's number.
+pub fn machines_process_ids() -> u64 {
+    let limits = ["pid_max", "threads-max"].map(|it| Path::new("/proc/sys/kernel").join(it));
+    limits.iter().filter_map(|it| number_in(it)).min().unwrap_or(u32::MAX.into())
+}
+
+/// What the containers get of so many process ids.
+pub fn share_of_ids(all: u64) -> u64 {
+    all - all / HOSTS_PART
+}
+
+/// Sets the limits of the commons above a container that has run nothing yet. The runtime has made both,
+/// and `dir_of` gives the container's cgroup for a controller.
+///
+/// Each start does so, and so follows any change to the limits under which the host runs.
+pub fn limit(dir_of: impl Fn(&str) -> PathBuf, id: &str, process_ids: u64) -> io::Result<()> {
+    // A runtime may have been told to leave its containers in the host's own cgroup.
+    let commons = |controller| {
+        let own = Some(dir_of(controller)).filter(|it| it.ends_with(id))?;
+        own.parent().map(Path::to_owned)
+    };
+    if let Some(dir) = commons("memory") {
+        let name = if are_version_2() { "memory.max" } else { "memory.limit_in_bytes" };
+        let machine = rustix::system::sysinfo();
+        let all = room_above(&dir, name, machine.totalram * u64::from(machine.mem_unit));
+        let (bytes, page) = (all - (all / HOSTS_PART).min(HOSTS_BYTES_MAX), page_size() as u64);
+        set(&dir.join(name), bytes / page * page)?;
+    }
+    if let Some(dir) = commons("pids") {
+        set(&dir.join("pids.max"), share_of_ids(room_above(&dir, "pids.max", process_ids)))?;
+    }
+    // Beside the host's cgroup they weigh as much as that. Below it they weigh as much as one of its threads,
+    // which work for them and so come first.
+    if let Some(dir) = commons("cpu").filter(|_| are_version_2())
+        && let Some(weight) = number_in(&own_dir("cpu").join("cpu.weight"))
+    {
+        set(&dir.join("cpu.weight"), weight)?;
+    }
+    Ok(())
+}
+
+/// The lowest of `machines` and the limits with this `name` above `commons`.
+fn room_above(commons: &Path, name: &str, machines: u64) -> u64 {
+    let limits = commons.ancestors().skip(1).filter_map(|dir| number_in(&dir.join(name)));
+    limits.fold(machines, u64::min)
+}
+
+/// To write a limit takes a lock of the whole kernel's, so one that is right is left alone.
+fn set(file: &Path, limit: u64) -> io::Result<()> {
+    if number_in(file) == Some(limit) {
+        return Ok(());
+    }
+    fs::write(file, limit.to_string())
+        .map_err(|cause| io::Error::other(format!("cannot set {}: {cause}", file.display())))
+}
+
+pub fn number_in(file: &Path) -> Option<u64> {
+    fs::read_to_string(file).ok()?.trim().parse().ok()
+}

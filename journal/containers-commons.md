@@ -1,0 +1,25 @@
+# One cgroup for all of a host's containers
+
+## The problem
+
+Limits reserve nothing, so containers that each keep to their own can fill a machine. Testers of 0.8 showed what followed: the host thrashed and lost every lease, or right commands were scored for a neighbour's processes. Under crun each container also weighed as much as the whole host.
+
+## The choices
+
+No option was measured against another.
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| who makes the cgroup | the runtime, as the parent in a container's path. The shim then sets its limits, before anything runs | the host at its start: in version 2 it would have to switch controllers on itself, and the limits would miss a later change to those above |
+| where | below the host's own cgroup, and beside it in version 2 | at the root, which would escape the operator's cap. crun starts every path of version 1 there, so its view has the host's cgroups bound over the roots. That at first hid the limits above from the shim, which now keeps the real roots aside |
+| the host's memory | a quarter, up to 6 GiB | its exact budget: by default that is 1.9 GiB, which would leave a small machine nothing |
+| the cores | the weight of the host's cgroup if that lies beside it, or else the default, which is that of one thread | a thread's weight for each core. That was built first, but all of it falls on one core when one thread is busy, and on a loaded machine it takes the share of the whole cgroup above from the host |
+| the host's pages | `mlock2` with `MLOCK_ONFAULT` on its mapped files | `mlockall`, under which the allocator's `madvise` fails and no memory goes back |
+| whose limit refused a `fork` | the container's count, with `pids.peak` below its limit. Since Linux 6.11, in version 2, the counts of the cgroups above | sampling `pids.current`, which misses a brief peak |
+
+## What is left
+
+- A container that has once reached its own limit on processes is blamed for later refusals too, where the kernel counts them by who asked.
+- Where it counts them by limit, every container that is running something is `interrupted`.
+- Processes outside the containers can still use up `pid_max`, which no cgroup counts.
+- This was run only with cgroups of version 1.

@@ -1,0 +1,85 @@
+"""Containers that fill their host run short before it does, and nobody is scored for that."""
+
+import os
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import TRIGGER, Cluster, Mount, Result, Scene, eventually, promise
+from harness.processes import child_of, listening_shim
+
+# It prints once it has its memory, which it keeps until its input ends.
+HOLD = "exec 3<&0; dd if=/dev/zero bs={}M count=1 | (head -c 1; read line <&3; cat > /dev/null)"
+# It goes on after a refusal, which ends only the inner shell.
+FORKS = "(for _ in $(seq {}); do sleep 999 & done) > /dev/null 2>&1"
+
+
+def confine_host(scene: Scene, cluster: Cluster, controller: str) -> Path:
+    """Restarts the host below a new cgroup, which holds its containers too."""
+    group, _ = scene.cgroup(controller)
+    (group / "host").mkdir()
+    cluster.call("cluster", "kill", "host-0")
+    cluster.inside = ["sh", "-c", 'echo $$ > "$0/cgroup.procs" && exec "$@"', f"{group}/host"]
+    cluster.call("cluster", "restart", "host-0")
+    cluster.inside = []
+    return group
+
+
+def memory_file(group: Path, version_1: str, version_2: str) -> Path:
+    return next(it for it in (group / version_1, group / version_2) if it.exists())
+
+
+def commons_of(mount: Mount) -> str:
+    table = Path(f"/proc/{child_of(listening_shim(mount), '/dev/init')}/cgroup").read_text()
+    found = re.findall(r"forklog\.\w+", table)
+    promise(found, table)
+    return found[0]
+
+
+@pytest.mark.parametrize("runtime", ["runc", "crun"])
+def test_a_neighbours_processes_fail_no_command_and_spare_the_host(
+    scene: Scene, runtime: str
+) -> None:
+    cluster = scene.up(f"--runtime={runtime}")
+    group = confine_host(scene, cluster, "pids")
+    (group / "pids.max").write_text("1000")
+    hog, neighbour = cluster.container(), cluster.container()
+    cluster.exec(hog, FORKS.format(1000 if TRIGGER else 10))
+    done = cluster.exec(neighbour, FORKS.format(100), "--json")
+    promise(done.kind == ("interrupted" if TRIGGER else "ok"), done)
+    (commons,) = group.rglob("forklog.*")
+    promise((commons / "pids.max").read_text() == "750\n")
+    cluster.call("pause", hog.lease)
+    eventually(lambda: int((commons / "pids.current").read_text()) < 300)
+    promise(cluster.exec(neighbour, FORKS.format(100)).code == 0)
+
+
+@pytest.mark.parametrize("runtime", ["runc", "crun"])
+def test_containers_leave_their_host_its_memory(scene: Scene, runtime: str) -> None:
+    cluster = scene.up(f"--runtime={runtime}")
+    group = confine_host(scene, cluster, "memory")
+    memory_file(group, "memory.limit_in_bytes", "memory.max").write_text(str(1200 << 20))
+    hog, quiet = cluster.container(), cluster.container()
+    waiting = cluster.start("exec", quiet.lease, "--", "cat", stdin=subprocess.PIPE)
+    done = cluster.exec(hog, HOLD.format(950 if TRIGGER else 100), "--json")
+    promise(done.kind == ("interrupted" if TRIGGER else "ok"), done)
+    promise(Result.of(waiting).code == 0)
+
+
+def test_a_hosts_code_stays_in_memory(cluster: Cluster) -> None:
+    regions = Path(f"/proc/{cluster.pid('host-0')}/smaps").read_text()
+    flags = re.findall(r"^\S+ r-xp [^\n]*/.*?^VmFlags:([^\n]*)", regions, re.M | re.S)
+    promise(flags and all("lo" in it.split() for it in flags), flags)
+
+
+@pytest.mark.parametrize("runtime", ["runc", "crun"])
+@pytest.mark.parametrize("ending", [["down"], ["kill", "host-0"]])
+def test_the_containers_cgroup_goes_with_its_host(
+    scene: Scene, runtime: str, ending: list[str]
+) -> None:
+    cluster = scene.up(f"--runtime={runtime}")
+    name = commons_of(cluster.container())
+    cluster.call("cluster", *ending)
+    eventually(lambda: not any(top.endswith(name) for top, _, _ in os.walk("/sys/fs/cgroup")))
