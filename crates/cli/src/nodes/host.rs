@@ -198,6 +198,7 @@ impl HostArgs {
     pub async fn run(self, signals: &mut Signals, patience: Duration) -> Result<()> {
         // A later trial must be held against the very files that this start has used.
         text::pin([]);
+        super::resident::keep_code_in_memory();
         let (upgrade, host_state, socket) = (
             LiveUpgrade::listen(self.identity(), self.saving_settings(), address_of(&self.store)?)?,
             LiveUpgrade::host_state()?,
@@ -294,7 +295,9 @@ impl HostArgs {
         tokio::spawn(watch_store(host.clone(), unmetered, same_store.clone()));
         tokio::spawn(probe_silences(host.outages(), store.clone(), self.store.first_hop()?));
 
-        let streams = super::streams::routes(host.clone(), mount_dir.clone(), credentials.clone());
+        let forwards = upgrade.forwards.clone();
+        let streams =
+            super::streams::routes(host.clone(), mount_dir.clone(), credentials.clone(), forwards);
         let mut router = Router::default();
         host.register(&mut router);
         let stalls = StallWatch::start(host.clone(), &mount_dir)

@@ -28,6 +28,7 @@ use rustix::io::{FdFlags, fcntl_setfd};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::timeout;
 
+use super::forwards::Forwards;
 use crate::signals::holding_back;
 
 /// Holds the id of the process whose standard input is a [`HostState`].
@@ -51,6 +52,9 @@ const OFFERED_STORE: &str = "FORKLOG_HAND_OVER_STORE";
 const OFFERED_STORE_ADDRESS: &str = "FORKLOG_HAND_OVER_STORE_ADDRESS";
 /// Starts a line of a trial's output, before an address.
 const INTRODUCTION: &str = "has the same store as the server at ";
+/// Forwarded connections get one part in this many of the patience, so that a caller who has as much hears
+/// the refusal.
+const FORWARDS_PART: u32 = 4;
 const RESTART_HINT: &str = "drain the host, and then restart it";
 
 /// Each file of settings, with its bytes unless it is missing.
@@ -63,13 +67,21 @@ pub struct LiveUpgrade {
     store: String,
     store_address: String,
     requests: Signal,
+    pub forwards: Forwards,
 }
 
 impl LiveUpgrade {
     pub fn listen(identity: String, store: String, store_address: String) -> Result<Self> {
         let program = program_as_started().map_err(failed("find this program"))?;
         let requests = signal(SignalKind::user_defined2()).map_err(failed("catch SIGUSR2"))?;
-        Ok(Self { program, identity, store, store_address, requests })
+        Ok(Self {
+            program,
+            identity,
+            store,
+            store_address,
+            requests,
+            forwards: Forwards::default(),
+        })
     }
 
     /// What this process held before its `exec`, if it has had one.
@@ -140,6 +152,7 @@ impl LiveUpgrade {
         let tried = self.versions_of_files();
         let settings = serde_json::to_vec(&tried.1).expect("paths and bytes are plain data");
         self.try_successor(servers, &settings, patience).await?;
+        let _no_forwards = self.forwards.pause(patience / FORWARDS_PART).await?;
         let (host_state, _standstill) = host.hand_over(patience).await?;
         let binary = open_binary(&self.program);
         // Saving may have taken long, and a program that fails now takes every mount with it.

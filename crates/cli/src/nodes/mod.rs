@@ -2,11 +2,13 @@
 
 mod activity;
 mod buckets;
+mod forwards;
 mod host;
 mod live_upgrade;
 mod metrics;
 mod monitor;
 mod power;
+mod resident;
 mod send_pacing;
 mod server;
 mod silence_probes;

@@ -15,8 +15,15 @@ use forklog_protocol::api::{Channel, ForwardPort};
 use forklog_protocol::node::OpenChannel;
 use forklog_protocol::version::NODE_VERSION;
 
+use super::forwards::Forwards;
+
 /// The server that calls has checked its own caller's rights, and keeps checking the lease.
-pub fn routes(host: Host, mount_dir: PathBuf, credentials: Credentials) -> axum::Router {
+pub fn routes(
+    host: Host,
+    mount_dir: PathBuf,
+    credentials: Credentials,
+    forwards: Forwards,
+) -> axum::Router {
     let (shims_host, shims_dir, shims_credentials) =
         (host.clone(), mount_dir.clone(), credentials.clone());
     let open = async move |mut request: Request| -> Result<Response, Refusal> {
@@ -40,13 +47,17 @@ pub fn routes(host: Host, mount_dir: PathBuf, credentials: Credentials) -> axum:
         let asked = StreamRequest::of(&mut request)?;
         let mount = LeaseMount { lease, mount_dir };
         let gate = OutputGate::of(&host, lease).await?;
+        let admission = forwards.admit().await;
         let connect = |behind| async move {
             let (socket, container) = mount.connect_to_port(behind, port).await?;
             let lives = async move { mount.confirm_container(behind, &container).await };
             Ok(tcp_stream(socket)?.ending_only_if(lives))
         };
         let port = gate.pass_stream(Output::Traffic, Ungated::read(connect).await).await?;
-        Ok(asked.accept(async move |server| _ = server.splice(port).await))
+        Ok(asked.accept(async move |server| {
+            let _ = server.splice(port).await;
+            drop(admission);
+        }))
     };
     axum::Router::new()
         .route(&format!("/v{NODE_VERSION}/{}", ForwardPort::TO_HOST), get(connect))
