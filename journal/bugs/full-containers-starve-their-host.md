@@ -8,6 +8,6 @@
 
 **Fix.** All containers are in [one cgroup](../containers-commons.md) that leaves the host room. The host locks its code in memory. A refusal below the container's own limit is a loss, as a kill for the host's memory was already.
 
-**Tests.** `scenarios/commands/test_full_hosts.py`.
+**Tests.** `scenarios/commands/test_crowded_hosts.py`.
 
 **Cost.** Containers can no longer use the last quarter of the memory, up to 6 GiB, or of the process ids.

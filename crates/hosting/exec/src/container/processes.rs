@@ -39,7 +39,8 @@ impl Stat {
         Some(Self {
             id: id.parse().ok()?,
             name: name.to_owned(),
-            is_zombie: *fields.first()? == "Z" && field(20)? <= 1,
+            // `X` shows while its parent is reaping it, which a busy machine can draw out.
+            is_zombie: matches!(*fields.first()?, "Z" | "X") && field(20)? <= 1,
             is_exiting: field(9)? & PF_EXITING != 0,
             mark: field(25)?,
             exit_status: field(52).unwrap_or(0),
@@ -81,5 +82,11 @@ mod tests {
         let (_, fields) = own.rsplit_once(") ").unwrap();
         let stat = Stat::parse(format!("7 (a) Z 1 (\n) {fields}").as_bytes()).unwrap();
         assert_eq!((stat.id, &*stat.name, stat.is_zombie), (7, "a) Z 1 (\n", false));
+    }
+
+    #[test]
+    fn a_process_that_is_being_reaped_is_dead() {
+        let text = format!("7 (sh) X{}", " 0".repeat(49));
+        assert!(Stat::parse(text.as_bytes()).unwrap().is_zombie);
     }
 }
