@@ -5,7 +5,7 @@ import signal
 import time
 from pathlib import Path
 
-from harness import PATIENCE, TRIGGER, Cluster, Reply, Scene, known_issue, promise, within
+from harness import PATIENCE, TRIGGER, Cluster, Reply, Scene, promise, within
 
 
 def test_a_slow_upgrade_is_a_stall(cluster: Cluster) -> None:
