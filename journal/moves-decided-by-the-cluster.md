@@ -24,7 +24,7 @@ None of the alternatives below was built, so they have no numbers.
 
 ## What it does not see
 
-A write through an open lease's path on its host has no caller. If the mover has a call under way when the host dies, such a write is undone with it. One stranger's command keeps its lease from ever going back past a saved record, even if a later checkpoint has that command: the row does not say when it ran.
+A write through an open lease's path on its host has no caller. If the mover has a call under way when the host dies, such a write is undone with it. An expected failure in `test_unnoticed_moves.py` shows that. The mount would have to find out whose process makes each change, which was not tried. One stranger's command keeps its lease from ever going back past a saved record, even if a later checkpoint has that command: the row does not say when it ran.
 
 ## Cost
 

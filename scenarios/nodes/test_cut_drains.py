@@ -1,12 +1,8 @@
 """An operator hears what a drain has cost."""
 
-from harness import TRIGGER, Cluster, known_issue, promise
+from harness import TRIGGER, Cluster, promise
 
 
-@known_issue(
-    harm="wrong answer",
-    text="`drain --wait` exits 0 and prints nothing after its deadline has cut commands short.",
-)
 def test_a_waiting_drain_names_the_lease_whose_command_it_has_cut(cluster: Cluster) -> None:
     mount = cluster.container()
     if TRIGGER:

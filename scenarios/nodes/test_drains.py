@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import PATIENCE, TRIGGER, Request, Result, Scene, eventually, known_issue, promise
+from harness import PATIENCE, TRIGGER, Request, Result, Scene, eventually, promise
 
 
 def test_a_waiting_drain_does_not_undo_an_undo(scene: Scene) -> None:
@@ -90,10 +90,6 @@ def test_a_waiting_drain_names_the_lease_of_a_host_that_stays_dead(scene: Scene)
     promise(f"no last save: {mount.lease}" in Result.of(drain).err)
 
 
-@known_issue(
-    harm="other",
-    text="`drain --wait` does not name a lost lease if its session is deleted at once.",
-)
 def test_a_waiting_drain_names_a_lost_lease_of_a_deleted_session(scene: Scene) -> None:
     cluster = scene.up()
     mount, link, sent = cluster.resume(), scene.link(cluster.url), bytearray()

@@ -5,7 +5,7 @@ from typing import Any
 
 import pytest
 
-from harness import Cluster, Mount, Scene, eventually, promise
+from harness import TRIGGER, Cluster, Mount, Scene, eventually, known_issue, promise
 
 
 @pytest.fixture
@@ -71,3 +71,25 @@ def test_a_stall_outlives_its_lease(pair: Cluster) -> None:
     pair.call("pause", mount.lease)
     kept = pair.call("show", mount.session)["past_outage_seconds"]
     promise(kept >= stalled - 0.01 and stalled > 0, (kept, stalled))
+
+
+@known_issue(
+    harm="loss",
+    text="If a host dies while a Python workspace has a call under way, the move that follows also"
+    " undoes what another program has synced through the lease's path since the last checkpoint.",
+)
+def test_no_move_undoes_a_write_through_the_leases_path(pair: Cluster) -> None:
+    mount = pair.resume()
+    own = {"series": 1, "number": 0, "oldest_awaited": 0, "caller": 1}
+    put = {"lease": mount.lease, "key": "p", "files": [{"path": "own"}], "attempt": own}
+    assert pair.post("put", json=put).is_success
+    checkpoint = pair.call("sync", mount.lease)["position"]
+    (mount.path / "theirs").touch()
+    saved = pair.call("sync", mount.lease)["position"]
+    pair.call("cluster", "kill", "host-0")
+    pair.call("cluster", "restart", "host-0")
+    assert pair.run("--json", "sync", mount.lease).kind == "fenced"
+    nothing = {"processes": [], "services": [], "files": [], "interrupted": None, "commands": 0}
+    known = {"left_behind": nothing, "checkpoint": checkpoint if TRIGGER else saved}
+    move(pair, mount, under_way="put", **known)
+    promise(pair.run("cat", f"{mount.session}@saved", "theirs").code == 0)

@@ -49,6 +49,9 @@ const HISTORY: &str = r#"
     forklog merge $child --into $(forklog fork $limited --memory 64m --label role=larger --key larger) \
         --preset code --key preset
     forklog commit $child --name committed --key commit
+    rolled=$(forklog fork $child --label role=rolled); lease=l-${rolled#s-}
+    cd "$(forklog resume $rolled --ttl 1h)"; start=$(forklog sync); touch undone; forklog sync; cd
+    forklog roll-back $lease-1 --to $start --same-session --key back; forklog pause $lease-2
     forklog gc
     cd "$(forklog resume $child)"; echo later >> answer; forklog sync; cd
     forklog cluster kill host-0
@@ -179,9 +182,28 @@ fn check_store(dir: &Path) {
         check_limits_and_their_keys(&rig, &child);
     }
 
+    // These were written before it had a roll-back.
+    if !["0.1.0", "format-4", "0.6.0", "0.7.0"].iter().any(|name| dir.ends_with(name)) {
+        check_roll_back(&rig);
+    }
+
     shell.ok(&format!("run {child} --takeover -- sh -c 'echo now >> answer'"));
     shell.sh(&format!("forklog merge {child} --into {parent}; forklog gc; forklog check"));
     assert_eq!(shell.ok(&format!("cat {parent} answer")), "child\nlater\nnow");
+}
+
+fn check_roll_back(rig: &Rig) {
+    let (shell, session) = (&rig.shell, rig.labelled("rolled"));
+    let lease = |epoch: u8| format!("l-{}-{epoch}", &session["s-".len()..]);
+    let start = &shell.json(&format!("show {session}"))["parent"]["position"];
+    let repeat = format!("roll-back {} --to {session}@{start} --same-session --key back", lease(1));
+    assert!(shell.refused(&repeat, "fenced").contains(&lease(2)));
+    assert_eq!(shell.json(&format!("show {}", lease(1)))["ended"]["cause"], "rolled_back");
+
+    let path = shell.ok(&format!("roll-back {0} --to {0} --same-session", lease(2)));
+    assert_eq!(shell.sh(&format!("cd {path}; test ! -e undone; cat answer")), "child");
+    assert_eq!(shell.json(&format!("renew {}", lease(3)))["ttl_ms"], 3_600_000);
+    shell.ok(&format!("pause {}", lease(3)));
 }
 
 fn check_limits_and_their_keys(rig: &Rig, child: &str) {

@@ -97,7 +97,7 @@ pub enum EndCause {
     Paused,
     /// Nobody renewed it within its time to live.
     Expired,
-    /// It was paused while its host was draining or stopping.
+    /// It was paused because its host's drain had reached its deadline, or the host was stopping.
     Drained,
     TakenOver,
     /// Its host died, restarted or was out of reach.

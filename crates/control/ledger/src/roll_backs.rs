@@ -43,12 +43,23 @@ pub(crate) async fn has_undone(from: &impl Reader, lease: LeaseId, end: Position
 pub(crate) struct Replaces {
     last: u64,
     first: u64,
+    /// The line's true start had been trimmed, so no `diff` in it can have the earlier steps.
+    lacks_start: bool,
 }
 
-pub async fn note_heir(txn: &mut Txn, heir: SessionId, old: SessionId) -> Result<()> {
+pub async fn note_heir(
+    txn: &mut Txn,
+    heir: SessionId,
+    old: SessionId,
+    lacks_start: bool,
+) -> Result<()> {
     let first = txn.row::<Replaces>(old).await?.map_or(old.number, |it| it.first);
-    txn.set(heir, &Replaces { last: old.number, first });
+    txn.set(heir, &Replaces { last: old.number, first, lacks_start });
     Ok(())
+}
+
+pub async fn lacks_start(from: &impl Reader, session: SessionId) -> Result<bool> {
+    Ok(from.row::<Replaces>(session).await?.is_some_and(|it| it.lacks_start))
 }
 
 /// Whether roll-backs have put `later` in the place of `old`, which is of its family.

@@ -1,7 +1,7 @@
 //! Starting a host, answering its calls and stopping it.
 
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -85,6 +85,8 @@ pub(crate) struct Shared {
     /// When a drain pauses the leases that are left.
     pub drain_deadline: watch::Sender<Option<Instant>>,
     pub drains: Mutex<Drains>,
+    /// It has been told to stop, so its drain cannot be undone.
+    is_stopping: AtomicBool,
     pub power: Mutex<Option<Power>>,
     pub memory: Mutex<Option<HostMemory>>,
     pub has_lost_store: watch::Sender<bool>,
@@ -151,6 +153,7 @@ impl Host {
             draining: watch::Sender::new(draining),
             drain_deadline: watch::Sender::new(notice.map(|left| Instant::now() + left)),
             drains: Mutex::new(drains),
+            is_stopping: AtomicBool::new(false),
             calls: Arc::default(),
             is_sealed: Arc::default(),
             standstills: Arc::default(),
@@ -293,10 +296,16 @@ impl Host {
         *self.0.draining.borrow()
     }
 
+    fn begin_to_stop(&self) {
+        let _no_order_meanwhile = self.0.drains.lock();
+        self.0.is_stopping.store(true, Relaxed);
+        self.set_draining(true);
+    }
+
     /// Starts draining, and returns once every lease has left or `notice` is over.
     pub async fn give_notice(&self, notice: Duration) {
         const LOOK_INTERVAL: Duration = Duration::from_millis(100);
-        self.set_draining(true);
+        self.begin_to_stop();
         let emptied = async {
             while !self.0.table.ids().is_empty() {
                 sleep(LOOK_INTERVAL).await;
@@ -355,7 +364,7 @@ impl Host {
         give_up: impl Future<Output = ()>,
         patience: Duration,
     ) -> Result<()> {
-        self.set_draining(true);
+        self.begin_to_stop();
         let (leases, give_up) = (self.0.table.close(), give_up.shared());
         let pause = async |lease: &Arc<Lease>| {
             tokio::select! {
@@ -392,6 +401,9 @@ impl Host {
         // A successor would not hear of a change that is made during the hand-over.
         let _call = self.0.admit()?;
         let mut drains = self.0.drains.lock();
+        if order.is_some_and(|it| !it.draining) && self.0.is_stopping.load(Relaxed) {
+            return Err(Error::held(format!("{host} is stopping, so its drain cannot be undone")));
+        }
         match order.map(|order| (drains.admit(order, self.0.run.run), order)) {
             Some((Ok(true), order)) => {
                 self.set_draining(order.draining);
@@ -484,6 +496,11 @@ impl Shared {
     pub async fn stalled(&self, id: LeaseId) -> Duration {
         let counted = self.stall_counter.get().map(|counter| counter(id));
         OptionFuture::from(counted).await.unwrap_or_default()
+    }
+
+    /// Whether it is pausing all its leases. Until then, a pause is its caller's own wish.
+    pub fn is_past_notice(&self) -> bool {
+        self.notice() == Some(Duration::ZERO) || self.table.is_closed()
     }
 
     /// The time that is left until a drain's deadline.

@@ -464,7 +464,7 @@ impl Lease {
         };
         let (occasion, left_behind) = match purpose {
             Some(Purpose::Move(found)) => (Occasion::Move, found),
-            Some(Purpose::Pause) if *host.draining.borrow() => {
+            Some(Purpose::Pause) if host.is_past_notice() => {
                 (Occasion::Drain, self.last_survey(host).await)
             }
             Some(Purpose::Pause) | None => (Occasion::Pause, None),

@@ -216,6 +216,10 @@ impl Table {
         }
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.entries.lock().closed
+    }
+
     /// Refuses new leases from now on, and returns those that are held.
     pub fn close(&self) -> Vec<Arc<Lease>> {
         self.entries.lock().closed = true;

@@ -16,7 +16,8 @@ use crate::call;
 ///
 /// The files go to a new session, with the labels, limits and startup of the lease's. If `to` is in a
 /// session that started at the same position as that one, the new session starts there too, so that
-/// its `diff` has the earlier steps. Otherwise it is a plain fork of `to`.
+/// its `diff` has the earlier steps. If that start has been trimmed, so is the new session's. Otherwise
+/// it is a plain fork of `to`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RollBack {

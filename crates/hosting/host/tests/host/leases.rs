@@ -290,3 +290,16 @@ async fn a_late_undo_ends_no_later_drain_even_after_an_upgrade() {
     assert!(new.drain(false, 0).await.unwrap().draining);
     assert!(!new.drain(false, 5000).await.unwrap().draining);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stopping_hosts_notice_cannot_be_undone() {
+    let rig = Rig::start().await;
+    rig.resume_and_write().await;
+    let undo = async {
+        sleep(MOMENT).await;
+        rig.drain(false, 1).await
+    };
+    let ((), undone) = tokio::join!(rig.host.give_notice(LEASE_TERM), undo);
+    assert_eq!(kind(undone), ErrorKind::Held);
+    assert!(rig.host.is_draining());
+}

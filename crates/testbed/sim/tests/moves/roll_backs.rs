@@ -244,3 +244,23 @@ fn a_move_whose_condition_has_failed_acquires_nothing() {
         }
     });
 }
+
+#[test]
+fn a_roll_back_that_waits_for_a_frozen_host_holds_no_sibling_up() {
+    with_room(2, async |rig| {
+        let old = rig.start_on("host-0").await;
+        let sibling = rig.client.fork(old.lease.into(), 1).await.unwrap().children[0];
+        rig.fleet.process("host-1").set_life(forklog_sim::world::Life::Frozen);
+        let host = Some("host-1".into());
+        let call = RollBack { host, ..roll_back(old.lease, at(old.session, "@0"), false) };
+        let fork = async {
+            sleep(SECOND / 2).await;
+            timeout(SECOND, rig.client.fork(at(sibling, "@saved"), 1)).await
+        };
+        tokio::select! {
+            biased;
+            forked = fork => drop(forked.expect("the family is locked").unwrap()),
+            answer = rig.client.call(&call) => panic!("{answer:?}"),
+        }
+    });
+}

@@ -233,6 +233,7 @@ fn a_drains_pause_is_judged_by_what_its_host_found() {
 fn a_lease_that_was_meant_to_end_stays_ended() {
     with_room(1, async |rig| {
         let (paused, replaced) = join(rig.start_on("host-0"), rig.start_on("host-0")).await;
+        rig.drain("host-0", Some(3600 * SECOND)).await;
         rig.client.pause(paused.lease).await.unwrap();
         rig.in_turn(&roll_back(replaced.lease, replaced.lease.into(), false)).await.unwrap();
         for (old, cause) in [(paused, EndCause::Paused), (replaced, EndCause::RolledBack)] {

@@ -106,7 +106,7 @@ async fn terms_of_heir(leader: &ShardLeader, call: &RollBack) -> Result<Terms> {
 }
 
 /// Does all that comes before the lock for a call that is no repeat: it takes the call's turn, has the
-/// holder of `to` save, and pauses the lease of a move.
+/// holder of `to` save, finds a host, and pauses the lease of a move.
 async fn prepare<'a>(
     request: &mut Request<'a>,
     call: &RollBack,
@@ -150,18 +150,19 @@ async fn prepare<'a>(
     let admission = admission?;
     if call.unnoticed.is_none() {
         leader.settle(call.to, AfterFlush::Fork).await?;
-        if call.is_move() {
-            match rehearse(request, call).await {
-                Ok(true) => _ = saves::flush(leader.clone(), lease, AfterFlush::Move).await?,
-                Ok(false) => {}
-                Err(error) => return admission.conclude(Err(error)),
-            }
+    }
+    match rehearse(request, call).await {
+        Ok(true) if call.is_move() && call.unnoticed.is_none() => {
+            saves::flush(leader.clone(), lease, AfterFlush::Move).await?;
         }
+        Ok(_) => {}
+        Err(error) => return admission.conclude(Err(error)),
     }
     Ok(admission)
 }
 
-/// Tries all that could refuse a move, while its lease still works. False if the lease has ended.
+/// Tries the new mount while the lease still works, and with no lock, since a new session takes its whole
+/// family's. False if the lease has ended.
 async fn rehearse(request: &mut Request<'_>, call: &RollBack) -> Result<bool> {
     let shard = &request.leader.shard;
     let (session, holder) = match leases::current(&shard.view(), call.lease).await {
@@ -169,7 +170,6 @@ async fn rehearse(request: &mut Request<'_>, call: &RollBack) -> Result<bool> {
         current => current?,
     };
     check_condition(&session, &call.only_if)?;
-    Origin::find(&shard.view(), call).await?;
     request.rehearse(&session, &holder.host, call.same_session).await.map(|()| true)
 }
 
@@ -234,6 +234,8 @@ struct Origin {
     start: Option<Point>,
     /// The session whose labels, limits and startup it takes.
     model: SessionId,
+    /// The point that it should start at has been trimmed away.
+    lacks_start: bool,
 }
 
 impl Origin {
@@ -245,8 +247,10 @@ impl Origin {
         // A trainer that has restarted names its first lease, and a checkpoint of a later session.
         let model =
             if roll_backs::is_heir(from, to.session, own).await? { to.session } else { own };
-        let mut origin = Self { start: None, model };
-        if call.same_session || next.as_ref().map(first) != Some(position) {
+        let lacks_start = roll_backs::lacks_start(from, own).await?
+            || roll_backs::lacks_start(from, to.session).await?;
+        let mut origin = Self { start: None, model, lacks_start };
+        if call.same_session || lacks_start || next.as_ref().map(first) != Some(position) {
             return Ok(origin);
         }
         // Each of these sessions starts with the files that the one before it has at its own start.
@@ -259,12 +263,7 @@ impl Origin {
             let Some(parent) = session.parent.filter(|it| it.position == position) else { break };
             next = from.row(parent.session).await?;
         }
-        if origin.start.is_none() {
-            let message =
-                format!("the start of {} is gone, so its diff would lack steps", to.session);
-            return Err(Error::trimmed(message).with_hint(format!("fork {to} instead")));
-        }
-        Ok(origin)
+        Ok(Self { lacks_start: origin.start.is_none(), ..origin })
     }
 }
 
@@ -298,9 +297,14 @@ async fn plan(
     } else {
         session = fork_like(leader, txn, origin.model, origin.start.unwrap_or(to)).await?;
         session.written_on = source.written_on;
-        roll_backs::note_heir(txn, session.id, origin.model).await?;
-        if to.position != session.head {
+        roll_backs::note_heir(txn, session.id, origin.model, origin.lacks_start).await?;
+        if to.position != session.head || origin.lacks_start {
             roll_backs::fast_forward(txn, &mut session, to, now).await?;
+        }
+        if origin.lacks_start {
+            // Its `diff` would look whole and lack the earlier steps, so that must be `trimmed` too.
+            let head = session.head;
+            sessions::trim(txn, &mut session, head).await?;
         }
     }
     request.replace(txn, (placed, ended_on), session).await

@@ -49,9 +49,9 @@ pub struct Request<'a> {
     are_away: bool,
     pass: Pass,
     courier: Courier,
-    /// The lease whose place a roll-back takes, and its host if it was current until now.
-    replaced: Option<(LeaseId, Option<HostRun>)>,
-    /// The host that has rehearsed a move, and already counts its session.
+    /// The lease whose place a roll-back takes.
+    replaced: Option<LeaseId>,
+    /// The host that has rehearsed a roll-back, and already counts its session.
     rehearsed_on: Option<HostRun>,
     /// A repeat checks its labels again before it acquires a session that was given back.
     pub only_if: Option<Condition>,
@@ -179,20 +179,17 @@ impl<'a> Request<'a> {
 
     /// Acquires consecutive sessions whose heads all have the files of `from`.
     pub async fn acquire(&self, txn: &mut Txn, from: Point, all: Vec<Session>) -> Result<Plan> {
-        let mover = self.replaced.as_ref().map_or(all[0].id, |(old, _)| old.session);
+        let mover = self.replaced.map_or(all[0].id, |old| old.session);
         self.check_place(self.leader.holders.places.role_of(mover).is_some())?;
         let snapshot_ref = history::record(txn, from).await?.snapshot_ref;
         let files = self.files(txn, &all[0], &snapshot_ref).await?;
         let demand = self.leader.settle_limits(txn, all[0].id).await?;
-        let leaves = match (&all[..], &self.replaced) {
-            ([Session { id, holder: Some(holder), .. }], _) => Some((*id, &holder.host)),
-            (_, Some((old, Some(host)))) => Some((old.session, host)),
-            _ => None,
-        };
-        let hosts = match (leaves, &self.rehearsed_on) {
-            (Some(leaves), _) => vec![self.choose_successor(leaves, &demand, &files, false).await?],
-            (None, Some(host)) => vec![host.clone()],
-            (None, None) => {
+        let hosts = match (&self.rehearsed_on, &all[..]) {
+            (Some(host), _) => vec![host.clone()],
+            (None, [Session { id, holder: Some(holder), .. }]) => {
+                vec![self.choose_successor((*id, &holder.host), &demand, &files, false).await?]
+            }
+            (None, _) => {
                 let (writer, indexes) = (files.written_on.as_ref(), Vec::from_iter(0..all.len()));
                 self.choose(&demand, &files.base, writer, None, &indexes, &[])?
             }

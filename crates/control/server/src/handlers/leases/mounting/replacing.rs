@@ -9,7 +9,7 @@ use forklog_protocol::node::HostRun;
 use super::{Plan, Request};
 
 impl Request<'_> {
-    /// Finds the host of a move's new lease, while `holder` still has the old one. It takes no lock.
+    /// Finds the host of a roll-back's new lease, while `holder` still has the old one. It takes no lock.
     pub async fn rehearse(
         &mut self,
         session: &Session,
@@ -34,21 +34,22 @@ impl Request<'_> {
         (old, host): (LeaseId, Option<HostRun>),
         session: Session,
     ) -> Result<Plan> {
-        self.replaced = Some((old, host));
+        self.replaced = Some(old);
         let plan = self.acquire(txn, session.at_head(), vec![session]).await;
-        let (ended_on, mut plan) = (self.replaced.take().and_then(|(_, host)| host), plan?);
-        plan.revoked.extend(ended_on.map(|host| (host.address, old)));
+        self.replaced = None;
+        let mut plan = plan?;
+        plan.revoked.extend(host.map(|host| (host.address, old)));
         Ok(plan)
     }
 
     /// Call it once a host has been found, since a refusal must leave the old lease as it was.
     pub(super) async fn take_over_place(&self, txn: &mut Txn, heir: SessionId) -> Result<()> {
-        let Some((old, _)) = self.replaced.as_ref().filter(|(old, _)| old.session != heir) else {
+        let Some(old) = self.replaced.filter(|old| old.session != heir) else {
             return Ok(());
         };
-        places::forget(txn, *old).await?;
-        self.leader.holders.forget(*old);
-        self.leader.holders.places.hand_on(*old, heir);
+        places::forget(txn, old).await?;
+        self.leader.holders.forget(old);
+        self.leader.holders.places.hand_on(old, heir);
         Ok(())
     }
 }
