@@ -264,3 +264,23 @@ fn a_roll_back_that_waits_for_a_frozen_host_holds_no_sibling_up() {
         }
     });
 }
+
+#[test]
+fn a_pause_that_a_move_has_overtaken_is_fenced() {
+    with_room(2, async |rig| {
+        for delay in [0, 10, 20, 40, 80, 160, 2000] {
+            let old = rig.start_on("host-0").await;
+            let pause = async {
+                sleep(delay * SECOND / 1000).await;
+                rig.client.pause(old.lease).await.map(drop).map_err(|it| (it.kind, it.cause))
+            };
+            let (paused, heir) = join(pause, rig.in_turn(&move_of(old.lease))).await;
+            heir.unwrap();
+            let ended = rig.client.call(&ShowLease { lease: old.lease }).await.unwrap().ended;
+            match ended.unwrap().cause {
+                Some(EndCause::Paused) if delay < 2000 => assert_eq!(paused, Ok(())),
+                _ => assert_eq!(paused, Err((ErrorKind::Fenced, Some(EndCause::RolledBack)))),
+            }
+        }
+    });
+}

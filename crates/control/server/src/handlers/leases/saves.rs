@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use forklog_core::{Error, ErrorKind, LeaseId, Position, Result};
-use forklog_ledger::{finish, leases};
+use forklog_core::{EndCause, Error, ErrorKind, LeaseId, Position, Result};
+use forklog_ledger::{Reader, endings, finish, leases};
 use forklog_log::Txn;
 use forklog_protocol::api::{Pause, Save, Saved};
 use forklog_protocol::node::{AfterFlush, Flush};
@@ -36,7 +36,7 @@ pub(crate) async fn flush(
             // A lease that was ended just before its release leaves its session marked, and repeats
             // of the pause are `Fenced`. So this one must be too, although the host saved everything.
             if let Some(position) = leader.confirming(flush).await?
-                && (!then.ends_lease() || leases::released(&leader.shard, lease).await?.is_some())
+                && (!then.ends_lease() || paused_at(&leader.shard, lease, then).await?.is_some())
             {
                 let draining = !then.ends_lease() && leader.node.hosts.is_draining(&holder.host);
                 return Ok(Saved { draining, ..saved(position) });
@@ -70,8 +70,21 @@ async fn end(
         Err(error) if error.kind == ErrorKind::Fenced => {}
         Err(error) => return Err(error),
     }
-    Ok(match leases::released(txn, lease).await? {
+    Ok(match paused_at(txn, lease, then).await? {
         Some(position) if then.ends_lease() => Ok(position),
         _ => Err(leases::fenced_at(txn, lease).await?),
     })
+}
+
+/// Where the lease was released, unless a move did that and the caller wants the session to stop. It goes
+/// on under another lease, which a success would hide.
+async fn paused_at(
+    from: &impl Reader,
+    lease: LeaseId,
+    then: AfterFlush,
+) -> Result<Option<Position>> {
+    let Some(position) = leases::released(from, lease).await? else { return Ok(None) };
+    let has_moved =
+        matches!(endings::as_recorded(from, lease).await?, Some((EndCause::RolledBack, _)));
+    Ok(Some(position).filter(|_| !(has_moved && then == AfterFlush::Pause)))
 }
