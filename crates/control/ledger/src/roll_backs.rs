@@ -3,7 +3,7 @@
 //! Such a record names that point's root and tail, as a fork's first record does. So it reads and
 //! stores no tree, and every time and inode number is kept.
 
-use forklog_core::{Epoch, LeaseId, Position, Result, SessionId, Timestamp};
+use forklog_core::{Epoch, Error, LeaseId, Position, Result, SessionId, Timestamp};
 use forklog_log::Txn;
 use forklog_protocol::api::Point;
 use serde::{Deserialize, Serialize};
@@ -70,6 +70,21 @@ pub async fn is_heir(from: &impl Reader, later: SessionId, old: SessionId) -> Re
         .is_some_and(|it| [it.last, it.first].contains(&old.number)))
 }
 
+/// A merge stays in a session's ancestry for good. If its files were undone, the same merge would bring
+/// nothing, and a merge back would take the undoing for a deletion of the source's work.
+pub async fn check_may_return(from: &impl Reader, session: &Session, to: Position) -> Result<()> {
+    if to >= session.head {
+        return Ok(());
+    }
+    let links = history::first_links(from, session.id, to.next(), session.head).await?;
+    let Some(Link { at, .. }) = links.first() else { return Ok(()) };
+    Err(Error::invalid(format!(
+        "{} cannot go back past the merge at its position {at}",
+        session.id
+    ))
+    .with_hint("roll back to a new session instead"))
+}
+
 /// Gives a session that nobody holds the files of one of its own retained positions again.
 pub async fn return_to(
     txn: &mut Txn,
@@ -77,6 +92,7 @@ pub async fn return_to(
     to: Point,
     now: Timestamp,
 ) -> Result<()> {
+    check_may_return(txn, session, to.position).await?;
     txn.set(session.lease(), &Undone { epoch: session.epoch, back_to: to.position });
     take_files(txn, session, to, Cause::RolledBack(to.position), now).await.map(drop)
 }

@@ -284,3 +284,28 @@ fn a_pause_that_a_move_has_overtaken_is_fenced() {
         }
     });
 }
+
+#[test]
+fn no_roll_back_makes_a_session_forget_a_merges_files_and_remember_the_merge() {
+    with_room(1, async |rig| {
+        let session = rig.client.create(rig.base).await.unwrap();
+        let child = rig.client.fork(at(session, ""), 1).await.unwrap().children[0];
+        let source = rig.client.resume(child, Some("any")).await.unwrap();
+        assert!(rig.write(source.lease, "work").await);
+        rig.client.merge(source.lease.into(), session).await.unwrap();
+        let old = rig.client.resume(session, Some("any")).await.unwrap();
+
+        let refusal = rig.in_turn(&roll_back(old.lease, at(session, "@0"), true)).await;
+        assert_eq!(refusal.unwrap_err().kind, ErrorKind::Invalid);
+        assert!(rig.is_working(old.lease).await);
+        let to_the_merge = roll_back(old.lease, at(session, format!("@{}", old.position)), true);
+        let kept = rig.in_turn(&to_the_merge).await.unwrap();
+
+        let heir = rig.in_turn(&roll_back(kept.lease, at(session, "@0"), false)).await.unwrap();
+        assert!(!rig.has(heir.lease, "work").await);
+        rig.client.pause(heir.lease).await.unwrap();
+        rig.client.merge(source.lease.into(), heir.session).await.unwrap();
+        let merged = rig.client.resume(heir.session, Some("any")).await.unwrap();
+        assert!(rig.has(merged.lease, "work").await);
+    });
+}

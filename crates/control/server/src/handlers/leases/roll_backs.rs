@@ -122,7 +122,10 @@ async fn prepare<'a>(
         let view = leader.shard.view();
         let session = sessions::get(&view, lease.session).await?;
         check_lease(&view, &session, call).await?;
-        sessions::get(&view, call.to.session).await?.resolve(call.to.when)?;
+        let to = sessions::get(&view, call.to.session).await?.resolve(call.to.when)?;
+        if call.same_session {
+            roll_backs::check_may_return(&view, &session, to.position).await?;
+        }
         if let (Some(asked), None) = (&call.unnoticed, for_host) {
             unnoticed::judge(&view, lease, asked, caller).await?;
         }
