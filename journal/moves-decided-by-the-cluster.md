@@ -28,4 +28,6 @@ A write through an open lease's path on its host has no caller. If the mover has
 
 ## Cost
 
-A move takes one more commit. Each refusal of an unnoticed move takes one, as every final refusal does. A lease's first record after a command or a put has one more row of about 20 bytes.
+A move with unsaved writes waits for three commits in a row, where its save and its acquire used to share one. An idle one waits for two. With the profile `s3` and one new file, the median of 20 moves on the command line went from 64, 82 and 69 ms to 169, 181 and 185 ms in three alternating runs. That compares a release build of 0.8 with a debug build on a loaded machine, so it is an upper bound.
+
+Each refusal of an unnoticed move takes one, as every final refusal does. A lease's first record after a command or a put has one more row of about 20 bytes.

@@ -10,4 +10,4 @@
 
 **Test.** `every_write_that_returned_is_in_the_heir` and `a_repeat_finishes_a_move_whose_leader_has_died`, in `sim/moves`.
 
-**Cost.** One more commit for each move.
+**Cost.** One or two more commits for each move.
