@@ -1,0 +1,68 @@
+"""What `--preset code` makes of files that reach a zone, or a session, by a detour."""
+
+from harness import TRIGGER, Cluster, known_issue, promise
+
+from .test_merge_limits import work
+from .test_merged_units import CODE, merge, paths
+from .test_suggested_globs import sides
+from .units import below, files_of
+
+
+@known_issue(
+    harm="loss",
+    text="If one side replaces a file, as `sed -i` does, and then moves it into a zone that stays"
+    " behind, `--preset code` deletes it with exit 0.",
+)
+def test_a_replaced_file_that_is_moved_into_a_zone_is_a_conflict(cluster: Cluster) -> None:
+    edit = "sed -i s/old/new/ notes" if TRIGGER else "echo new > notes"
+    first, ours = "mkdir -p tmp; echo old > notes", "echo 1 > tmp/own"
+    source, target = sides(cluster, first, f"{edit}; mv notes tmp", ours)
+    answer = merge(cluster, source, target, CODE)
+    promise({"notes", "tmp/notes"} & files_of(cluster, target).keys(), answer)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="If one side moves a store's files into a zone one by one and writes a new index,"
+    " `--preset code` with `--keep-target` for the conflicts leaves old segments beside that"
+    " index.",
+)
+def test_a_store_that_was_moved_file_by_file_is_not_torn(cluster: Cluster) -> None:
+    first = "mkdir -p tmp store; echo old | tee store/index store/segment"
+    move = "mv store/* tmp" if TRIGGER else "mv store tmp; mkdir store"
+    source, target = sides(cluster, first, f"{move}; echo new > store/index", "echo 1 > tmp/own")
+    flags: list[str] = []
+    while conflicts := paths(merge(cluster, source, target, CODE, *flags), "conflicts"):
+        assert len(flags) < 9, conflicts
+        flags += [f"--keep-target=/{it}" for it in conflicts]
+    files = below(files_of(cluster, target), "store")
+    promise(len(set(files.values())) == 1, files)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="`--preset code` splits a database of which git ignores only some files, such as `*.log`."
+    " Its manifest comes, and its log stays behind.",
+)
+def test_a_partly_ignored_database_is_not_split(cluster: Cluster) -> None:
+    ignored = "*.log" if TRIGGER else "build.log"
+    first = f"mkdir -p repo/db; cd repo; git init -q; echo '{ignored}' > .gitignore"
+    first += "; echo old | tee db/MANIFEST db/3.log"
+    theirs, ours = "echo new | tee repo/db/{MANIFEST,3.log}", "echo 1 > repo/build.log"
+    source, target = sides(cluster, first, theirs, ours)
+    merge(cluster, source, target, CODE)
+    files = below(files_of(cluster, target), "repo/db")
+    promise(len(set(files.values())) == 1, files)
+
+
+@known_issue(
+    harm="other",
+    text="After an untouched fork of a session has been merged with `--preset code`, and a zone"
+    " stayed behind, that session's pull of a removal is a false conflict.",
+)
+def test_merging_a_checkpoint_is_like_merging_its_session(cluster: Cluster) -> None:
+    own, root = sides(cluster, "mkdir -p tmp", "echo 1 | tee new tmp/a", "echo 2 > tmp/b")
+    (source,) = cluster.call("fork", own)["children"] if TRIGGER else [own]
+    assert merge(cluster, source, root, CODE)["applied"]
+    work(cluster, root, "rm new")
+    promise((answer := merge(cluster, root, own, CODE))["applied"], answer)
