@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_core::{ChunkRef, Error, FamilyId, Result, UploadId};
-use forklog_log::{StoredLog, Txn};
+use forklog_log::Txn;
 use forklog_protocol::api::Point;
 use serde::{Deserialize, Serialize};
 
@@ -97,10 +97,8 @@ pub(crate) async fn allocate(txn: &mut Txn, family: FamilyId) -> Result<UploadId
     Ok(UploadId { family, number: txn.next(UPLOAD_COUNTER).await? })
 }
 
-/// The number of the last upload that `log` knows of, or 0.
-pub async fn last_number(log: &StoredLog) -> Result<u64> {
-    log.count(UPLOAD_COUNTER).await
-}
+/// The key of the last number that a shard has given to an upload.
+pub const COUNTER: &[u8] = UPLOAD_COUNTER;
 
 /// `Unavailable` if the upload has been closed: the work must start again.
 pub async fn opened(from: &impl Reader, upload: UploadId) -> Result<Open> {

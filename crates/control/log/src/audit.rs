@@ -1,17 +1,16 @@
 //! Reads a shard from the store as a new leader would find it, but writes nothing.
 
 use std::ops::ControlFlow;
-use std::sync::Arc;
 
 use bytes::Bytes;
-use forklog_core::{Error, Result, ShardId, Store};
+use forklog_core::{Error, Result, ShardId};
 use forklog_tree::{Chunks, KeyRange, Map, batches, read_verified};
 
 use crate::fencing::{Head, Slot};
-use crate::format::{self, Edit};
-use crate::reading::{Objects, Tail};
+use crate::reading::Objects;
 use crate::segments::{self, Value};
-use crate::{Shard, lost};
+use crate::tail::Tail;
+use crate::{Backend, Shard, format, lost};
 
 /// A replay is far quicker than the next checkpoint, so few are overtaken by one.
 const REPLAYS_MAX: usize = 8;
@@ -21,23 +20,25 @@ const BATCH_BYTES: u64 = 2 << 20;
 
 pub struct StoredLog {
     checkpoint: Map,
-    /// Everything after the checkpoint, oldest first.
-    edits: Vec<Edit>,
+    counter: &'static [u8],
+    /// Its last value after the checkpoint.
+    recent_count: Option<Bytes>,
     /// The first slot that it lacks.
     end: Slot,
     term: u32,
 }
 
 impl StoredLog {
-    pub async fn read(store: Arc<dyn Store>, chunks: Chunks, shard: ShardId) -> Result<Self> {
-        let objects = &Objects { store, shard };
+    /// Of the tail, which may be too long to hold, it remembers only the value of `counter`.
+    pub async fn read(backend: &Backend, shard: ShardId, counter: &'static [u8]) -> Result<Self> {
+        let objects = &Objects { store: backend.store.clone(), shard };
         let read_head = async || {
             let missing = || lost(format_args!("{} is missing", format::head_key(shard)));
             objects.head().await?.map(|(head, _)| head).ok_or_else(missing)
         };
         let mut head = read_head().await?;
         for _ in 0..REPLAYS_MAX {
-            let replayed = Self::replay(objects, head, chunks.clone()).await;
+            let replayed = Self::replay(backend, objects, head, counter).await;
             // Slots are deleted only below a floor that has risen.
             let floor = head.floor;
             head = read_head().await?;
@@ -48,8 +49,14 @@ impl StoredLog {
         Err(Error::unavailable(format!("the log of shard {shard} changes faster than it is read")))
     }
 
-    async fn replay(objects: &Objects, head: Head, chunks: Chunks) -> Result<Self> {
-        let (mut tail, mut end) = (Tail::default(), head.floor.next());
+    async fn replay(
+        backend: &Backend,
+        objects: &Objects,
+        head: Head,
+        counter: &'static [u8],
+    ) -> Result<Self> {
+        let mut tail = Tail::of_key(&backend.tails.open_account(), counter);
+        let (chunks, mut end) = (backend.chunks.clone(), head.floor.next());
         while tail.stamp(objects, head, end).await?.is_some() {
             end = end.next();
         }
@@ -57,7 +64,9 @@ impl StoredLog {
             Some(root) => Map::open(chunks, root),
             None => Map::empty(chunks),
         };
-        Ok(Self { checkpoint, edits: tail.edits_before(end), end, term: head.term })
+        let edits = tail.take_whole(end).expect("one key's edits are always kept").edits;
+        let recent_count = edits.into_iter().flatten().next_back().and_then(|(_, value)| value);
+        Ok(Self { checkpoint, counter, recent_count, end, term: head.term })
     }
 
     /// That of its last leader, which names the packs of that leader's checkpoints.
@@ -66,15 +75,11 @@ impl StoredLog {
     }
 
     /// The last number that the counter gave out, or 0.
-    pub async fn count(&self, counter: &[u8]) -> Result<u64> {
-        crate::shard::decode_count(self.get(counter).await?)
-    }
-
-    async fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        match self.edits.iter().rfind(|(edited, _)| edited == key) {
-            Some((_, value)) => Ok(value.clone()),
-            None => segments::get(&self.checkpoint, key).await,
-        }
+    pub async fn count(&self) -> Result<u64> {
+        crate::shard::decode_count(match &self.recent_count {
+            Some(recent) => Some(recent.clone()),
+            None => segments::get(&self.checkpoint, self.counter).await?,
+        })
     }
 }
 
@@ -85,9 +90,9 @@ impl Shard {
         // While a view is held, neither its checkpoint nor a later one is deleted.
         let (_view, durable) = (self.view(), self.last_durable());
         self.unless_deposed(async {
-            let store = self.backend().store.clone();
+            let backend = Backend { chunks, ..self.backend().clone() };
             let StoredLog { checkpoint, end, .. } =
-                StoredLog::read(store, chunks, self.id()).await?;
+                StoredLog::read(&backend, self.id(), &[]).await?;
             if end <= durable {
                 return Err(lost(format_args!("{} is missing", format::slot_key(self.id(), end))));
             }

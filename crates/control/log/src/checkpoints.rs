@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::{FamilyId, PackId, Result, ShardId, UploadId, compute};
+use forklog_core::{ErrorKind, FamilyId, PackId, Result, ShardId, UploadId, compute};
 use forklog_tree::{Map, PackWriter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::sleep;
@@ -12,6 +12,8 @@ use crate::cleaner::Cleaner;
 use crate::driver::Driver;
 use crate::fencing::Head;
 use crate::format::Edit;
+use crate::reading::Objects;
+use crate::tail::Tail;
 use crate::{Shard, segments};
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
@@ -80,6 +82,31 @@ impl Checkpointer {
         let writer = PackWriter::new(shard.backend().chunks.clone(), upload);
         let cleaner = Cleaner::new(shard.backend().clone(), shard.id(), shard.last_durable());
         Self { shard, driver, head, writer, cleaner }
+    }
+
+    /// Folds a tail that does not fit in memory, before the shard opens. Each piece raises the floor, so a
+    /// server that dies meanwhile leaves less to do.
+    pub async fn catch_up(&mut self, mut tail: Tail, objects: &Objects) -> Result<()> {
+        let (shard, budget) = (self.shard.clone(), self.shard.backend().tails.clone());
+        tracing::info!(shard = shard.id().0, "folding a tail that does not fit in memory");
+        let (_turn, mut can_fold) = (budget.turn_to_catch_up().await, true);
+        while let Some(piece) = tail.next_piece(objects).await? {
+            let replayer = shard.clone();
+            compute(move || replayer.staging().replay(piece)).await;
+            match if can_fold { self.fold().await } else { Ok(()) } {
+                // A damaged checkpoint can take no edits, but what is sound in it must be served.
+                Err(damage) if damage.kind == ErrorKind::Corrupt => {
+                    // A successor's cleaning looks like damage too.
+                    if objects.head().await?.is_none_or(|(head, _)| head != self.head) {
+                        return Err(shard.deposed());
+                    }
+                    tracing::warn!(shard = shard.id().0, %damage, "a checkpoint failed");
+                    can_fold = false;
+                }
+                outcome => outcome?,
+            }
+        }
+        Ok(())
     }
 
     pub async fn run(mut self, mut demands: mpsc::Receiver<Demand>) {

@@ -13,12 +13,14 @@ use tokio::sync::oneshot;
 use tokio::task::{JoinError, JoinHandle};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::budget::Charge;
 use crate::fencing::{
     Head, Machine, Nonce, Reply, Request, Slot, TakenOver, Takeover, Write, Written,
 };
-use crate::format::{self, Edit, SlotBody};
-use crate::reading::{Objects, Tail};
+use crate::format::{self, SlotBody};
+use crate::reading::Objects;
 use crate::staging::Batch;
+use crate::tail::Tail;
 
 /// A write that is this many times overdue is read back and sent again.
 const READ_BACK_AFTER: u32 = 6;
@@ -37,7 +39,6 @@ const TWIN_OVERDUE_MAX: Duration = Duration::from_millis(150);
 /// The copies of one write that the store has yet to answer. All carry the same bytes and condition.
 type Copies = FuturesUnordered<JoinHandle<Result<PutOutcome>>>;
 
-#[derive(Clone)]
 pub struct Driver {
     objects: Objects,
     pace: Arc<Pace>,
@@ -55,8 +56,8 @@ pub struct Driver {
 pub struct Replayed {
     pub head: Head,
     pub fence: Slot,
-    /// Everything after the head's checkpoint, oldest first.
-    pub edits: Vec<Edit>,
+    /// The slots between the head's floor and the fence.
+    pub tail: Tail,
 }
 
 impl Driver {
@@ -65,6 +66,7 @@ impl Driver {
     pub async fn take_over(
         objects: Objects,
         env: &Env,
+        account: &Charge,
         checks: impl Future<Output = Result<()>>,
     ) -> Result<(Self, Replayed)> {
         let like_s3 = Arc::new(Pace::new(Duration::from_millis(35), 80e6));
@@ -76,8 +78,9 @@ impl Driver {
             outgoing: Bytes::new(),
             sends_twin: false,
         };
-        let (mut machine, (found_rival, rival)) = (driver.begin_takeover(env), oneshot::channel());
-        let challenger = driver.clone();
+        let (mut machine, (found_rival, rival)) =
+            (driver.begin_takeover(env, account), oneshot::channel());
+        let challenger = driver.another();
         let challenge = async move {
             checks.await?;
             rival.await.into_iter().for_each(|rival| challenger.challenge(rival));
@@ -86,21 +89,29 @@ impl Driver {
         let replay = driver.replay(&mut machine, found_rival).map(Ok);
         // What the replay missed may be a slot that the checks have restored since.
         if let ((), Err(_)) = try_join(challenge, replay).await? {
-            machine = driver.begin_takeover(env);
+            machine = driver.begin_takeover(env, account);
         }
         loop {
             let outcome = driver.run(machine).await?;
-            if let (TakenOver::Leading { head, fence }, Some(tail)) = (outcome, driver.tail.take())
+            if let (TakenOver::Leading { head, fence }, Some(mut tail)) =
+                (outcome, driver.tail.take())
             {
-                return Ok((driver, Replayed { head, fence, edits: tail.edits_before(fence) }));
+                tail.forget_from(fence);
+                return Ok((driver, Replayed { head, fence, tail }));
             }
-            machine = driver.begin_takeover(env);
+            machine = driver.begin_takeover(env, account);
         }
     }
 
-    fn begin_takeover(&mut self, env: &Env) -> Takeover {
+    /// One that can write to the same shard meanwhile.
+    pub fn another(&self) -> Self {
+        let (objects, pace, head) = (self.objects.clone(), self.pace.clone(), self.head.clone());
+        Self { objects, pace, head, tail: None, outgoing: Bytes::new(), sends_twin: false }
+    }
+
+    fn begin_takeover(&mut self, env: &Env, account: &Charge) -> Takeover {
         let nonce = u128::from(env.random()) << 64 | u128::from(env.random());
-        self.tail = Some(Tail::default());
+        self.tail = Some(Tail::new(account));
         Takeover::new(Nonce(nonce.to_le_bytes()))
     }
 

@@ -9,6 +9,7 @@
 //! what goes into each slot, and [`Shard`] ties them together.
 
 mod audit;
+mod budget;
 mod checkpoints;
 mod cleaner;
 mod driver;
@@ -25,10 +26,12 @@ mod segments;
 mod shard;
 mod spares;
 mod staging;
+mod tail;
 mod txn;
 mod view;
 
 pub use audit::StoredLog;
+pub use budget::TailBudget;
 pub use checkpoints::{CheckpointTurns, is_checkpoint};
 pub use ends::{gone_back, require_recorded_end};
 pub use locks::{Guard, Locks};

@@ -4,6 +4,7 @@
 //! were lost instead, the shard would open without its sessions, and collection would then delete
 //! their packs. So these checks run before a takeover writes anything.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use forklog_core::retry::{FOREVER, hedge};
@@ -31,8 +32,8 @@ pub async fn require_head(store: Arc<dyn Store>, shard: ShardId) -> Result<()> {
     head.map(drop).ok_or_else(|| lost(format_args!("{} is missing", format::head_key(shard))))
 }
 
-/// Holds a head that has just been read against a listing of the slots, and gives the last of them.
-pub(crate) async fn check_slots(objects: &Objects, head: Head) -> Result<Slot> {
+/// Holds a head that has just been read against a listing of the slots, and gives their sizes.
+pub(crate) async fn check_slots(objects: &Objects, head: Head) -> Result<BTreeMap<Slot, u64>> {
     let Objects { store, shard } = objects;
     let (prefix, packs) = (format::slot_prefix(*shard), format!("packs/{:x}/", shard.0));
     // In a versioned bucket, a listing across the slots that were deleted can take minutes.
@@ -54,5 +55,5 @@ pub(crate) async fn check_slots(objects: &Objects, head: Head) -> Result<Slot> {
     if head.term == 0 && (fences < slots.len() || has_packs().await?) {
         require_head(store.clone(), *shard).await?;
     }
-    Ok(slots.last().and_then(|object| format::slot_of_key(&object.key)).unwrap_or_default())
+    Ok(slots.iter().filter_map(|it| Some((format::slot_of_key(&it.key)?, it.size))).collect())
 }

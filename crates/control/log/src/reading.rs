@@ -1,6 +1,5 @@
 //! Reading a shard's head and slots, through failures and damaged replies.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,16 +7,10 @@ use forklog_core::retry::{FOREVER, hedge, retry_while};
 use forklog_core::{
     Error, ErrorKind, Object, Rereads, Result, ShardId, Store, Version, overdue_after,
 };
-use futures::future::{try_join, try_join_all};
 use tokio::time::Instant;
 
-use crate::fencing::{Head, Slot, Stamp};
-use crate::format::{self, Edit, SlotBody};
-use crate::losses::check_slots;
-
-/// Most tails are short, and one of the usual length takes two rounds of reads.
-const READ_AHEAD_MIN: u64 = 8;
-const READ_AHEAD_MAX: u64 = 256;
+use crate::fencing::{Head, Slot};
+use crate::format::{self, SlotBody};
 
 /// Reads and decodes an object, trying again after failures, damaged replies and false absence.
 pub async fn read_object<T>(
@@ -99,76 +92,4 @@ impl Objects {
         let found = glimpse_object(&*self.store, &key, FOREVER, decode);
         Ok(found.await?.map(|(body, _)| body))
     }
-}
-
-/// The slots that a takeover replays, fetched many at a time.
-#[derive(Clone, Default)]
-pub struct Tail {
-    /// `None` where a slot was missing when last read.
-    fetched: BTreeMap<Slot, Option<SlotBody>>,
-    /// Slots found in a row. The longer the run, the further ahead it reads.
-    run: u64,
-    /// The last slot of a listing that was made when the replay began.
-    listed_end: Option<Slot>,
-}
-
-impl Tail {
-    /// A slot may be reported missing although it has just been written, but only once.
-    /// `start` is the head that the replay began from.
-    pub async fn stamp(
-        &mut self,
-        objects: &Objects,
-        start: Head,
-        slot: Slot,
-    ) -> Result<Option<Stamp>> {
-        if !self.fetched.contains_key(&slot) {
-            let listed = self.listed_end.and_then(|end| end.0.checked_sub(slot.0));
-            let count = listed
-                .map_or(self.run * READ_AHEAD_MIN, |left| left.saturating_add(READ_AHEAD_MIN))
-                .clamp(READ_AHEAD_MIN, READ_AHEAD_MAX);
-            let slots = (slot.0..slot.0 + count).map(Slot);
-            let bodies = try_join_all(slots.clone().map(|slot| objects.glimpse_slot(slot)));
-            let listed_end = async {
-                match self.listed_end {
-                    Some(end) => Ok(end),
-                    None => check_slots(objects, start).await,
-                }
-            };
-            let (bodies, listed_end) = try_join(bodies, listed_end).await?;
-            self.fetched.extend(slots.zip(bodies));
-            self.listed_end = Some(listed_end);
-        }
-        let mut ahead = self.fetched.range(slot..).map(|(_, body)| body.is_some());
-        let is_missing = ahead.next() == Some(false);
-        if is_missing && (self.listed_end > Some(slot) || ahead.any(|is_there| is_there)) {
-            self.fetched.insert(slot, explain_gap(objects, slot).await?);
-        } else if is_missing && self.listed_end == Some(slot) {
-            self.fetched.insert(slot, objects.slot(slot).await?);
-        }
-        let stamp = self.fetched[&slot].as_ref().map(SlotBody::stamp);
-        self.run += 1;
-        if stamp.is_none() {
-            self.fetched.split_off(&slot);
-            self.run = 0;
-        }
-        Ok(stamp)
-    }
-
-    /// The edits of the slots before `fence`, oldest first.
-    pub fn edits_before(mut self, fence: Slot) -> Vec<Edit> {
-        self.fetched.split_off(&fence);
-        self.fetched.into_values().filter_map(|body| body?.edits).flatten().collect()
-    }
-}
-
-/// A slot was missing although a later one exists. Either it has been written since, or it is below
-/// a floor that has risen, which the takeover will notice. Anything else is damage, and fencing the
-/// gap would silently drop committed writes.
-async fn explain_gap(objects: &Objects, missing: Slot) -> Result<Option<SlotBody>> {
-    let body = objects.slot(missing).await?;
-    if body.is_none() && objects.head().await?.is_none_or(|(head, _)| head.floor < missing) {
-        let key = format::slot_key(objects.shard, missing);
-        return Err(Error::corrupt(format!("{key} is missing from the middle of the log")));
-    }
-    Ok(body)
 }

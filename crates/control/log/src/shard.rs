@@ -13,8 +13,9 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::budget::TailBudget;
 use crate::checkpoints::{CheckpointTurns, Checkpointer, Demand};
-use crate::driver::Driver;
+use crate::driver::{Driver, Replayed};
 use crate::fencing::{Nonce, Slot};
 use crate::linger::PROMPT_WITHIN;
 use crate::locks::{Guard, Locks};
@@ -39,6 +40,7 @@ pub struct Backend {
     pub store: Arc<dyn Store>,
     pub chunks: Chunks,
     pub checkpoint_turns: CheckpointTurns,
+    pub tails: TailBudget,
     /// Whether every small slot and its spare are each sent twice at once. That takes 7 to 10 ms off a
     /// commit to S3. It is off since it costs 60 to 80% more PUTs, which are most of the store's bill. Turn
     /// it on if callers mostly wait for saves. `journal/cost-of-a-turn.md` has the figures.
@@ -53,6 +55,7 @@ impl Backend {
             store,
             chunks,
             checkpoint_turns: CheckpointTurns::default(),
+            tails: TailBudget::default(),
             twin_writes: false,
         }
     }
@@ -93,8 +96,9 @@ impl Shard {
         checks: impl Future<Output = Result<()>>,
     ) -> Result<Self> {
         let objects = Objects { store: backend.store.clone(), shard: id };
-        let (driver, replayed) = Driver::take_over(objects, &backend.env, checks).await?;
-        let (head, fence) = (replayed.head, replayed.fence);
+        let account = backend.tails.open_account();
+        let (driver, Replayed { head, fence, mut tail }) =
+            Driver::take_over(objects.clone(), &backend.env, &account, checks).await?;
         let checkpoint = match head.checkpoint {
             Some(root) => Map::open(backend.chunks.clone(), root),
             None => Map::empty(backend.chunks.clone()),
@@ -105,7 +109,7 @@ impl Shard {
             term: head.term,
             nonce: head.leader,
             backend: backend.clone(),
-            staging: Mutex::new(Staging::new(checkpoint, head.floor, replayed.edits, fence)),
+            staging: Mutex::new(Staging::new(checkpoint, head.floor, &account)),
             locks: Locks::default(),
             staged: Notify::new(),
             sent: Notify::new(),
@@ -114,7 +118,13 @@ impl Shard {
             demands,
             ended: CancellationToken::new(),
         }));
-        shard.spawn(Checkpointer::new(shard.clone(), driver.clone(), head).run(demanded));
+        let mut checkpointer = Checkpointer::new(shard.clone(), driver.another(), head);
+        match tail.take_whole(fence) {
+            Some(whole) => shard.staging().replay(whole),
+            None => checkpointer.catch_up(tail, &objects).await?,
+        }
+        shard.staging().last = fence;
+        shard.spawn(checkpointer.run(demanded));
         let prober = shard.clone();
         shard.spawn_ahead(async move { prober.0.probes.run(&prober).await });
         shard.spawn_vital(shard.clone().send_slots(driver, head.leader));
@@ -277,12 +287,17 @@ impl Shard {
 
     /// Returns once the tail is so many `times` as long as one that is due a checkpoint.
     pub(crate) async fn checkpoint_due(&self, times: usize) {
+        let mut due_at = self.0.backend.tails.due_at();
         loop {
-            let durable = *self.0.durable.borrow();
-            if self.staging().is_checkpoint_due(times) {
+            let (durable, cost) = (*self.0.durable.borrow(), *due_at.borrow_and_update());
+            if self.staging().is_checkpoint_due(times, cost) {
                 return;
             }
-            self.reached(durable.next()).await;
+            tokio::select! {
+                biased;
+                () = self.reached(durable.next()) => {}
+                _ = due_at.changed() => {}
+            }
         }
     }
 
@@ -339,7 +354,7 @@ impl Shard {
         }
     }
 
-    fn deposed(&self) -> Error {
+    pub(crate) fn deposed(&self) -> Error {
         Error::unavailable(format!("this server no longer leads shard {}", self.0.id))
     }
 

@@ -11,10 +11,12 @@ use bytes::Bytes;
 use forklog_core::{Edits, Error, Result};
 use forklog_tree::{KEY_BYTES_MAX, Map, VALUE_BYTES_MAX};
 
+use crate::budget::{Charge, cost_of};
 use crate::fencing::Slot;
 use crate::format::Edit;
 use crate::linger::Linger;
 use crate::segments::INDEX;
+use crate::tail::Piece;
 use crate::view::{Layer, Layers};
 
 /// A slot takes no further transaction past this. Sending it adds about 20 ms to a PUT.
@@ -31,9 +33,8 @@ const QUEUED_SLOTS_MAX: usize = 16;
 /// A checkpoint is due at a tail that a new leader fetches in a few rounds.
 const TAIL_SLOTS_DUE: u64 = 256;
 const TAIL_BYTES_DUE: usize = 16 << 20;
-/// If checkpoints cannot keep up, writes are refused rather than memory and failover left to grow.
+/// If checkpoints cannot keep up, writes are refused rather than failover left to grow.
 const TAIL_SLOTS_MAX: u64 = 32 * TAIL_SLOTS_DUE;
-const TAIL_BYTES_MAX: usize = 16 * TAIL_BYTES_DUE;
 
 #[derive(Default)]
 pub struct Batch {
@@ -49,7 +50,7 @@ pub struct Batch {
 /// The layers that checkpoints fold from some moment on, oldest first. Only the transactions that
 /// began before a layer was folded keep it in memory.
 #[derive(Default)]
-pub struct Folded(OnceLock<(Layer, Arc<Folded>)>);
+pub struct Folded(OnceLock<(Layer, Charge, Arc<Folded>)>);
 
 pub struct Staging {
     pub layers: Layers,
@@ -58,6 +59,9 @@ pub struct Staging {
     /// The size of the edits that went into each layer, overwritten ones included.
     active_bytes: usize,
     frozen_bytes: usize,
+    /// The memory that those edits take.
+    active_charge: Charge,
+    frozen_charge: Charge,
     floor: Slot,
     /// The last slot in the frozen layer, while a checkpoint is in progress.
     frozen_to: Option<Slot>,
@@ -69,22 +73,30 @@ pub struct Staging {
 }
 
 impl Staging {
-    pub fn new(checkpoint: Map, floor: Slot, tail: Vec<Edit>, fence: Slot) -> Self {
+    /// It starts at the checkpoint's `floor`, and must [replay](Self::replay) up to its leader's fence.
+    pub fn new(checkpoint: Map, floor: Slot, account: &Charge) -> Self {
         let (active, frozen, queue, counters) = Default::default();
-        let mut staging = Self {
+        Self {
             layers: Layers { active, frozen, checkpoint: Arc::new(checkpoint) },
             folded: Arc::default(),
             active_bytes: 0,
             frozen_bytes: 0,
+            active_charge: account.another(),
+            frozen_charge: account.another(),
             floor,
             frozen_to: None,
             queue,
-            last: fence,
+            last: floor,
             counters,
             linger: Linger::default(),
-        };
-        tail.into_iter().for_each(|edit| staging.apply(edit));
-        staging
+        }
+    }
+
+    /// Applies the next of the slots that earlier leaders stored.
+    pub fn replay(&mut self, Piece { edits, last, charge }: Piece) {
+        edits.into_iter().flatten().for_each(|edit| self.apply(edit));
+        self.active_charge.absorb(charge);
+        self.last = last;
     }
 
     pub fn is_over_share(&self, group: u64) -> bool {
@@ -96,9 +108,9 @@ impl Staging {
     /// Refuses unless each key still has the value that was read. That takes no read of the store,
     /// since a key that has changed is in a recent layer, or in one that was `folded` meanwhile.
     pub fn check_unchanged(&self, reads: &[Edit], folded: &Folded) -> Result<()> {
-        let folded = || std::iter::successors(folded.0.get(), |(_, next)| next.0.get());
+        let folded = || std::iter::successors(folded.0.get(), |(.., next)| next.0.get());
         let has_changed = |(key, read): &Edit| {
-            let last_folded = || folded().filter_map(|(layer, _)| layer.get(key)).last();
+            let last_folded = || folded().filter_map(|(layer, ..)| layer.get(key)).last();
             self.layers.recent(key).or_else(last_folded).is_some_and(|now| now != read)
         };
         match reads.iter().any(has_changed) {
@@ -113,6 +125,7 @@ impl Staging {
         &mut self,
         group: u64,
         edits: BTreeMap<Bytes, Option<Bytes>>,
+        reserved: Option<Charge>,
     ) -> Result<Option<Slot>> {
         let bytes: usize = edits.iter().map(|(key, value)| Edits::bytes_of(key, value)).sum();
         if bytes > TXN_BYTES_MAX {
@@ -134,7 +147,17 @@ impl Staging {
         if edits.is_empty() {
             return Ok(None);
         }
-        self.admit()?;
+        let cost = edits.iter().map(cost_of).sum();
+        let charge = match reserved {
+            Some(mut reserved) => {
+                self.check_backlog()?;
+                reserved.shrink_to(cost);
+                reserved.add(cost - reserved.bytes());
+                reserved
+            }
+            None => self.admit(cost)?,
+        };
+        self.active_charge.absorb(charge);
         let is_prompt = self.linger.note_staged(group);
         let batch = self.open_batch();
         batch.prompt.extend(is_prompt.then_some(group));
@@ -163,19 +186,30 @@ impl Staging {
 
     /// Counts up from `stored`, or from the last number given if that is known.
     pub fn count(&mut self, counter: &[u8], stored: Option<u64>) -> Result<Option<u64>> {
-        self.admit()?;
         let Some(last) = self.counters.get(counter).copied().or(stored) else { return Ok(None) };
         let (key, number) = (Bytes::copy_from_slice(counter), last + 1);
+        let value = Some(Bytes::copy_from_slice(&number.to_be_bytes()));
+        let charge = self.admit(cost_of((&key, &value)))?;
+        self.active_charge.absorb(charge);
         self.counters.insert(key.clone(), number);
-        self.push([(key, Some(Bytes::copy_from_slice(&number.to_be_bytes())))]);
+        self.push([(key, value)]);
         Ok(Some(number))
     }
 
-    fn admit(&self) -> Result<()> {
-        if self.queue.len() > QUEUED_SLOTS_MAX
-            || self.last.0 - self.floor.0 > TAIL_SLOTS_MAX
-            || self.active_bytes + self.frozen_bytes > TAIL_BYTES_MAX
-        {
+    /// Sets aside the memory for edits of this `cost`, or refuses them.
+    pub fn admit(&self, cost: usize) -> Result<Charge> {
+        self.check_backlog()?;
+        let mut charge = self.active_charge.another();
+        match charge.try_add(cost) {
+            true => Ok(charge),
+            false => Err(Error::unavailable(
+                "the server is overloaded until its checkpoints catch up; retry later",
+            )),
+        }
+    }
+
+    fn check_backlog(&self) -> Result<()> {
+        if self.queue.len() > QUEUED_SLOTS_MAX || self.last.0 - self.floor.0 > TAIL_SLOTS_MAX {
             return Err(Error::unavailable("the shard is overloaded; retry later"));
         }
         Ok(())
@@ -211,9 +245,11 @@ impl Staging {
         Some((Slot(self.last.0 - self.queue.len() as u64), batch))
     }
 
-    pub fn is_checkpoint_due(&self, times: usize) -> bool {
+    /// `due_at` is the cost at which the server's budget wants a tail folded.
+    pub fn is_checkpoint_due(&self, times: usize, due_at: usize) -> bool {
         self.last.0 - self.floor.0 >= TAIL_SLOTS_DUE * times as u64
             || self.active_bytes + self.frozen_bytes >= TAIL_BYTES_DUE * times
+            || self.active_charge.bytes() + self.frozen_charge.bytes() >= due_at * times
     }
 
     /// Sets aside everything up to a slot boundary, or gives again what a failed checkpoint left.
@@ -224,6 +260,7 @@ impl Staging {
             }
             self.layers.frozen = take(&mut self.layers.active);
             self.frozen_bytes = take(&mut self.active_bytes);
+            self.frozen_charge = self.active_charge.take();
             self.last
         });
         (self.layers.frozen.clone(), floor, self.layers.checkpoint.clone())
@@ -235,7 +272,8 @@ impl Staging {
         self.floor = self.frozen_to.take().expect("a checkpoint starts by freezing");
         (self.layers.checkpoint, self.frozen_bytes) = (Arc::new(checkpoint), 0);
         let folded = take(&mut self.folded);
-        folded.0.get_or_init(|| (take(&mut self.layers.frozen), self.folded.clone()));
+        let (layer, charge) = (take(&mut self.layers.frozen), self.frozen_charge.take());
+        folded.0.get_or_init(|| (layer, charge, self.folded.clone()));
         folded
     }
 }

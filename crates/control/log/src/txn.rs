@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::Shard;
+use crate::budget::{Charge, cost_of_rows};
 use crate::fencing::Slot;
 use crate::format::Edit;
 use crate::locks::Guard;
@@ -40,6 +41,7 @@ pub struct Txn {
     /// The edits that checkpoints have taken out of the leader's memory since it began.
     folded: Arc<Folded>,
     edits: BTreeMap<Bytes, Option<Bytes>>,
+    reserved: Option<Charge>,
 }
 
 /// A transaction that later ones can see, on its way to the store.
@@ -54,7 +56,7 @@ impl Txn {
     pub(crate) fn new(shard: Shard, lock: Guard<(u64, u64)>) -> Self {
         let (group, folded) = (lock.key.0, shard.staging().folded.clone());
         let (reads, edits) = Default::default();
-        Self { shard, group, locks: vec![lock], reads, folded, edits }
+        Self { shard, group, locks: vec![lock], reads, folded, edits, reserved: None }
     }
 
     /// Reads through it are not checked again, which suits a value that never changes.
@@ -93,6 +95,14 @@ impl Txn {
         Ok(entries)
     }
 
+    /// Sets aside memory for about so many `rows` of so many `bytes` in all, or is `Unavailable`. Call it
+    /// before making edits that are far larger than the request, which are otherwise charged only once made.
+    pub fn reserve(&mut self, rows: usize, bytes: usize) -> Result<()> {
+        let charge = self.shard.stage(|staging| staging.admit(cost_of_rows(rows, bytes)))?;
+        self.reserved.get_or_insert_with(|| charge.another()).absorb(charge);
+        Ok(())
+    }
+
     pub fn put(&mut self, key: impl Into<Bytes>, value: impl Into<Bytes>) {
         self.edits.insert(key.into(), Some(value.into()));
     }
@@ -123,7 +133,7 @@ impl Txn {
         let reads = self.reads.into_inner();
         let slot = self.shard.stage(|staging| {
             staging.check_unchanged(&reads, &self.folded)?;
-            staging.stage(self.group, self.edits)
+            staging.stage(self.group, self.edits, self.reserved)
         })?;
         Ok(Staged { shard: self.shard, slot })
     }

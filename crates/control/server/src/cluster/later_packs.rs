@@ -51,8 +51,8 @@ pub async fn require_no_later_packs(node: &Node, shard: ShardId) -> Result<()> {
         let packs = Vec::from_iter(page.iter().filter_map(pack_of));
         if packs.iter().any(|pack| given.lacks(pack)) {
             // The log is read after the listing, so it has every upload that was listed.
-            let log = StoredLog::read(node.store.clone(), node.chunks.clone(), shard).await?;
-            given = Given { upload: uploads::last_number(&log).await?, term: log.term().into() };
+            let log = StoredLog::read(&node.backend(), shard, uploads::COUNTER).await?;
+            given = Given { upload: log.count().await?, term: log.term().into() };
         }
         if let Some(later) = packs.iter().find(|pack| given.lacks(pack)) {
             // A listing has no checksum.

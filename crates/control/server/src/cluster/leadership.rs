@@ -96,6 +96,19 @@ async fn require_whole_log(node: &Node, shard: ShardId) -> Result<()> {
     head.and(end).and(packs)
 }
 
+impl Node {
+    pub(super) fn backend(&self) -> Backend {
+        Backend {
+            env: self.env.clone(),
+            store: self.store.clone(),
+            chunks: self.chunks.clone(),
+            checkpoint_turns: self.cluster.checkpoint_turns.clone(),
+            tails: self.cluster.tails.clone(),
+            twin_writes: self.twin_writes,
+        }
+    }
+}
+
 /// Resigns when dropped.
 struct Term<'a> {
     node: &'a Arc<Node>,
@@ -107,14 +120,7 @@ impl Term<'_> {
     /// Returns when another server has taken the shard.
     async fn serve(&mut self, takeovers: &Semaphore) -> Result<()> {
         let turn = takeovers.acquire().await.expect("it is never closed");
-        let Node { env, store, chunks, cluster, .. } = &**self.node;
-        let backend = Backend {
-            env: env.clone(),
-            store: store.clone(),
-            chunks: chunks.clone(),
-            checkpoint_turns: cluster.checkpoint_turns.clone(),
-            twin_writes: self.node.twin_writes,
-        };
+        let (backend, cluster) = (self.node.backend(), &self.node.cluster);
         let shard = Shard::take_over_after(&backend, self.id, mend_log(self.node, self.id)).await?;
         self.shard = Some(shard.clone());
         drop(turn);

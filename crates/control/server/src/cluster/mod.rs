@@ -77,6 +77,7 @@ pub struct Cluster {
     /// come from a copy of the bucket.
     seen_led: Mutex<BTreeSet<ShardId>>,
     checkpoint_turns: forklog_log::CheckpointTurns,
+    tails: forklog_log::TailBudget,
     /// The shards led now, and those that cannot be opened.
     pub terms: watch::Sender<BTreeMap<ShardId, Result<Arc<ShardLeader>>>>,
     detector: Mutex<FailureDetector>,
@@ -121,6 +122,7 @@ impl Cluster {
             listing_started: Default::default(),
             seen_led: Default::default(),
             checkpoint_turns: Default::default(),
+            tails: Default::default(),
             terms: Default::default(),
             balance: Default::default(),
             delays: Default::default(),

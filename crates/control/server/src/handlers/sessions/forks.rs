@@ -16,6 +16,10 @@ use crate::handlers::leases::liveness;
 use crate::handlers::limits;
 use crate::{Routes, ShardLeader};
 
+/// The most rows that a fork makes for each child, beside one for each label, and their usual size.
+const CHILD_ROWS: usize = 8;
+const SMALL_ROW_BYTES: usize = 64;
+
 pub fn register(routes: &mut Routes) {
     let parent = |it: &Fork| Scope::Session(it.from.session);
     routes.on_keyed(parent, |it| &it.key, |leader, it, _| fork(leader, it));
@@ -157,6 +161,10 @@ impl ShardLeader {
     ) -> Result<(Point, Vec<Session>)> {
         let Inheritance { mut parent, from, labels, changes, startup } =
             Inheritance::of(txn, from, count, labels, changes, startup).await?;
+        let label_bytes: usize = labels.iter().map(|(name, value)| name.len() + value.len()).sum();
+        let rows = CHILD_ROWS + labels.len();
+        let bytes = rows * SMALL_ROW_BYTES + label_bytes + startup.bytes();
+        txn.reserve(count as usize * rows, count as usize * bytes)?;
         let now = self.node.env.now();
         let children = sessions::fork(txn, &mut parent, from, count, &labels, now).await?;
         let asked = changes.clone().or(&forklog_ledger::limits::of(txn, parent.id).await?.asked);
