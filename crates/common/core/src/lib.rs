@@ -34,7 +34,7 @@ pub use ids::{BaseId, Epoch, FamilyId, LeaseId, PackId, Position, SessionId, Sha
 pub use link_load::QUEUE_MIN;
 pub use loopback::is_loopback;
 pub use namespace::{Namespace, NamespaceName};
-pub use outages::{Outages, STALL_MIN, Service, Silence};
+pub use outages::{DOUBT_AFTER, Outages, STALL_MIN, Service, Silence};
 pub use packs::{ChunkHash, ChunkRef, Freshness, Packs};
 pub use rereads::Rereads;
 pub use state::{Change, Edits, Snapshot};

@@ -1,6 +1,8 @@
 //! Carries out the requests of [`crate::fencing`] against a store.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -50,6 +52,10 @@ pub struct Driver {
     outgoing: Bytes,
     /// Whether the next PUT goes with a second copy.
     sends_twin: bool,
+    /// The slot being appended, or the last that was.
+    appending: Slot,
+    /// The number of the latest slot for which a write has failed.
+    pub failed: Arc<AtomicU64>,
 }
 
 /// What a takeover leaves a leader with.
@@ -77,6 +83,8 @@ impl Driver {
             tail: None,
             outgoing: Bytes::new(),
             sends_twin: false,
+            appending: Slot::default(),
+            failed: Arc::default(),
         };
         let (mut machine, (found_rival, rival)) =
             (driver.begin_takeover(env, account), oneshot::channel());
@@ -106,7 +114,8 @@ impl Driver {
     /// One that can write to the same shard meanwhile.
     pub fn another(&self) -> Self {
         let (objects, pace, head) = (self.objects.clone(), self.pace.clone(), self.head.clone());
-        Self { objects, pace, head, tail: None, outgoing: Bytes::new(), sends_twin: false }
+        let (tail, outgoing, sends_twin, appending, failed) = Default::default();
+        Self { objects, pace, head, tail, outgoing, sends_twin, appending, failed }
     }
 
     fn begin_takeover(&mut self, env: &Env, account: &Charge) -> Takeover {
@@ -150,7 +159,7 @@ impl Driver {
         twin_writes: bool,
     ) -> Result<()> {
         let body = SlotBody::new(slot, nonce, Some(batch.edits));
-        self.outgoing = body.encode();
+        (self.appending, self.outgoing) = (slot, body.encode());
         self.sends_twin = (twin_writes || batch.transactions >= TWIN_TRANSACTIONS_MIN)
             && self.outgoing.len() <= TWIN_BYTES_MAX
             && self.pace.overdue_after(0) <= TWIN_OVERDUE_MAX;
@@ -309,8 +318,10 @@ impl Driver {
         condition: Condition,
     ) -> JoinHandle<Result<PutOutcome>> {
         let (store, pace) = (self.objects.store.clone(), self.pace.clone());
+        let (slot, failed) = (self.appending, self.failed.clone());
         tokio::spawn(async move {
-            pace.time(bytes.len() as u64, store.put(&key, bytes, condition)).await
+            let outcome = pace.time(bytes.len() as u64, store.put(&key, bytes, condition)).await;
+            outcome.inspect_err(|_| _ = failed.fetch_max(slot.0, Relaxed))
         })
     }
 }

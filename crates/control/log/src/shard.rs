@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -78,6 +80,8 @@ struct Inner {
     /// A slot left the queue.
     sent: Notify,
     durable: watch::Sender<Slot>,
+    /// See [`Driver::failed`].
+    failed: Arc<AtomicU64>,
     probes: Probes,
     demands: mpsc::Sender<Demand>,
     ended: CancellationToken,
@@ -114,6 +118,7 @@ impl Shard {
             staged: Notify::new(),
             sent: Notify::new(),
             durable: watch::Sender::new(fence),
+            failed: driver.failed.clone(),
             probes: Probes::default(),
             demands,
             ended: CancellationToken::new(),
@@ -235,6 +240,16 @@ impl Shard {
     pub async fn settled(&self) -> Result<()> {
         let last = self.staging().last;
         self.wait_for(last).await
+    }
+
+    /// Runs `wait`, and then waits for any slot of which the store has failed a write.
+    pub async fn past_failures(&self, wait: impl Future<Output = ()>) -> Result<()> {
+        self.patiently(async {
+            wait.await;
+            self.watch_for(Slot(self.0.failed.load(Relaxed))).await;
+            Ok(())
+        })
+        .await
     }
 
     /// Checkpoints and cleans up now. Gives the bytes by which the shard's objects shrank.

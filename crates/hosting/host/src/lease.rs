@@ -10,10 +10,11 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use forklog_core::retry::{FOREVER, retry_while};
-use forklog_core::{Error, ErrorKind, LeaseId, Outages, Position, Result, Service};
+use forklog_core::{DOUBT_AFTER, Error, ErrorKind, LeaseId, Outages, Position, Result, Service};
 use forklog_protocol::api::{LeftBehind, Unnoticed};
 use forklog_protocol::node::{
-    AfterFlush, CallBack, ConfirmLease, Grant, MountReport, Occasion, Release, Ticket,
+    AfterFlush, AwaitSignOfLife, CallBack, ConfirmLease, Grant, MountReport, Occasion, Release,
+    Ticket,
 };
 use forklog_workspace::{Mounted, Output, Waits, Workspace};
 use futures::FutureExt;
@@ -44,6 +45,8 @@ pub struct Lease {
     life: watch::Sender<Life>,
     /// Held while the lease's leader is being asked whether it is still current.
     confirming: Mutex<()>,
+    /// Held while it is being asked for a sign of life.
+    doubting: Mutex<()>,
     /// Each call that is waiting for a save holds a clone.
     flushes: Arc<()>,
     /// Whether a server is known to have committed its end.
@@ -116,6 +119,7 @@ impl Lease {
             grant,
             life,
             confirming,
+            doubting: Mutex::default(),
             flushes,
             is_end_committed,
             all_saved,
@@ -162,6 +166,25 @@ impl Lease {
     /// Asks the leader whether the lease is still current, and whether it can call this host, unless
     /// that is being asked already.
     pub async fn confirm(self: Arc<Self>, host: Arc<Shared>) {
+        tokio::join!(self.confirm_once(&host), self.await_sign_of_life(&host));
+    }
+
+    /// A confirmation waits for a commit, and so cannot tell a slow store from a silent leader.
+    async fn await_sign_of_life(&self, host: &Shared) {
+        let (servers, leader) =
+            (host.resources.servers(), Service::Leader(Some(self.id.session.shard())));
+        let silent_for = servers.outages().silence(|it| it == leader).age;
+        let (Ok(_only), true) = (self.doubting.try_lock(), silent_for >= DOUBT_AFTER) else {
+            return;
+        };
+        let unwatched = servers.clone().with_outages(Outages::default());
+        let call = AwaitSignOfLife { lease: self.id, silent_for };
+        if unwatched.call(&call, CONFIRM_TIMEOUT).await.is_ok() {
+            servers.outages().note_answer(leader);
+        }
+    }
+
+    async fn confirm_once(&self, host: &Shared) {
         let Ok(_only) = self.confirming.try_lock() else { return };
         let (servers, lease) = (host.resources.servers(), self.id);
         let confirm = async {

@@ -34,7 +34,7 @@ pub const STALL_MIN: Duration = Duration::from_secs(1);
 /// Many times what a commit takes on a slow store.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// This leaves most of [`SILENCE_MAX`] for a probe to be answered.
-const DOUBT_AFTER: Duration = Duration::from_millis(500);
+pub const DOUBT_AFTER: Duration = Duration::from_millis(500);
 const TICK: Duration = Duration::from_millis(100);
 const SETTLE_INTERVAL: Duration = Duration::from_millis(10);
 /// Longer than any backoff, so that the pauses between failed attempts count too.
@@ -284,6 +284,11 @@ impl Outages {
     /// Says that the service works, although it has not answered the requests that are watched.
     pub fn vouch_for(&self, service: Service) {
         self.0.note(service, Event::SignOfLife { explains: Duration::MAX });
+    }
+
+    /// Says that the service has answered a request that was not watched.
+    pub fn note_answer(&self, service: Service) {
+        self.0.note(service, Event::Answered);
     }
 
     /// Says that the node's link now has a queue, which can add this much to any service's silence.

@@ -67,6 +67,15 @@ pub(super) mod all_limits {
     }
 }
 
+/// Succeeds once the leader of a lease knows that its commits are only slow: its store has taken a write
+/// since the host last heard from that leader, and has failed none of the slot that is on its way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitSignOfLife {
+    pub lease: LeaseId,
+    pub silent_for: std::time::Duration,
+}
+call!(AwaitSignOfLife => (), "host/await-sign-of-life", Binary, Host, |c| [c.lease.session.family]);
+
 /// Asks whether the leader of a lease can call its host, as it must to move a command's streams.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CallBack {

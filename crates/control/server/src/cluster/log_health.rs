@@ -12,6 +12,8 @@ use bytes::Bytes;
 use forklog_core::retry::retry;
 use forklog_core::{Condition, Listed, Object, Outages, PutOutcome, Result, Service, Store};
 use futures::future::try_join;
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, sleep};
 
 use super::STORE_TIMEOUT;
 use super::failure_detector::TICK;
@@ -26,11 +28,16 @@ const SILENCE_MAX: Duration = TICK;
 pub struct WatchedStore {
     store: Arc<dyn Store>,
     log: Outages,
+    /// When the log's bucket last answered a write.
+    written: watch::Sender<Option<Instant>>,
+    /// Held by the one caller that is making writes to that end.
+    prompting: Mutex<()>,
 }
 
 impl WatchedStore {
     pub fn new(store: Arc<dyn Store>) -> Arc<Self> {
-        Arc::new(Self { store, log: Outages::after_silence(SILENCE_MAX) })
+        let (written, prompting) = Default::default();
+        Arc::new(Self { store, log: Outages::after_silence(SILENCE_MAX), written, prompting })
     }
 
     /// Whether the log's reads or its writes have gone unanswered since one failed or was overdue.
@@ -44,12 +51,33 @@ impl WatchedStore {
 
     /// Succeeds if the log's bucket takes a read and a write.
     pub async fn probe_log(&self, random: u64) -> Result<()> {
-        let key = format!("{LOG_PREFIX}probes/{:x}", random % PROBE_KEYS);
-        let write = || self.put(&key, Bytes::from_static(&[0; PROBE_BYTES]), Condition::Always);
+        let key = probe_key(random);
+        let write = || self.write_probe(&key);
         // A store that throttles fails some of everybody's requests.
         try_join(retry(STORE_TIMEOUT, write), retry(STORE_TIMEOUT, || self.get(&key)))
             .await
             .map(drop)
+    }
+
+    /// Returns once the log's bucket has answered a write after `since`. Large ones may all take long on a
+    /// store that is only slow, so it makes small ones meanwhile.
+    pub async fn written_after(&self, since: Option<Instant>, random: u64) {
+        let mut written = self.written.subscribe();
+        let prompt = async {
+            let _only = self.prompting.lock().await;
+            while self.write_probe(&probe_key(random)).await.is_err() {
+                sleep(TICK).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = written.wait_for(|at| *at > since) => {}
+            () = prompt => {}
+        }
+    }
+
+    async fn write_probe(&self, key: &str) -> Result<PutOutcome> {
+        self.put(key, Bytes::from_static(&[0; PROBE_BYTES]), Condition::Always).await
     }
 
     async fn watch<T>(
@@ -64,6 +92,10 @@ impl WatchedStore {
     }
 }
 
+fn probe_key(random: u64) -> String {
+    format!("{LOG_PREFIX}probes/{:x}", random % PROBE_KEYS)
+}
+
 #[async_trait]
 impl Store for WatchedStore {
     async fn get(&self, key: &str) -> Result<Option<Object>> {
@@ -75,7 +107,12 @@ impl Store for WatchedStore {
     }
 
     async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<PutOutcome> {
-        self.watch((Service::StoreWrites, key), self.store.put(key, bytes, condition)).await
+        let write = self.store.put(key, bytes, condition);
+        let outcome = self.watch((Service::StoreWrites, key), write).await?;
+        if key.starts_with(LOG_PREFIX) && matches!(outcome, PutOutcome::Stored(_)) {
+            self.written.send_replace(Some(Instant::now()));
+        }
+        Ok(outcome)
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {

@@ -1,12 +1,14 @@
-//! Tells a host whether its lease's leader can call it. A host cannot see that such calls are failing,
-//! and would take a command's full output for the doing of a slow reader.
+//! Tells a host what it cannot see of its lease's leader.
+//!
+//! If that leader cannot call it, the host would take a command's full output for the doing of a slow
+//! reader. If the leader's store is slow, the host would take the leader for silent.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::Result;
 use forklog_ledger::leases;
-use forklog_protocol::node::{CallBack, Mount};
+use forklog_protocol::node::{AwaitSignOfLife, CallBack, Mount};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Routes, ShardLeader};
@@ -17,7 +19,12 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 const BEHIND_BULK_AFTER: Duration = Duration::from_millis(250);
 
 pub fn register(routes: &mut Routes) {
-    routes.on_leader(call_back);
+    routes.on_leader(call_back).on_leader(await_sign_of_life);
+}
+
+async fn await_sign_of_life(leader: Arc<ShardLeader>, call: AwaitSignOfLife) -> Result<()> {
+    let (node, since) = (&leader.node, Instant::now().checked_sub(call.silent_for));
+    leader.shard.past_failures(node.cluster.watched.written_after(since, node.env.random())).await
 }
 
 async fn call_back(leader: Arc<ShardLeader>, CallBack { lease }: CallBack) -> Result<bool> {
