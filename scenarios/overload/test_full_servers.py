@@ -8,7 +8,7 @@ from pathlib import Path
 
 import httpx
 
-from harness import TRIGGER, Cluster, Scene, eventually, known_issue, promise
+from harness import TRIGGER, Cluster, Scene, eventually, promise
 from harness.loads import Storm
 
 FILES = 516
@@ -23,11 +23,6 @@ def cramped(scene: Scene) -> Cluster:
     return cluster
 
 
-@known_issue(
-    harm="loss",
-    text="While a server is out of connections and turns renewals away, a living client's lease"
-    " with a time to live of a few seconds expires. Its writes are saved.",
-)
 def test_a_full_server_expires_no_lease_that_is_being_renewed(scene: Scene) -> None:
     cluster, is_over = cramped(scene), threading.Event()
     lease = cluster.resume(None, "--ttl=5s").lease
@@ -47,11 +42,6 @@ def test_a_full_server_expires_no_lease_that_is_being_renewed(scene: Scene) -> N
         promise((ended := client.show_lease(lease).ended) is None, ended)
 
 
-@known_issue(
-    harm="crash or hang",
-    text="On a server with few open files, idle forwarded connections can take the whole share of"
-    " callers, and every other call is then `unavailable`. With 4,103 files, 1,009 do.",
-)
 def test_idle_forwards_leave_room_for_calls(scene: Scene) -> None:
     cluster = cramped(scene)
     Path("large").write_bytes(bytes(4 << 20))

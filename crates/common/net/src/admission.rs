@@ -11,7 +11,7 @@ use forklog_core::flow::Intake;
 use forklog_core::{Error, Result, membership_thread};
 use forklog_protocol::Call;
 use forklog_protocol::api::Resume;
-use forklog_protocol::node::Append;
+use forklog_protocol::node::{Append, PASS_ON};
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until};
 
@@ -22,7 +22,7 @@ const APPENDS_ENTERING_MAX: usize = 4 * ENTERING_MAX;
 /// A caller that waits is not calling again, so a long wait costs less than an early refusal.
 const DELAY_MAX: Duration = Duration::from_secs(5);
 /// Appends carry their data, and wait with it while the store is away. A server holds about four
-/// copies of each.
+/// copies of each. The calls that other servers pass on have the same bound, since they may be appends.
 const APPEND_BYTES_MAX: u32 = 128 << 20;
 /// An append that is no larger is bounded by the number of calls, so small saves always have room.
 const SMALL_BYTES: u64 = 4 << 10;
@@ -77,7 +77,7 @@ impl Admission {
             Error::unavailable(format!("too many `{}` calls at once", self.name))
                 .with_hint("retry later with the same key")
         };
-        let is_counted = self.name == Append::NAME && bytes > SMALL_BYTES;
+        let is_counted = [Append::NAME, PASS_ON].contains(&self.name) && bytes > SMALL_BYTES;
         let counted = if is_counted { bytes.min(APPEND_BYTES_MAX.into()) as u32 } else { 0 };
         let call = self.calls.try_acquire().map_err(|_| refusal())?;
         let bytes = self.bytes.try_acquire_many(counted).map_err(|_| refusal())?;
@@ -134,7 +134,16 @@ mod tests {
 
     #[tokio::test]
     async fn large_appends_are_refused_past_their_bytes_and_small_ones_are_not() {
-        let (appends, large) = (Admission::new(Append::NAME, &Lobby::new(|_| ())), 64 << 10);
+        check_bound_in_bytes(Append::NAME).await;
+    }
+
+    #[tokio::test]
+    async fn calls_that_are_passed_on_have_the_same_bound() {
+        check_bound_in_bytes(PASS_ON).await;
+    }
+
+    async fn check_bound_in_bytes(name: &'static str) {
+        let (appends, large) = (Admission::new(name, &Lobby::new(|_| ())), 64 << 10);
         let answers = join_all((0..2100).map(|_| appends.admit(large))).await;
         assert_eq!(answers.iter().flatten().count() as u64 * large, u64::from(APPEND_BYTES_MAX));
         assert!(appends.admit(large).await.unwrap_err().is_retryable());

@@ -37,7 +37,7 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
 /// Declares a [`Call`]: `call!(Trim => Trimmed, "trim", Json, Write, |c| [c.session.family]);`
 #[macro_export]
 macro_rules! call {
-    ($call:ty => $reply:ty, $name:literal, $wire:ident, $access:ident
+    ($call:ty => $reply:ty, $name:expr, $wire:ident, $access:ident
         $(, |$this:ident| $families:expr)? $(; import by $key:ident)?) => {
         impl $crate::Call for $call {
             type Reply = $reply;

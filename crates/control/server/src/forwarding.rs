@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use forklog_core::{Error, ErrorKind, Namespace, Result, ShardId};
+use forklog_protocol::node::PASS_ON;
 use forklog_protocol::{Author, call};
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +22,7 @@ pub struct Forward {
     pub body: Bytes,
 }
 // The inner error is the handler's. The outer one means that no leader was reached.
-call!(Forward => Result<Bytes>, "server/pass-on", Binary, Admin);
+call!(Forward => Result<Bytes>, PASS_ON, Binary, Admin);
 
 impl Node {
     pub(crate) async fn forward(&self, leader: &Member, call: Forward) -> Result<Result<Bytes>> {

@@ -17,6 +17,7 @@ use axum::http::HeaderMap;
 use axum::response::Response;
 use axum::routing::get;
 use bytes::Bytes;
+use forklog_core::descriptors::{self, CALLERS_MAX};
 use forklog_core::retry::retry_through_saves;
 use forklog_core::{Error, ErrorCode, LeaseId, Namespace, Result};
 use forklog_net::{Credentials, Refusal, StreamRequest, authorize};
@@ -34,8 +35,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// Each takes two descriptors. If it is backed up it takes half a mebibyte, and its sockets' fixed buffers.
 const CONNECTIONS_MAX: usize = 2048;
-/// These come on top, for namespaces that have fewer than one lease may, so that none shuts out another.
-const KEPT_CONNECTIONS: usize = 512;
 const CONNECTIONS_PER_LEASE_MAX: usize = 64;
 /// An outage of the leader or the store that lasts longer breaks the connection.
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(30);
@@ -49,18 +48,28 @@ struct Streams {
 
 #[derive(Default)]
 struct Counts {
+    /// A quarter as many come on top, for namespaces that have fewer than one lease may, so that none
+    /// shuts out another.
+    max: usize,
     all: usize,
     by_namespace: HashMap<Namespace, usize>,
     by_lease: HashMap<LeaseId, usize>,
 }
 
 impl Counts {
+    /// A stream gives no place back while it is idle. So the ports' and the channels', with those on top,
+    /// may each take three eighths of the `places` of callers, which leaves a quarter for calls.
+    fn within(places: usize) -> Self {
+        let streams = places * 3 / 8 / 2;
+        Self { max: CONNECTIONS_MAX.min(streams * 4 / 5), ..Self::default() }
+    }
+
     /// Returns false if there is no room.
     fn add(&mut self, lease: LeaseId) -> bool {
         let namespace = lease.session.family.namespace();
         let is_few = |count: Option<&usize>| count < Some(&CONNECTIONS_PER_LEASE_MAX);
-        let kept = if is_few(self.by_namespace.get(&namespace)) { KEPT_CONNECTIONS } else { 0 };
-        let has_room = self.all < CONNECTIONS_MAX + kept && is_few(self.by_lease.get(&lease));
+        let kept = if is_few(self.by_namespace.get(&namespace)) { self.max / 4 } else { 0 };
+        let has_room = self.all < self.max + kept && is_few(self.by_lease.get(&lease));
         if has_room {
             self.all += 1;
             *self.by_namespace.entry(namespace).or_default() += 1;
@@ -83,10 +92,11 @@ impl Counts {
 
 /// `calls` are the server's own, and `net` reaches its hosts.
 pub fn stream_routes(calls: Arc<Router>, net: Net, credentials: &Credentials) -> axum::Router {
+    let places = descriptors::shares().map_or(CALLERS_MAX as usize, |it| it.callers.size);
     // Ports are counted apart, so that idle connections to them shut out no transfer.
     let streams = || {
         let (calls, net, credentials) = (calls.clone(), net.clone(), credentials.clone());
-        Arc::new(Streams { calls, net, credentials, open: Mutex::default() })
+        Arc::new(Streams { calls, net, credentials, open: Mutex::new(Counts::within(places)) })
     };
     let (ports, channels) = (streams(), streams());
     let forward = async move |request: Request| {
@@ -217,8 +227,9 @@ enum Standing {
 impl Connection {
     fn count(streams: Arc<Streams>, target: Target, headers: HeaderMap) -> Result<Self> {
         if !streams.open.lock().add(target.lease()) {
+            let max = streams.open.lock().max;
             return Err(Error::unavailable(format!(
-                "a server forwards at most {CONNECTIONS_MAX} connections, \
+                "this server forwards at most {max} connections, \
                  and {CONNECTIONS_PER_LEASE_MAX} to one lease"
             )));
         }
@@ -335,7 +346,7 @@ mod tests {
         let lease = |namespace: u64, number: usize| -> LeaseId {
             format!("l-0-{:x}-{number}-1", namespace << 48).parse().unwrap()
         };
-        let mut counts = Counts::default();
+        let mut counts = Counts::within(CALLERS_MAX as usize);
         let mut fill =
             |namespace| (0..9999).filter(|it| counts.add(lease(namespace, it % 99))).count();
         assert_eq!([fill(1), fill(2)], [CONNECTIONS_MAX, CONNECTIONS_PER_LEASE_MAX]);

@@ -185,6 +185,9 @@ impl Append {
     }
 }
 
+/// The name of the call in which one server passes another call on, such as an [`Append`].
+pub const PASS_ON: &str = "server/pass-on";
+
 /// Compaction: says that `root` holds the same files as the session did at `position`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fold {

@@ -72,6 +72,10 @@ pub async fn keep_membership(node: Arc<Node>, usual_threads: Handle) {
     for tick in 0u64.. {
         ticks.tick().await;
         while probes.try_join_next().or_else(|| amending.try_join_next()).is_some() {}
+        // A caller that waits for a connection, or is hung up on, has not said what it came for.
+        if forklog_core::descriptors::shares().is_some_and(|it| it.callers.is_full()) {
+            node.note_renewals_kept_out();
+        }
         let roster = node.cluster.roster();
         let mut detector = node.cluster.detector.lock();
         let is_log_failing = node.cluster.watched.is_log_failing();

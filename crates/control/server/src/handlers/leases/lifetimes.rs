@@ -78,8 +78,13 @@ impl Node {
     pub fn note_delayed(&self, call: &str) {
         self.cluster.delays.note();
         if [Renew::NAME, RenewMany::NAME, Forward::NAME].contains(&call) {
-            self.stalled_renewals.note_failure(Service::Leader(Some(UNKNOWN_SHARD)));
+            self.note_renewals_kept_out();
         }
+    }
+
+    /// Stops every term, since a renewal for any shard may be unable to get in.
+    pub(crate) fn note_renewals_kept_out(&self) {
+        self.stalled_renewals.note_failure(Service::Leader(Some(UNKNOWN_SHARD)));
     }
 }
 
