@@ -3,14 +3,9 @@
 from pathlib import Path
 
 from buckets import Bucket, Node
-from harness import TRIGGER, Scene, eventually, known_issue, promise, within
+from harness import TRIGGER, Scene, eventually, promise, within
 
 
-@known_issue(
-    harm="crash or hang",
-    text="A second server that is given a live one's name starts with no warning. The first then"
-    " logs only that it was dropped from the cluster.",
-)
 def test_a_server_with_a_live_ones_name_does_not_displace_it(scene: Scene) -> None:
     bucket, name = Bucket(scene), "server-0" if TRIGGER else "extra"
     cluster = bucket.up("c")

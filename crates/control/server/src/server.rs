@@ -19,7 +19,7 @@ use crate::{
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// A server that starts under a member's name takes that member's place at once.
+    /// A server that starts under a member's name takes that member's place, unless that one answers.
     pub name: String,
     /// Where other nodes reach it.
     pub address: Address,

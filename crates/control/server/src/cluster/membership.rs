@@ -6,7 +6,7 @@ use std::time::Duration;
 use forklog_core::retry::retry;
 use forklog_core::{Error, ErrorCode, ErrorKind, Result, Service, ShardId, membership_thread};
 use forklog_protocol::node::HostStatus;
-use forklog_protocol::{Address, call};
+use forklog_protocol::{Address, Net, call};
 use futures::future::{join, join_all, ready};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -14,10 +14,10 @@ use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
-use super::STORE_TIMEOUT;
 use super::balance::time_worked;
 use super::failure_detector::{Report, TICK, Verdict};
 use super::roster::{Member, Roster};
+use super::{Cluster, STORE_TIMEOUT};
 use crate::Node;
 
 /// A late answer still shows that a peer is alive.
@@ -57,6 +57,25 @@ pub async fn answer_ping(node: Arc<Node>, ping: Ping) -> Result<Report> {
     let doubts_log = node.cluster.watched.is_log_failing();
     let (run, load) = (node.cluster.me.run, node.cluster.balance.lock().load());
     Ok(Report { run, revision, leads, is_unfit, damaged, holds_renewals, doubts_log, load })
+}
+
+impl Cluster {
+    /// Refuses to take the place of a member that still runs. One at this server's own address cannot.
+    pub(super) async fn require_no_namesake(&self, net: &Net) -> Result<()> {
+        let (name, roster) = (&self.name, self.roster());
+        let Some(Member { address, run }) =
+            roster.members.get(name).filter(|it| it.address != self.me.address)
+        else {
+            return Ok(());
+        };
+        match timeout(PING_TIMEOUT, net.call(address, &PLAIN_PING)).await {
+            Ok(Ok(report)) if report.run == *run => {
+                Err(Error::invalid(format!("a server named {name} already runs at {address}"))
+                    .with_hint("give this one another --name, or stop that one first"))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 /// The loop never waits for anything but its tick, since ticks are how silence is measured. It runs

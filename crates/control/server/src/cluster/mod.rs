@@ -35,7 +35,7 @@ use forklog_core::{Condition, Env, Error, ErrorKind, PutOutcome, Result, ShardId
 use forklog_log::read_object;
 use forklog_protocol::Net;
 use forklog_protocol::node::SignOfLife;
-use futures::future::try_join;
+use futures::future::try_join3;
 pub use leadership::lead_assigned_shards;
 pub use log_health::WatchedStore;
 pub use membership::{keep_membership, leave};
@@ -133,7 +133,8 @@ impl Cluster {
         // Reading first means that a damaged store, or one in a newer format, is not written to.
         retry(START_TIMEOUT, || cluster.inspect_store()).await?;
         cluster.require_address(config, net).await?;
-        try_join(
+        try_join3(
+            cluster.require_no_namesake(net),
             store_check::require_sound_store(&*cluster.store, env),
             SignOfLife::require_access(&*cluster.store, cluster.me.run, START_TIMEOUT),
         )
