@@ -1,5 +1,7 @@
 //! Sessions: making, forking, trimming, deleting and finding them.
 
+use std::cmp::Reverse;
+
 use forklog_core::{Epoch, Error, FamilyId, Namespace, Position, Result, SessionId, Timestamp};
 use forklog_log::Txn;
 use forklog_protocol::Address;
@@ -241,10 +243,14 @@ pub async fn list(
     after: Option<SessionId>,
     limit: usize,
 ) -> Result<(Vec<Session>, Option<SessionId>)> {
-    let label = *index_labels(labels).last().expect("every session has a label");
-    let last = after.map(|after| Labelled::key((label, after)));
-    let range = Key::of_label(label).range_within(namespace, last);
-    let entries = from.rows::<Labelled>(range, limit).await?;
+    let pages =
+        index_labels(labels).into_iter().skip(usize::from(!labels.is_empty())).map(|label| {
+            let last = after.map(|after| Labelled::key((label, after)));
+            from.rows::<Labelled>(Key::of_label(label).range_within(namespace, last), limit)
+        });
+    // Every match is in every index, so the page that gets furthest has them with the fewest others.
+    let reach = |page: &Vec<Labelled>| (Reverse(page.len()), page.last().map(|last| last.0));
+    let entries = try_join_all(pages).await?.into_iter().max_by_key(reach).unwrap_or_default();
     let rows = try_join_all(entries.iter().map(|Labelled(id)| from.row(*id))).await?;
     let found = rows.into_iter().flatten().filter(|it: &Session| it.has_labels(labels)).collect();
     Ok((found, entries.last().filter(|_| entries.len() == limit).map(|last| last.0)))

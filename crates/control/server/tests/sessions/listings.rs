@@ -45,6 +45,23 @@ async fn pages_of_any_size_list_each_match_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_rare_label_beside_a_common_one_takes_one_page() {
+    let rig = Rig::start().await;
+    let parent = rig.session().await;
+    for (common, rare) in [("a", "z"), ("z", "a")] {
+        let labels = |names: &[&str]| {
+            Labels::from_iter(names.iter().map(|name| (name.to_string(), common.to_string())))
+        };
+        rig.ok(Fork { labels: labels(&[common]), ..rig.fork(parent, 50) }).await;
+        let labels = labels(&[common, rare]);
+        let both = rig.ok(Fork { labels: labels.clone(), ..rig.fork(parent, 2) }).await.children;
+        let page = rig.ok(ListSessions { labels, after: None, limit: Some(10) }).await;
+        assert_eq!(Vec::from_iter(page.sessions.iter().map(|it| it.session)), both);
+        assert_eq!(page.next, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_log_and_the_graph_show_forks_and_merges() {
     let rig = Rig::start().await;
     let session = rig.session().await;
