@@ -3,12 +3,13 @@
 //! It also has the ended leases whose places are kept for a move. It lacks the leases that an earlier
 //! release granted, and those that were silent for long.
 
-use forklog_core::{LeaseId, Result};
-use forklog_log::Txn;
+use forklog_core::{FamilyId, LeaseId, Result, SessionId};
+use forklog_log::{Shard, Txn};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::families::Trailing;
-use crate::layout::{Key, PLACES};
+use crate::layout::{FAMILIES, Key, PLACES, Parts, SESSIONS};
+use crate::sessions::Session;
 use crate::{Reader, Row, Writer, endings};
 
 const ROWS_AT_ONCE: usize = 1024;
@@ -72,6 +73,29 @@ pub(crate) async fn note_end(txn: &mut Txn, lease: LeaseId) -> Result<()> {
 pub async fn forget(txn: &mut Txn, lease: LeaseId) -> Result<()> {
     if txn.row::<Placed>(lease.session).await?.is_some_and(|it| it.lease == lease) {
         txn.unset::<Placed>(lease.session);
+    }
+    Ok(())
+}
+
+/// Adds to `found` what the index would have, from the sessions' own rows. It reads them one by one, in
+/// order and through no index, so that it gets all that lie before a damaged leaf.
+pub async fn rebuild(shard: &Shard, found: &mut Vec<Placed>) -> Result<()> {
+    let mut rest = Key::new(FAMILIES).range();
+    while let Some((key, value)) = shard.scan(rest.clone(), 1).await?.pop() {
+        let mut parts = Parts(&key[1..]);
+        let family = FamilyId { shard: shard.id(), number: parts.number()? };
+        rest.start = match parts.tag()? {
+            SESSIONS => {
+                let id = SessionId { family, number: parts.number()? };
+                let session = (*key == *Session::key(id)).then(|| Session::decode(&value));
+                if let Some(held) = session.transpose()?.filter(|it| it.holder.is_some()) {
+                    let (lease, role) = (held.lease(), Role::Start);
+                    found.push(Placed { lease, role, binding: None, parent: None, is_kept: false });
+                }
+                Key::of_session(id).range().end
+            }
+            tag => Key::of_family(family).tag(tag).range().end,
+        };
     }
     Ok(())
 }

@@ -10,9 +10,10 @@ use std::time::Duration;
 use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
 use forklog_core::retry::{FOREVER, retry};
 use forklog_core::{EndCause, ErrorKind, LeaseId, Result, SessionId};
-use forklog_ledger::places::Role;
+use forklog_ledger::places::{Placed, Role};
 use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, endings, leases, places as index};
+use forklog_log::Shard;
 use futures::future::{join_all, join3};
 use parking_lot::Mutex;
 use tokio::task::yield_now;
@@ -29,13 +30,28 @@ pub async fn keep_places(leader: Arc<ShardLeader>) {
     join3(follow_endings(&leader), audit(&leader), find_lost(&leader)).await;
 }
 
+/// If the index is damaged, the sessions' own rows still name their holders. For those that are
+/// damaged too, only heartbeats are left to count by, as for a shard that cannot be opened.
+async fn read_places(shard: &Shard) -> Vec<Placed> {
+    match retry(FOREVER, || index::all(shard)).await {
+        Ok(all) => return all,
+        Err(error) => tracing::warn!(%error, "could not read the index of leases"),
+    }
+    let rebuild = || async {
+        let mut found = Vec::new();
+        match index::rebuild(shard, &mut found).await {
+            Err(error) if error.is_retryable() => return Err(error),
+            Err(error) => tracing::error!(%error, "could not read every session"),
+            Ok(()) => {}
+        }
+        Ok(found)
+    };
+    retry(FOREVER, rebuild).await.unwrap_or_default()
+}
+
 async fn count_inherited(leader: &ShardLeader) {
     let (places, shard) = (&leader.holders.places, leader.shard.id());
-    let read = || async {
-        let read = retry(FOREVER, || index::all(&leader.shard)).await;
-        read.inspect_err(|error| tracing::warn!(%error, "could not read the index of leases"))
-            .unwrap_or_default()
-    };
+    let read = || read_places(&leader.shard);
     let (mut indexed, all) = (BTreeSet::new(), read().await);
     let mounted = BTreeSet::from_iter(all.iter().map(|it| it.lease.session));
     for mut placed in all {

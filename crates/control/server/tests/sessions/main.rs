@@ -15,6 +15,7 @@ mod host_timeouts;
 mod hosts;
 mod keys;
 mod late_requests;
+mod lease_counts;
 mod lease_sources;
 mod leases;
 mod lifetimes;
