@@ -1,16 +1,11 @@
 """A position that `check` does not name can be forked."""
 
 from buckets import Bucket
-from harness import TRIGGER, Scene, known_issue, promise, sh
+from harness import TRIGGER, Scene, promise, sh
 
 from .test_check_lists import packs_of
 
 
-@known_issue(
-    harm="wrong answer",
-    text="`check` names only a session's first damaged position, so one that it does not name,"
-    " which the manual says to fork, may be damaged too.",
-)
 def test_check_names_every_damaged_position(scene: Scene) -> None:
     bucket = Bucket(scene)
     cluster = bucket.up("c")

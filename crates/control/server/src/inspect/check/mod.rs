@@ -29,7 +29,7 @@ use tokio::sync::Semaphore;
 use self::needs::{ListNeeds, Need, Needs};
 use self::problems::{DETAILS_MAX, Problems};
 use self::shards::{AuditLog, HasPin};
-use self::sharers::ListSharers;
+use self::sharers::{ListSharers, Sharer};
 use crate::handlers::limits;
 use crate::handlers::sessions::listings;
 use crate::{Node, Routes};
@@ -315,12 +315,9 @@ impl<'a> Checker<'a> {
         }
         if is_own && !self.problems.lock().has_overflowed() {
             let call = ListSharers { family, damaged: page.needs.into_keys().collect() };
-            for (point, index) in self.node.call(family.shard, &call).await? {
-                let (at, mut problems) = (point.to_string(), self.problems.lock());
-                if !problems.has(&at) {
-                    problems.add(problem(&at, &damaged[&call.damaged[index]][0]));
-                }
-            }
+            let runs = self.node.call(family.shard, &call).await?;
+            let cause = |run: &Sharer| &damaged[&call.damaged[run.need]][0];
+            self.problems.lock().add_runs(&runs, |run| problem(&run.first.to_string(), cause(run)));
         }
         Ok(())
     }

@@ -2,7 +2,10 @@
 
 use std::collections::HashSet;
 
-use forklog_protocol::api::Problem;
+use forklog_core::Position;
+use forklog_protocol::api::{Point, Problem};
+
+use super::sharers::Sharer;
 
 /// Past this many, only the first problem of each shard, base and session is listed.
 pub const DETAILS_MAX: usize = 100;
@@ -31,8 +34,22 @@ impl Problems {
         }
     }
 
-    pub fn has(&self, at: &str) -> bool {
-        self.list.iter().any(|it| it.at == at)
+    /// Names the ends of every run before the positions between, so that a cut list still has its extent.
+    pub fn add_runs(&mut self, runs: &[Sharer], of_first: impl Fn(&Sharer) -> Problem) {
+        let later = |run: &Sharer, position| {
+            let (Sharer { first, last, .. }, problem) = (run, of_first(run));
+            let message = format!("positions {} to {last}: {}", first.position, problem.message);
+            Problem { at: Point { position, ..*first }.to_string(), message, ..problem }
+        };
+        let ends = runs.iter().flat_map(|run| [of_first(run), later(run, run.last)]);
+        let between = runs.iter().flat_map(|run| {
+            (run.first.position.0 + 1..run.last.0).map(move |it| later(run, Position(it)))
+        });
+        for problem in ends.chain(between.take(DETAILS_MAX + 1)) {
+            if self.list.iter().all(|it| it.at != problem.at) {
+                self.add(problem);
+            }
+        }
     }
 
     pub fn is_empty(&self) -> bool {

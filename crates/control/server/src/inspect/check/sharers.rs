@@ -1,9 +1,9 @@
-//! Finds every session that shares some damage. A page of needs names only one for each.
+//! Finds every position that shares some damage. A page of needs names only one for each.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use forklog_core::{Edits, FamilyId, Result, offload};
+use forklog_core::{Edits, FamilyId, Position, Result, offload};
 use forklog_ledger::Reader;
 use forklog_ledger::history::{self, Record};
 use forklog_ledger::scan::{Kind, Scan};
@@ -29,8 +29,14 @@ pub struct ListSharers {
 }
 call!(ListSharers => Vec<Sharer>, "server/list-sharers", Binary, Admin, |c| [c.family]);
 
-/// A session's first retained position that is harmed, and the index of the need that harms it.
-pub type Sharer = (Point, usize);
+/// Retained positions in a row that are harmed.
+#[derive(Serialize, Deserialize)]
+pub struct Sharer {
+    pub first: Point,
+    pub last: Position,
+    /// The index of the need that harms them.
+    pub need: usize,
+}
 
 pub async fn list(leader: Arc<ShardLeader>, call: ListSharers) -> Result<Vec<Sharer>> {
     while_wanted(offload(async move {
@@ -43,15 +49,16 @@ pub async fn list(leader: Arc<ShardLeader>, call: ListSharers) -> Result<Vec<Sha
 async fn find(view: &View, ListSharers { family, damaged }: &ListSharers) -> Result<Vec<Sharer>> {
     let index_of = |need: Need| damaged.binary_search(&need).ok();
     let mut scan = Scan::sessions(view, *family, 0..=u64::MAX);
-    let (mut found, mut verdicts, mut unnamed) = (Vec::new(), BTreeMap::new(), None::<Session>);
-    while found.len() <= PROBLEMS_MAX
+    let (mut found, mut verdicts) = (Vec::<Sharer>::new(), BTreeMap::new());
+    let (mut session, mut sessions_found) = (None::<Session>, 0);
+    while sessions_found <= PROBLEMS_MAX
         && let Some(entry) = scan.next().await?
     {
         if let Kind::Session(_) = entry.kind {
-            unnamed = Some(scan.read(&entry).await?);
+            session = Some(scan.read(&entry).await?);
         }
         let Kind::Record(at) = entry.kind else { continue };
-        if !unnamed.as_ref().is_some_and(|it| it.id == at.session && it.oldest <= at.position) {
+        if !session.as_ref().is_some_and(|it| it.id == at.session && it.oldest <= at.position) {
             continue;
         }
         if verdicts.len() > REMEMBERED_MAX {
@@ -70,9 +77,18 @@ async fn find(view: &View, ListSharers { family, damaged }: &ListSharers) -> Res
             verdicts.insert(point, verdict);
             harm = harm.or(verdict);
         }
-        if let Some(index) = harm {
-            found.push((at, index));
-            unnamed = None;
+        let Some(need) = harm else { continue };
+        let is_full = found.len() - sessions_found > PROBLEMS_MAX;
+        match found.last_mut().filter(|it| it.first.session == at.session) {
+            Some(run) if run.last.0 + 1 == at.position.0 && run.need == need => {
+                run.last = at.position
+            }
+            // The list of problems is cut by now, and only a session's first is still of use.
+            Some(_) if is_full => session = None,
+            earlier => {
+                sessions_found += usize::from(earlier.is_none());
+                found.push(Sharer { first: at, last: at.position, need });
+            }
         }
     }
     Ok(found)
