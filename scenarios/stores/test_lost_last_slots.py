@@ -1,14 +1,9 @@
 """If a store loses commits, a node that has seen them says so."""
 
 from buckets import Bucket
-from harness import TRIGGER, Scene, known_issue, promise
+from harness import TRIGGER, Scene, promise
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If a store loses a crashed server's last slots with their spares, a host that has seen"
-    " those commits confirms them again, and a fork of its lease silently lacks them.",
-)
 def test_a_fork_of_a_lease_is_refused_if_the_log_has_gone_back(scene: Scene) -> None:
     bucket = Bucket(scene)
     cluster = bucket.up("c")

@@ -388,7 +388,9 @@ pub async fn append(
     let awaited_under = (position == session.head).then_some(holder.upload);
     if !has_saved(txn, lease, point, &change, awaited_under).await? {
         let head = session.head;
-        return Err(Error::invalid(format!("lease {lease} is at position {head}, not {after}")));
+        let refusal = Error::invalid(format!("lease {lease} is at position {head}, not {after}"));
+        let loss = session.check_has(after).err();
+        return Err(loss.map_or(refusal, |loss| Error::invalid(loss.message)));
     }
     Ok(position)
 }

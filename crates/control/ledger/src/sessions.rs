@@ -72,6 +72,20 @@ impl Session {
         labels.iter().all(|(name, value)| self.labels.get(name) == Some(value))
     }
 
+    /// `Corrupt` if the log has lost a position that the session's holder was told is `saved`.
+    pub fn check_has(&self, saved: Position) -> Result<()> {
+        let Self { id, head, .. } = self;
+        if saved <= *head {
+            return Ok(());
+        }
+        let message = format!(
+            "the log of shard {} has gone back in time: position {saved} of {id} was saved, and the \
+             store has it only up to {head}",
+            id.shard()
+        );
+        Err(Error::corrupt(message).with_hint(format!("{id}@saved takes what the store still has")))
+    }
+
     pub fn at_head(&self) -> Point {
         Point { session: self.id, position: self.head }
     }

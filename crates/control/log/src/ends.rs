@@ -112,7 +112,7 @@ pub fn gone_back(shard: ShardId, evidence: impl std::fmt::Display, remedy: &str)
     Error::corrupt(format!(
         "the log of shard {shard} has gone back in time: {evidence}. Nothing has been deleted. \
          Check --log-store, restore the newest objects of log/{:x}/, or use a copy that was made \
-         while no server ran. To give up the commits that the log lacks, {remedy}",
+         while no server ran. To give up the commits that the log lacks, stop the hosts and {remedy}",
         shard.0
     ))
 }

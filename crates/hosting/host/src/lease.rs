@@ -188,7 +188,7 @@ impl Lease {
         let Ok(_only) = self.confirming.try_lock() else { return };
         let (servers, lease) = (host.resources.servers(), self.id);
         let confirm = async {
-            let answer = servers.call(&ConfirmLease { lease }, CONFIRM_TIMEOUT).await;
+            let answer = servers.call(&ConfirmLease::new(lease), CONFIRM_TIMEOUT).await;
             if answer.is_err_and(|error| error.kind == ErrorKind::Fenced) {
                 let _ = host.revoke(lease);
             }
@@ -461,7 +461,7 @@ impl Lease {
         } else {
             if host.table.may_have_forgotten(grant) {
                 let servers = host.resources.servers();
-                servers.call(&ConfirmLease { lease: self.id }, CONFIRM_TIMEOUT).await?;
+                servers.call(&ConfirmLease::new(self.id), CONFIRM_TIMEOUT).await?;
             }
             // The lease is in the table by now, so a drain either lists it or is seen here.
             host.let_in(self.id, files)?;
@@ -492,7 +492,8 @@ impl Lease {
             }
             Some(Purpose::Pause) | None => (Occasion::Pause, None),
         };
-        Release { lease: self.id, occasion, left_behind, stalled: host.stalled(self.id).await }
+        let stalled = host.stalled(self.id).await;
+        Release { occasion, left_behind, stalled, ..Release::new(self.id) }
     }
 
     /// A session goes on elsewhere by itself only if the pause is known to have ended nothing.
@@ -535,7 +536,7 @@ impl Lease {
         // Every write is saved, so the pause has succeeded however the lease now ends.
         tokio::select! {
             biased;
-            () = self.release(host, release) => {}
+            () = self.release(host, Release { saved: position, ..release }) => {}
             _ = self.until(Life::loss) => {}
         }
         Ok(position)

@@ -277,7 +277,7 @@ impl Transport for FakeSession {
             Fold::NAME => Ok(wire.encode(&self.fold(wire.decode(&body)?).await?)),
             RotateUpload::NAME => Ok(wire.encode(&self.rotate_upload(wire.decode(&body)?).await?)),
             ConfirmLease::NAME => {
-                let ConfirmLease { lease } = wire.decode(&body)?;
+                let ConfirmLease { lease, .. } = wire.decode(&body)?;
                 self.log.lock().check(lease).map(|()| wire.encode(&()))
             }
             Abandon::NAME => Ok(wire.encode(&self.abandon(wire.decode(&body)?)?)),

@@ -215,8 +215,16 @@ call!(RotateUpload => UploadId, "host/rotate-upload", Binary, Host, |c| [c.lease
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ConfirmLease {
     pub lease: LeaseId,
+    /// A position that the host was told is saved. The call is refused if the log lacks that.
+    pub saved: Position,
 }
 call!(ConfirmLease => (), "host/confirm-lease", Binary, Host, |c| [c.lease.session.family]);
+
+impl ConfirmLease {
+    pub fn new(lease: LeaseId) -> Self {
+        Self { lease, saved: Position(0) }
+    }
+}
 
 /// Ends a lease that its host has given up without a final save. Once this has succeeded, no server
 /// sends the lease to that host again. It also succeeds if the lease has ended, or is not this host's.
@@ -239,12 +247,15 @@ pub struct Release {
     pub left_behind: Option<crate::api::LeftBehind>,
     /// For how long the lease has been stalled in all.
     pub stalled: Duration,
+    /// As in [`ConfirmLease`].
+    pub saved: Position,
 }
 call!(Release => Position, "host/release", Binary, Host, |c| [c.lease.session.family]);
 
 impl Release {
     pub fn new(lease: LeaseId) -> Self {
-        Self { lease, occasion: Occasion::Pause, left_behind: None, stalled: Duration::ZERO }
+        let (stalled, saved) = (Duration::ZERO, Position(0));
+        Self { lease, occasion: Occasion::Pause, left_behind: None, stalled, saved }
     }
 }
 

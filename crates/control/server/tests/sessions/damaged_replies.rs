@@ -161,7 +161,7 @@ async fn a_closed_shard_gives_its_hosts_no_cause_to_end_their_leases() {
         sleep(Duration::from_secs(2)).await;
         assert_eq!(rig.refused(Show { session }).await, Corrupt);
         assert_eq!(rig.refused(append.clone()).await, Unavailable);
-        assert_eq!(rig.refused(ConfirmLease { lease: append.lease }).await, Unavailable);
+        assert_eq!(rig.refused(ConfirmLease::new(append.lease)).await, Unavailable);
         rig.store.reads.stop();
     };
     tokio::join!(rig.restart_server(), meanwhile);

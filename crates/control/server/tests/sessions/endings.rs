@@ -69,7 +69,7 @@ async fn an_abandoned_lease_holds_its_session_if_it_or_the_one_before_may_have_l
     for (was_mounted, is_held) in [(false, false), (true, true), (false, true)] {
         let lease = rig.mount(session).await.lease;
         rig.ok(abandon(&rig, "b", lease, was_mounted)).await;
-        rig.ok(ConfirmLease { lease }).await;
+        rig.ok(ConfirmLease::new(lease)).await;
         for _ in 0..2 {
             rig.ok(abandon(&rig, "a", lease, was_mounted)).await;
         }
@@ -86,7 +86,7 @@ async fn a_repeated_resume_is_fenced_only_once_its_lease_has_ended_for_every_cal
     let lease = rig.ok(resume.clone()).await.lease;
     rig.host("a", |host| (host.run, host.grants) = (2, Default::default()));
     assert_eq!(rig.refused(resume).await, Fenced);
-    assert_eq!(rig.refused(ConfirmLease { lease }).await, Fenced);
+    assert_eq!(rig.refused(ConfirmLease::new(lease)).await, Fenced);
 }
 
 #[tokio::test(start_paused = true)]
@@ -100,7 +100,7 @@ async fn retention_counts_from_when_a_sessions_host_was_last_heard() {
     sleep(2 * LEASE_TERM).await;
     assert_eq!(rig.refused(Save { lease: lost }).await, Fenced);
     sleep(20 * MINUTE).await;
-    rig.ok(ConfirmLease { lease: kept }).await;
+    rig.ok(ConfirmLease::new(kept)).await;
     sleep(35 * MINUTE).await;
     assert_eq!(rig.ok(ListSessions::default()).await.sessions.len(), 2);
     sleep(80 * MINUTE).await;

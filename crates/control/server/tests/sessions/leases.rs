@@ -181,7 +181,7 @@ async fn a_record_and_the_release_that_it_carries_are_applied_together_or_not_at
     let releasing = |lease| Append { release: Some(Release::new(lease)), ..record.clone() };
     assert_eq!(rig.refused(releasing(other)).await, Invalid);
     assert_eq!(rig.refused(Append { after: Position(9), ..releasing(lease) }).await, Invalid);
-    rig.ok(ConfirmLease { lease }).await;
+    rig.ok(ConfirmLease::new(lease)).await;
 
     assert_eq!(rig.ok(releasing(lease)).await.position, Position(1));
     assert!(rig.ok(Show { session }).await.holder.is_none());
@@ -389,7 +389,7 @@ async fn a_deposed_server_answers_no_question() {
     ask(&rig, session, Show { session }).await;
     ask(&rig, session, Log { session, from: None, limit: None }).await;
     ask(&rig, session, Graph { session, after: None, limit: None }).await;
-    ask(&rig, session, ConfirmLease { lease: mount.lease }).await;
+    ask(&rig, session, ConfirmLease::new(mount.lease)).await;
     ask(&rig, session, Save { lease: mount.lease }).await;
     ask(&rig, session, Renew { lease: mount.lease }).await;
     ask(&rig, session, KillCommand { lease: mount.lease, key: rig.key() }).await;

@@ -351,7 +351,7 @@ impl Saver {
     }
 
     pub async fn confirm_lease(&self) -> Result<()> {
-        let confirm = ConfirmLease { lease: self.lease };
+        let confirm = ConfirmLease { lease: self.lease, saved: self.position() };
         let servers = self.resources.servers();
         persist(|| servers.call(&confirm, CALL_TIMEOUT)).await
     }

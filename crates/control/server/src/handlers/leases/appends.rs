@@ -73,10 +73,12 @@ async fn rotate_upload(leader: Arc<ShardLeader>, call: RotateUpload) -> Result<U
 
 async fn confirm_lease(
     leader: Arc<ShardLeader>,
-    ConfirmLease { lease }: ConfirmLease,
+    ConfirmLease { lease, saved }: ConfirmLease,
 ) -> Result<()> {
-    leader.confirmed(leases::current(&leader.shard.view(), lease).await).await?;
-    Ok(())
+    let current = leases::current(&leader.shard.view(), lease).await;
+    let (session, _) = leader.confirmed(current).await?;
+    // A host waits for `Corrupt` to be mended, and its program's `fsync` would never return.
+    session.check_has(saved).map_err(|loss| Error::invalid(loss.message))
 }
 
 async fn release(leader: Arc<ShardLeader>, call: Release) -> Result<Position> {
@@ -88,10 +90,11 @@ async fn release(leader: Arc<ShardLeader>, call: Release) -> Result<Position> {
 async fn stage_release(
     leader: &ShardLeader,
     txn: &mut Txn,
-    Release { lease, occasion, left_behind, stalled }: Release,
+    Release { lease, occasion, left_behind, stalled, saved }: Release,
 ) -> Result<Position> {
     let is_current = |it: &Session| it.lease() == lease && it.holder.is_some();
     if let Some(session) = txn.row::<Session>(lease.session).await?.filter(is_current) {
+        session.check_has(saved)?;
         stalls::add(txn, lease, stalled).await?;
         let has_expired = leases::terms(txn, lease.session).await?.ttl_ms == Terms::EXPIRED;
         match occasion {

@@ -158,8 +158,17 @@ impl ShardLeader {
                 Ok(None)
             }
             Err(_) if is_gone().await => Ok(None),
-            answer => answer.map(Some),
+            answer => self.check_log_has(flush.lease.session, answer?).await.map(Some),
         }
+    }
+
+    /// A host that has outlived a loss of the log's last slots is the only witness of that loss.
+    async fn check_log_has(&self, id: SessionId, saved: Position) -> Result<Position> {
+        let session = self.shard.row::<Session>(id).await?;
+        let Some(Err(loss)) = session.map(|it| it.check_has(saved)) else { return Ok(saved) };
+        self.shard.confirm().await?;
+        tracing::error!(%loss, "a host is ahead of the log");
+        Err(loss)
     }
 
     /// Only the host knows whether it ever mounted a lease that it does not have, and so whether
