@@ -1,13 +1,8 @@
 """A listing by labels costs in proportion to the sessions that it finds."""
 
-from harness import TRIGGER, Cluster, known_issue, promise
+from harness import TRIGGER, Cluster, promise
 
 
-@known_issue(
-    harm="other",
-    text="`list` and `delete` with two labels read every session that has the one whose name sorts"
-    " last. Beside 400,000 such sessions, deleting 16 takes over a minute.",
-)
 def test_a_second_label_makes_a_listing_no_longer(cluster: Cluster) -> None:
     labels = {"run": "7", "team" if TRIGGER else "group": "red"}
     with cluster.client() as client:
