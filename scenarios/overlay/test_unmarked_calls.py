@@ -143,9 +143,10 @@ def test_a_write_that_outlasts_its_program_is_saved(scene: Scene, cluster: Clust
     promise(saved(cluster, sync(cluster, mount), "data") == b"x" * 4096)
 
 
-def test_a_direct_read_into_a_mapping_is_saved(scene: Scene) -> None:
+@pytest.mark.parametrize("first", ["true", "mkdir -p work; touch work/data"], ids=["new", "copied"])
+def test_a_direct_read_into_a_mapping_is_saved(scene: Scene, first: str) -> None:
     cluster, proxy = scene.up_behind_proxy("--runtime=runc")
-    script = f"head -c 9000000 /dev/urandom | tee {scene.directory}/cold > cold"
+    script = f"{first}; head -c 9000000 /dev/urandom | tee {scene.directory}/cold > cold"
     mount = start(cluster, f"{script}; {compiled(PRELUDE + DIRECT_READER)}")
     reader = background(cluster, mount, "exec /program")
     is_held, released = threading.Event(), threading.Event()
