@@ -6,8 +6,8 @@
 
 **Cause.** The size of the lease's disk is its quota, but ext4 stores equal values once, and a session stores each.
 
-**Fix.** The scan counts the bytes of all attributes before it spools them, and the lease ends once they alone pass its quota. Nothing can refuse the call itself. Without `ea_inode`, an inherited file with a large attribute could not be changed.
+**Fix.** The disk is mounted with `nombcache`, so each value takes its own room and the call gives `ENOSPC`. The first fix counted the attributes' bytes in the scan, and ended the lease past its quota. A second tester showed that a failing program could void its score in that way.
 
 **Test.** `test_equal_attributes_count_against_the_quota` in `scenarios/overlay/test_attributes.py`.
 
-**Cost.** A session can still grow by twice its quota.
+**Cost.** None measured.

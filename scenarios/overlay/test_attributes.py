@@ -43,11 +43,8 @@ def test_as_many_attributes_as_fit_stop_no_later_lease(cluster: Cluster, path: s
 def test_equal_attributes_count_against_the_quota(scene: Scene) -> None:
     cluster = scene.up("--runtime=runc", "--host-arg=--quota-mib=8")
     mount = start(cluster, TOOL)
-    fill = 'v=$(printf %60000s); for it in $(seq {}); do touch $it; /program $it user.a "$v"; done'
-    # Those that have gone, or are set again, count no longer.
-    for _ in range(2):
-        out(cluster, mount, f"rm -f 1?; {fill.format(100)}", "--sync")
-    cluster.exec(mount, fill.format(200))
-    ended = cluster.run("--json", "sync", mount.lease)
-    promise(ended.code != 0 and ended.kind == "fenced", ended)
-    assert out(cluster, resume(cluster, mount.session, "--takeover"), "ls 100") == "100\n"
+    fill = 'while [ $n -lt 300 ] && touch $n && /program $n user.a "$v"; do n=$((n + 1)); done'
+    count = int(out(cluster, mount, f"n=0 v=$(printf %60000s); {fill}; echo $n", "--sync"))
+    promise(100 < count <= (8 << 20) // 60000, count)
+    cluster.call("pause", mount.lease)
+    assert out(cluster, resume(cluster, mount.session), "/program 100 user.a") == " " * 60000

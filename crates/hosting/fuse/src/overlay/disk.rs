@@ -176,6 +176,8 @@ fn mount(device: &str) -> io::Result<OwnedFd> {
     let settings = fsopen("ext4", FsOpenFlags::FSOPEN_CLOEXEC)?;
     fsconfig_set_string(&settings, "source", device)?;
     MOUNT_FLAGS.into_iter().try_for_each(|flag| fsconfig_set_flag(&settings, flag))?;
+    // Ext4 would otherwise store equal attributes once, where a session stores each against its quota.
+    fsconfig_set_flag(&settings, "nombcache")?;
     fsconfig_create(&settings)?;
     let attributes = MountAttrFlags::MOUNT_ATTR_NOATIME | MountAttrFlags::MOUNT_ATTR_NODEV;
     Ok(fsmount(&settings, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?)

@@ -94,10 +94,6 @@ struct State {
     names: u64,
     /// Bounds the memory that listings take. The disk does not, since a hard link takes no inode.
     names_max: u64,
-    /// How many bytes the known inodes have in extended attributes.
-    xattr_bytes: u64,
-    /// The disk does not bound those either, since ext4 stores equal ones once.
-    xattr_bytes_max: u64,
 }
 
 /// Which of the tree's inodes an upper inode is.
@@ -119,7 +115,6 @@ struct Known {
     ctime: Timestamp,
     /// The hash of its attributes.
     attributes: u64,
-    xattr_bytes: u32,
     content: Content,
 }
 
@@ -137,10 +132,9 @@ pub struct Changes {
     began: Reading,
     ended: Reading,
     serial: u64,
-    /// What the three counts of [`State`] have become.
+    /// What the two counts of [`State`] have become.
     made: u64,
     names: u64,
-    xattr_bytes: u64,
 }
 
 impl Changes {
@@ -189,7 +183,6 @@ impl Upper {
         let resources = &files.leased().map_err(io::Error::other)?.resources;
         // Whiteouts and the index's entries are names too, beside those that the quota counts.
         let (seed, names_max) = (resources.env.random(), 2 * resources.limits.quota_inodes);
-        let xattr_bytes_max = resources.limits.quota_bytes;
         compute(move || {
             let disk = Disk(disk);
             let [upper, index] = disk.make_directories(&root, &xattrs)?;
@@ -197,15 +190,7 @@ impl Upper {
                 let (ctime, content) = (Timestamp::default(), Content::default());
                 (
                     handle.number,
-                    Known {
-                        handle,
-                        id,
-                        kind: Kind::Directory,
-                        ctime,
-                        attributes: 0,
-                        xattr_bytes: 0,
-                        content,
-                    },
+                    Known { handle, id, kind: Kind::Directory, ctime, attributes: 0, content },
                 )
             };
             let known = [unread(upper, Id::Inherited(Ino::ROOT)), unread(index, Id::Index)];
@@ -217,8 +202,6 @@ impl Upper {
                 seed,
                 names: 0,
                 names_max,
-                xattr_bytes: 0,
-                xattr_bytes_max,
             };
             let mut upper = Self::new(disk, spool, origins, state)?;
             upper.note_mounted().map(|()| upper)
@@ -368,10 +351,7 @@ impl Upper {
         })
     }
 
-    fn take_in(
-        &mut self,
-        Changes { seen, gone, doubts, ended, made, names, xattr_bytes, .. }: Changes,
-    ) {
+    fn take_in(&mut self, Changes { seen, gone, doubts, ended, made, names, .. }: Changes) {
         *self.doubts.get_mut() = doubts;
         let state = &mut self.state;
         for number in gone {
@@ -382,7 +362,6 @@ impl Upper {
             true => state.known.append(&mut { seen }),
             false => state.known.extend(seen),
         }
-        state.xattr_bytes = xattr_bytes;
         (state.read_at, state.made, state.names, self.layouts) = (ended, made, names, None);
     }
 

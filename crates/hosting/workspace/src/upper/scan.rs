@@ -46,7 +46,6 @@ struct Scan<'a> {
 pub fn read(upper: &Upper, spool: Spool, way: Way<'_>) -> io::Result<Changes> {
     let (state, began) = (&upper.state, upper.clock.now());
     let (mut moved, mut gone, mut names) = (Vec::new(), BTreeSet::new(), state.names);
-    let mut xattr_bytes = state.xattr_bytes;
     let doubts = upper.doubts.lock().clone();
     upper.table.look_up(state.known.values().map(|it| (it.handle, it)), |known, ctime| {
         let is_sure =
@@ -57,7 +56,6 @@ pub fn read(upper: &Upper, spool: Spool, way: Way<'_>) -> io::Result<Changes> {
             None => drop(gone.insert(known.handle.number)),
         }
         names -= if known.kind == Kind::Directory { known.content.count() } else { 0 };
-        xattr_bytes -= u64::from(known.xattr_bytes);
     })?;
     let changes = Changes {
         spool,
@@ -70,7 +68,6 @@ pub fn read(upper: &Upper, spool: Spool, way: Way<'_>) -> io::Result<Changes> {
         serial: 0,
         made: state.made,
         names,
-        xattr_bytes,
     };
     let mut scan = Scan { upper, changes, directories: Vec::new(), has_new_copies: false, way };
     for known in moved {
@@ -119,7 +116,6 @@ impl<'a> Scan<'a> {
             _ => {}
         }
         let (kind, xattrs) = (stat.kind, disk::xattrs_of(&inode, stat.kind)?);
-        let xattr_bytes = self.count_xattrs(&xattrs.carried)?;
         let (handle, id) = match earlier {
             Some(earlier) => (earlier.handle, earlier.id),
             None => (disk::handle_of(&inode)?, self.identify(xattrs.origin, stat)?),
@@ -141,23 +137,12 @@ impl<'a> Scan<'a> {
         if differs && id != Id::Index {
             self.changes.spool.push(Change::Attributes { id, attributes })?;
         }
-        let known =
-            Known { handle, id, kind, ctime: stat.ctime, attributes: hash, xattr_bytes, content };
+        let known = Known { handle, id, kind, ctime: stat.ctime, attributes: hash, content };
         if self.changes.seen.insert(handle.number, known).is_some() {
             return Err(io::Error::other("a name moved while it was read"));
         }
         self.directories.extend((kind == Kind::Directory).then_some(handle.number));
         Ok(Child { id, kind })
-    }
-
-    fn count_xattrs(&mut self, xattrs: &[(Bytes, Bytes)]) -> io::Result<u32> {
-        let bytes = xattrs.iter().map(|(name, value)| (name.len() + value.len()) as u32).sum();
-        self.changes.xattr_bytes += u64::from(bytes);
-        if self.changes.xattr_bytes > self.upper.state.xattr_bytes_max {
-            let why = "its extended attributes alone are larger than its quota";
-            return Err(io::Error::new(io::ErrorKind::QuotaExceeded, why));
-        }
-        Ok(bytes)
     }
 
     fn identify(&mut self, origin: Option<u64>, stat: Stat) -> io::Result<Id> {
