@@ -143,6 +143,8 @@ def test_a_drained_trial_is_not_told_to_resume_its_deleted_session(cluster: Clus
         from forklog._disposable import Container, DisposableSession
         async def main():
             session = await DisposableSession.start(Container("task"), {})
+            # A trial that is free to move would wait for another host instead.
+            await session.exec("touch", "/dev/shm/unsaved")
             drain = [os.environ["FORKLOG_BIN"], "cluster", "drain", "host-0", "--pause"]
             await asyncio.to_thread(subprocess.check_call, drain)
             try:

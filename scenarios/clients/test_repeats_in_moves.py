@@ -1,6 +1,7 @@
 """A move undoes nothing that was confirmed, and applies nothing a second time."""
 
 import asyncio
+import json
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -194,3 +195,28 @@ def test_an_idle_workspace_with_a_familys_token_hears_of_a_drain(pair: Cluster) 
         pair.call("cluster", "drain", "host-0", "--deadline=1h")
         eventually(lambda: workspace.moves)
         promise(say(workspace, "cat log") == "one")
+
+
+def test_a_move_keeps_what_was_synced_under_a_lease_that_it_never_heard_of(
+    scene: Scene, pair: Cluster
+) -> None:
+    balancer, heirs, may_answer = scene.proxy(pair.url), list[str](), threading.Event()
+
+    def hide_heir(request: Request) -> Reply | None:
+        if request.path != "/v1/roll-back" or may_answer.is_set():
+            return None
+        if not heirs and (reply := request.forward()).status == 200:
+            heirs.append(json.loads(reply.body)["lease"])
+        return Reply(503, b"")
+
+    balancer.rule = hide_heir
+    with pair.client(balancer.url, token=pair.admin_token) as client:
+        workspace = mount(pair, client)
+        say(workspace, "touch own")
+        pair.call("cluster", "drain", "host-0", "--deadline=1h")
+        eventually(lambda: heirs)
+        pair.call("exec", heirs[0], "--sync", "--", "touch", "other")
+        pair.call("cluster", "drain", "host-0", "--undo")
+        pair.call("cluster", "drain", "host-1", "--pause")
+        may_answer.set()
+        promise(say(workspace, "echo *") == "other own")

@@ -24,7 +24,7 @@ from ._queue import GIVEN_UP, Wait, in_turn
 from ._servers import Series, new_series
 from ._startup import StartupOptions, start_services, startup_field
 from .errors import Fenced, ForklogError, Invalid, NotFound, Trimmed, Unavailable
-from .models import Move, Moved, Point, ProcessInfo, Resumed, RolledBack, ServiceList
+from .models import LeftBehind, Move, Moved, Point, ProcessInfo, Resumed, RolledBack, ServiceList
 
 if TYPE_CHECKING:
     from .client import AsyncClient, SessionOptions
@@ -435,7 +435,12 @@ class _RollBack:
 
     def __init__(self, old: AsyncWorkspace, to: Point | str, host: str | None) -> None:
         self._client, self._session = old._client, old.session
-        self.body = {"lease": old.lease, "to": str(to), "host": host, **old._terms.fields()}
+        self.body: dict[str, Any] = {
+            "lease": old.lease,
+            "to": str(to),
+            "host": host,
+            **old._terms.fields(),
+        }
         self.body |= {"same_session": False, "key": key_or_fresh(None)}
         self.moved: Moved | None = None
         # With one series, a repeat may take the new lease from a host that has died meanwhile.
@@ -458,8 +463,12 @@ class _RollBack:
                 return mount
             self._session, self._series = mount.session, new_series()
             start = Point(session=mount.session, position=mount.position)
-            self.body.pop("unnoticed", None)
             self.body |= {"lease": mount.lease, "to": str(start), "same_session": True}
+            if asked := self.body.get("unnoticed"):
+                # Another caller may have found that lease, and written under it.
+                unused = {"checkpoint": mount.position, "left_behind": LeftBehind().model_dump()}
+                self.body["unnoticed"] = {"carry_on": asked["carry_on"], **unused}
+                self.body["to"] = mount.lease
             self.body["key"] = key_or_fresh(None)
         raise Unavailable("each new mount was lost too", "make the same call again")
 
