@@ -43,8 +43,15 @@ Three of those four replaced a zone's file by a symlink or a directory, which `l
 
 The third needs to know whether a link leads straight to the ancestor. Without that, a child could not pull the root's later removal of the child's own file. The first design read it from the graph, and was wrong: the collector joins links across deleted sessions, so a link to the deleted child becomes a straight link to its parent. It now adds an empty policy to such a link, and keeps a straight link beside a wider one. `collection_changes_no_ancestor` compares this answer too, and passed 10,000 seeds.
 
+## What a tester then found
+
+**A push undid the third rule.** If the parent or a sibling is merged into the root first, the file does not come, since the root seems to have removed it. That merge's link then vouched for the removal, and the pull deleted the file. Refusing the push would refuse every second winner of a search in which the first deleted a file. So the push applies as before, and its link names those files, which keep their earlier ancestors. The law now has such pushes. The figures above are from before that.
+
+**The first rule was too wide.** It went by names alone, so `app.db-shm`, an empty log, or `build.wal` beside a directory `build` lost its ancestor although it had come. A later removal of it was then dropped. The rule now takes a log as the merge itself does, with bytes and beside a file. If the link has only a wider glob for the database, the log must merge alike with both ancestors.
+
 ## What is left
 
+- A fork that has changed nothing counts as a later state than its origin. So if a session's checkpoint is merged in its place, its pull can have a false conflict.
 - A link that 0.8's collector has already joined has no mark, and counts as straight.
 - Links with the same list of globs are ignored together. So a file that did reach the root by an earlier merge can still be doubted.
 - If the parent is merged *into* the root, a tracked file that its child left behind under a directory's glob or an ending does not come, and is not listed again. Nothing is removed, and a merge of the child with `--take-source` brings it.

@@ -6,7 +6,7 @@
 
 **Cause.** The root never had the old names, so no conflict arose and the link could not record them. Their removal then counted as merged.
 
-**Fix.** Behind such a link, a removal that does not also hold against the earlier ancestor is a conflict. [The design](../merges-at-second-hand.md) has the options.
+**Fix.** Behind such a link, a removal that does not also hold against the earlier ancestor is a conflict. A tester got round the first form of that by merging the parent into the root first, so such a merge's link now names the files that did not come (`a_push_does_not_vouch_for_a_move_that_stayed_behind`). [The design](../merges-at-second-hand.md) has the options.
 
 **Test.** `a_move_that_stayed_behind_is_a_conflict_for_the_files_owner`, `a_former_work_tree_that_stayed_behind_is_a_conflict_for_its_owner`, the law `a_pull_takes_no_file_that_a_descendant_has_kept`, and `test_a_move_that_stayed_behind_conflicts_after_its_mover_is_collected`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The link covered the database and not its log, so the two had different ancestors.
 
-**Fix.** A link that covers a database covers its logs and their index. [The design](../merges-at-second-hand.md) has the options.
+**Fix.** A link that covers a database covers its logs. The first form of that also took in files that had come, and `a_file_that_came_keeps_its_ancestor_although_it_is_named_like_a_log` now guards against it. [The design](../merges-at-second-hand.md) has the options.
 
 **Test.** `a_log_keeps_the_ancestor_of_a_database_that_stayed_behind`.
 

@@ -4,6 +4,8 @@ import mmap
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from harness import BINARY, PATIENCE, TRIGGER, Cluster, Result, eventually, promise, sh
 
 
@@ -28,7 +30,8 @@ def test_an_import_notices_that_an_empty_file_was_filled(cluster: Cluster) -> No
     promise(data == "new" or mark == "old", (data, mark))
 
 
-def test_an_import_notices_stores_to_two_mapped_files(cluster: Cluster) -> None:
+@pytest.mark.parametrize("earlier", ["store", "new file"])
+def test_an_import_notices_what_came_before_a_store(cluster: Cluster, earlier: str) -> None:
     top, trace = Path("tree").absolute(), Path("trace")
     sh("mkdir tree; touch trace; printf old | tee tree/data > tree/done", Path())
     with (top / "data").open("r+b") as first, (top / "done").open("r+b") as second:
@@ -41,8 +44,11 @@ def test_an_import_notices_stores_to_two_mapped_files(cluster: Cluster) -> None:
     words += [BINARY, "--json", "import", top]
     tracer = cluster.scene.spawn(*words, env=cluster.environment, stdout=subprocess.PIPE)
     eventually(lambda: "pread64(" in trace.read_text())
-    for mapping in maps:
-        mapping[:] = b"new"
+    if earlier == "store":
+        maps[0][:] = b"new"
+    else:
+        (top / "fresh").touch()
+    maps[1][:] = b"new"
     tracer.kill()
     done = Result.of(tracer)
     promise("changed during the import" in done.out, done)

@@ -18,7 +18,7 @@ use super::draft::Draft;
 use super::finish::{self, Contents, Replacements};
 use super::git_index::{GitOwner, Tracked};
 use super::root::{Place, Root};
-use super::scan::{Found, changed, scan, xattrs_of};
+use super::scan::{Found, changed, require_same_names, scan, xattrs_of};
 use super::sharing::{Catalog, Digest, SAMPLES, Shared, samples};
 use super::{Attributes, BATCH_BYTES, OnProgress, Progress, Xattrs};
 use super::{batches, can_hold, in_parallel};
@@ -270,6 +270,8 @@ async fn store_data(
         }
         options.progress.iter().for_each(|report| report(progress));
     }
+    // Both show what there was at this very moment.
+    require_same_names(&source.root, &source.inodes).await?;
     require_same_again(source.clone(), read_once).await?;
     Ok(items)
 }

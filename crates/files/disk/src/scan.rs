@@ -49,7 +49,7 @@ pub(super) async fn scan(root: &Arc<Root>, filter: Option<PathFilter>) -> Result
 /// A file that moved from a directory that was yet to be listed to one that had been is in neither
 /// listing. If no directory has changed since its own, they all held at one moment. A file with no data
 /// is looked at here too, since nothing will read it.
-async fn require_same_names(root: &Arc<Root>, all: &[Found]) -> Result<()> {
+pub(super) async fn require_same_names(root: &Arc<Root>, all: &[Found]) -> Result<()> {
     let is_unread =
         |it: &&Found| matches!(it.inode.kind, Kind::Directory | Kind::File) && it.data.is_empty();
     let unread =

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use forklog_core::{Position, Result};
 use forklog_protocol::api::{MergePolicy, Point};
 
-use crate::{Exclusion, State};
+use crate::{Exclusion, Side, State};
 
 /// A fork or a merge. Besides these, a point descends from the earlier points of its session.
 #[derive(Clone, Debug)]
@@ -191,14 +191,15 @@ pub async fn newest_common_ancestors(
     Ok(answers)
 }
 
-/// Whether the first tip has one of the [newest common ancestors](newest_common_ancestors) only by way
+/// Whether that side, of the source's tip and the target's, has one of the [newest common ancestors](newest_common_ancestors) only by way
 /// of a merge that left paths out of a later state.
 pub async fn is_ancestor_behind_exclusions(
     graph: &impl Graph,
     tips: [Point; 2],
+    side: Side,
     ignored: &BTreeSet<Exclusion>,
 ) -> Result<bool> {
-    let met = &mut BTreeSet::new();
+    let (tips, met) = ([side, side.other()].map(|it| tips[it as usize]), &mut BTreeSet::new());
     let reaches = search(graph, tips, ignored, met).await?;
     let answers = newest_common_ancestors(graph, tips, ignored, met).await?;
     Ok(answers.iter().any(|point| reaches[point] == Reach::Behind))

@@ -108,17 +108,10 @@ fn share_globs(rows: &mut Rows, name: &[u8], policy: &Policy) -> Option<Side> {
     winner
 }
 
-/// The database whose log or index this would be.
-pub fn database_beside(path: &[u8]) -> Option<&[u8]> {
-    database_of(path).or_else(|| without_ending(path, INDEX_ENDING))
-}
-
-fn database_of(log: &[u8]) -> Option<&[u8]> {
-    LOG_ENDINGS.iter().find_map(|ending| without_ending(log, ending))
-}
-
-fn without_ending<'a>(path: &'a [u8], ending: &[u8]) -> Option<&'a [u8]> {
-    path.strip_suffix(ending).filter(|name| !name.is_empty() && !name.ends_with(b"/"))
+/// The database whose log this would be.
+pub fn database_of(log: &[u8]) -> Option<&[u8]> {
+    let name = LOG_ENDINGS.iter().find_map(|ending| log.strip_suffix(*ending))?;
+    (!name.is_empty() && !name.ends_with(b"/")).then_some(name)
 }
 
 fn logs_of(name: &[u8]) -> [Path; 3] {

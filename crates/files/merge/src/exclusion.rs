@@ -15,7 +15,7 @@ use forklog_core::Result;
 use forklog_protocol::api::{MergePolicy, Preset};
 
 use crate::LeftBehind;
-use crate::databases::database_beside;
+use crate::databases::database_of;
 use crate::git::{Status, WorkTrees};
 use crate::globs::{Globs, Matcher};
 use crate::path::{Path, is_near_limit, is_within, parents, split};
@@ -144,7 +144,7 @@ impl Cover {
                 || is_within(&self.named, path)
                 || self.zone_of(path).is_some()
         };
-        matches(path) || database_beside(path).is_some_and(matches)
+        matches(path) || database_of(path).is_some_and(matches)
     }
 
     /// The top of the scratch zone that held this path and stayed behind.
@@ -164,10 +164,10 @@ impl Cover {
         around: &Surroundings<'_>,
     ) -> Result<Covered> {
         let own = self.of_itself(path, is_dir, around).await?;
-        Ok(match database_beside(path).filter(|_| !is_dir) {
-            Some(database) => own.max(self.of_itself(database, false, around).await?),
-            None => own,
-        })
+        let Some(database) = around.database_of(path).await? else { return Ok(own) };
+        // A wider glob does not show that the database stayed behind, and its log may then have come.
+        let most = if self.named.contains(database) { Covered::Yes } else { Covered::Maybe };
+        Ok(own.max(self.of_itself(database, false, around).await?.min(most)))
     }
 
     async fn of_itself(
@@ -206,6 +206,17 @@ impl Cover {
 }
 
 impl Surroundings<'_> {
+    /// The file that this one merges as one with, if it is a log that is not empty.
+    async fn database_of<'p>(&self, path: &'p [u8]) -> Result<Option<&'p [u8]>> {
+        let Some(database) = database_of(path) else { return Ok(None) };
+        let (mut has_bytes, mut has_database) = (false, false);
+        for side in self.sides {
+            has_bytes |= side.file_size(path).await? > Some(0);
+            has_database |= side.file_size(database).await?.is_some();
+        }
+        Ok((has_bytes && has_database).then_some(database))
+    }
+
     /// A link cannot name a repository that its source had made and removed again, but the ancestors
     /// that it leads to may have one. That removal was merged, since a repository is never scratch.
     /// Of several ancestors, only one need come by this link, so all must have the repository.

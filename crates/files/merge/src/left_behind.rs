@@ -17,7 +17,6 @@ use crate::path::{Path, is_within, parents, split};
 use crate::row::{Row, Rows};
 use crate::scratch::{Scratch, is_system_directory};
 use crate::table::Table;
-use crate::zones::Zones;
 use crate::{Ancestry, in_batches, typed_globs};
 
 /// Past this many paths, ignored files are named by their endings, as a build in the source tree needs.
@@ -38,7 +37,8 @@ pub struct LeftBehind {
     pub globs: Vec<String>,
     /// The scratch zones that hold the others, each as its top and then a `!` for what is no part of it.
     pub scratch: Vec<String>,
-    /// The globs for the [witnesses](Zones::witnesses), which only the merge's link needs.
+    /// The globs for paths that must keep their earlier ancestors although nothing stays behind there.
+    /// Only the merge's link needs them.
     pub(crate) witnesses: Vec<String>,
     /// The files of zones that the target loses.
     pub lost: Vec<Path>,
@@ -51,10 +51,10 @@ impl LeftBehind {
     pub(crate) async fn new(
         table: &Table<'_, impl Ancestry>,
         git: &Git,
-        zones: &Zones,
+        witnesses: &[Path],
         base: &Tree,
     ) -> Result<Self> {
-        if !table.policy.is_for_code() {
+        if !table.policy.is_for_code() && witnesses.is_empty() {
             return Ok(Self::default());
         }
         let rows = &table.rows;
@@ -62,12 +62,13 @@ impl LeftBehind {
         let globs = globs_for_ignored(rows, &paths, &merged);
         let scratch = table.policy.scratch().map_or(Vec::new(), |it| bounds_of_zones(rows, it));
         let listed = BTreeSet::from_iter(paths.iter().cloned());
-        let witnesses = zones.witnesses.iter().filter(|it| !is_within(&listed, it));
+        let witnesses = witnesses.iter().filter(|it| !is_within(&listed, it));
+        let named = Vec::from_iter(paths.iter().chain(witnesses.clone()));
         let witnesses = Vec::from_iter(witnesses.map(|it| glob_of(it)));
         let all = globs.iter().chain(&scratch).chain(&witnesses);
         if all.clone().count() > GLOBS_MAX || all.map(String::len).sum::<usize>() > GLOBS_BYTES_MAX
         {
-            let (count, first) = (paths.len(), paths[0].escape_ascii());
+            let (count, first) = (named.len(), named[0].escape_ascii());
             return Err(Error::invalid(format!(
                 "{count} paths such as {first} would stay behind, more than a merge can record"
             ))
@@ -77,7 +78,8 @@ impl LeftBehind {
             Some(path) => Some(typed_globs::naming(path, base).await?),
             None => None,
         };
-        let lost = lost_paths(rows, git).await?;
+        let lost =
+            if table.policy.is_for_code() { lost_paths(rows, git).await? } else { Vec::new() };
         Ok(Self { paths, globs, scratch, witnesses, lost, suggestion })
     }
 

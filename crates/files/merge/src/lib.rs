@@ -61,6 +61,7 @@ pub use left_behind::LeftBehind;
 pub use lineage::{Ancestry, State};
 pub use lines::merge_lines;
 pub use policy::Policy;
+pub use row::Side;
 pub use stamp::{choose_stamp, newest_time};
 pub use write::Rewrite;
 
@@ -71,7 +72,7 @@ use crate::files::Files;
 use crate::git::Git;
 use crate::lineage::Lineage;
 use crate::path::Path;
-use crate::row::{Outcome, Row, Rows, Side};
+use crate::row::{Outcome, Row, Rows};
 use crate::table::Table;
 use crate::zones::Zones;
 
@@ -157,6 +158,7 @@ impl Plan {
     /// Whether some change of the source was left out, and so must keep its earlier ancestor.
     pub fn excludes(&self) -> bool {
         self.decided.iter().any(|decision| decision.rule == Rule::Exclude)
+            || !self.left_behind.witnesses.is_empty()
     }
 }
 
@@ -207,7 +209,7 @@ async fn run_passes(inputs: &Inputs<'_, impl Ancestry>) -> Result<Plan> {
         && Box::pin(split_paths(&table.rows, &git)).await?.is_empty()
         && !(policy.is_for_code() && git.is_in_mid_command(&table).await?)
     {
-        let left_behind = LeftBehind::new(&table, &git, &Zones::default(), &base).await?;
+        let left_behind = LeftBehind::new(&table, &git, &[], &base).await?;
         return Ok(Plan { left_behind, ..fast_forward });
     }
 
@@ -233,7 +235,9 @@ async fn run_passes(inputs: &Inputs<'_, impl Ancestry>) -> Result<Plan> {
     if !conflicts.is_empty() {
         return Ok(Plan::new(Action::Refuse(conflicts), decided));
     }
-    let left_behind = LeftBehind::new(&table, &git, &zones, &base).await?;
+    let mut witnesses = Box::pin(removals::unproven_in_target(&table, &git)).await?;
+    witnesses.extend_from_slice(&zones.witnesses);
+    let left_behind = LeftBehind::new(&table, &git, &witnesses, &base).await?;
     let base = Files::new(base, job.clone());
     let dates = Dates::choose(&mut table, &git, &zones, &base).await?;
     let chosen_times = dates.chosen.clone();

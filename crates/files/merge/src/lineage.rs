@@ -19,6 +19,7 @@ use crate::changes::are_identical;
 use crate::exclusion::{Cover, Covered, Exclusion, Surroundings};
 use crate::files::{Files, ITEM_BYTES, Memo};
 use crate::git::WorkTrees;
+use crate::row::Side;
 use crate::scratch::Scratch;
 
 /// A session's files, and its position when it had them. A base is at position 0.
@@ -42,9 +43,10 @@ pub trait Ancestry: Sync {
     ) -> impl Future<Output = Result<Vec<State>>> + Send;
 
     /// Whether [such an ancestor lies behind an exclusion](crate::is_ancestor_behind_exclusions) on its
-    /// way to the source.
+    /// way to that side.
     fn is_behind_exclusions(
         &self,
+        side: Side,
         ignored: &BTreeSet<Exclusion>,
     ) -> impl Future<Output = Result<bool>> + Send;
 
@@ -71,8 +73,8 @@ struct Answer {
     work_trees: Vec<Arc<WorkTrees>>,
     /// A path that one of these covers is of a further class.
     met: Vec<Further>,
-    /// What [`Lineage::before_leftovers`] gives for the paths of this class.
-    before_leftovers: OnceCell<Option<Arc<[Files]>>>,
+    /// What [`Lineage::before_leftovers`] gives for the paths of this class, and each side.
+    before_leftovers: [OnceCell<Option<Arc<[Files]>>>; 2],
 }
 
 struct Further {
@@ -190,29 +192,43 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
         })
     }
 
-    /// If the source has a file's ancestors only by way of later states from which the preset left
+    /// If `side` has a file's ancestors only by way of later states from which the preset left
     /// something behind, this gives the ancestors that the file would have without such merges.
     pub async fn before_leftovers(
         &self,
+        side: Side,
         path: &[u8],
         sides: &[WorkTrees; 2],
         scratch: Option<&Scratch>,
     ) -> Result<Option<Arc<[Files]>>> {
         let (own, _) = self.class_of(path, false, sides, scratch).await?;
+        self.class_before_leftovers(side, &own).await
+    }
+
+    /// As [`Self::before_leftovers`], for a path that no merge has excluded.
+    pub async fn usual_before_leftovers(&self, side: Side) -> Result<Option<Arc<[Files]>>> {
+        self.class_before_leftovers(side, &self.usual).await
+    }
+
+    async fn class_before_leftovers(
+        &self,
+        side: Side,
+        own: &Arc<Answer>,
+    ) -> Result<Option<Arc<[Files]>>> {
         let search = async || {
             let mut answer = own.clone();
             loop {
                 let met = answer.met.iter().map(|it| &it.exclusion);
                 let partial = Class::from_iter(met.filter(|it| it.has_leftovers()).cloned());
                 if partial.is_empty()
-                    || !self.searcher.ancestry.is_behind_exclusions(&answer.class).await?
+                    || !self.searcher.ancestry.is_behind_exclusions(side, &answer.class).await?
                 {
                     return Ok((answer.class != own.class).then(|| answer.trees.clone()));
                 }
                 answer = self.searcher.answer(&answer.class | &partial).await?;
             }
         };
-        own.before_leftovers.get_or_try_init(|| Box::pin(search())).await.cloned()
+        own.before_leftovers[side as usize].get_or_try_init(|| Box::pin(search())).await.cloned()
     }
 
     /// The answer for a path, and the ancestors of the classes that it may belong to instead.
@@ -274,7 +290,7 @@ impl<A: Ancestry> Searcher<'_, A> {
             trees.push(files);
             work_trees.push(work_tree);
         }
-        let (trees, before_leftovers) = (trees.into(), OnceCell::new());
+        let (trees, before_leftovers) = (trees.into(), Default::default());
         Ok(Arc::new(Answer { class, states, trees, work_trees, met, before_leftovers }))
     }
 

@@ -5,15 +5,18 @@
 //! parent now pulls from that session, the file looks merely deleted. So where the ancestor lies behind
 //! such a merge, a removal must also hold against the ancestor from before it.
 
+use std::sync::Arc;
+
 use forklog_core::Result;
 use forklog_protocol::api::ConflictKind;
+use forklog_tree::Ino;
 
 use crate::git::{Git, Status};
 use crate::path::Path;
-use crate::row::{Outcome, Row};
+use crate::row::{Outcome, Row, Side};
 use crate::table::Table;
-use crate::zones::contest;
-use crate::{Ancestry, in_batches};
+use crate::zones::{contest, is_in_a_zone};
+use crate::{Ancestry, File, in_batches};
 
 /// Makes a conflict of each [`unproven`] removal.
 pub async fn refuse_unproven(table: &mut Table<'_, impl Ancestry>, git: &Git) -> Result<()> {
@@ -33,28 +36,56 @@ pub async fn unproven(table: &Table<'_, impl Ancestry>, git: &Git) -> Result<Vec
     let is_plain = |row: &Row| row.rule.is_none() && row.bound_to.is_none();
     let rows = table.rows.iter().filter(|(_, row)| is_plain(row) && row.drops_targets_file());
     let rows = Vec::from_iter(rows);
-    let doubts = in_batches(&rows, |(path, row)| is_unproven(table, git, path, row)).await?;
+    let doubts = in_batches(&rows, |(path, row)| {
+        let file = row.target.as_ref().expect("the row drops it");
+        is_unproven(table, git, Side::Source, path, file, &row.ancestor_inos)
+    })
+    .await?;
     Ok(rows.iter().zip(doubts).filter(|it| it.1).map(|((path, _), _)| path.to_vec()).collect())
 }
 
+/// The source's files that do not come because the target seems to have removed them, although it may
+/// never have had them. They keep their earlier ancestors, or this merge's link would vouch for the
+/// removal in a later pull.
+pub async fn unproven_in_target(table: &Table<'_, impl Ancestry>, git: &Git) -> Result<Vec<Path>> {
+    let paths = Vec::from_iter(table.changes_since_leftovers().await?);
+    let is_doubted = async |path: &Path| {
+        let (Some(file), target) = table.sides.versions(path).await? else { return Ok(false) };
+        let is_decided =
+            table.rows.get(path).is_some_and(|it| it.rule.is_some() || it.changes_target());
+        Ok(!file.is_dir()
+            && !is_decided
+            && target.is_none_or(|it| it.inode.kind != file.inode.kind)
+            && !is_in_a_zone(path, git, table.policy).await?
+            && is_unproven(table, git, Side::Target, path, &file, &[]).await?)
+    };
+    let doubts = in_batches(&paths, is_doubted).await?;
+    Ok(paths.into_iter().zip(doubts).filter(|it| it.1).map(|it| it.0).collect())
+}
+
+/// Whether `remover` may never have had this file of the other side's. `inos` are its earlier inodes.
 async fn is_unproven(
     table: &Table<'_, impl Ancestry>,
     git: &Git,
+    remover: Side,
     path: &[u8],
-    row: &Row,
+    file: &Arc<File>,
+    inos: &[Ino],
 ) -> Result<bool> {
-    let Some(ancestors) = table.ancestors_before_leftovers(path).await? else { return Ok(false) };
+    let Some(ancestors) = table.ancestors_before_leftovers(remover, path).await? else {
+        return Ok(false);
+    };
     if git.status(path, false).await? == Status::Internal {
         return Ok(false);
     }
-    // If the source has the file under another name, the move has come whole.
-    for ino in row.target.iter().map(|it| &it.ino).chain(&row.ancestor_inos) {
-        if !table.sides.source.paths_of(*ino).await?.is_empty() {
+    // If it has the file under another name, the move has come whole.
+    for ino in [&file.ino].into_iter().chain(inos) {
+        if !table.sides.of(remover).paths_of(*ino).await?.is_empty() {
             return Ok(false);
         }
     }
     for ancestor in ancestors.iter() {
-        if !table.sides.same(&ancestor.at(path).await?, &row.target).await? {
+        if !table.sides.same(&ancestor.at(path).await?, &Some(file.clone())).await? {
             return Ok(true);
         }
     }

@@ -88,8 +88,22 @@ impl<'a, A: Ancestry> Table<'a, A> {
     }
 
     /// See [`Lineage::before_leftovers`].
-    pub async fn ancestors_before_leftovers(&self, path: &[u8]) -> Result<Option<Arc<[Files]>>> {
-        self.lineage.before_leftovers(path, &self.work_trees, self.policy.scratch()).await
+    pub async fn ancestors_before_leftovers(
+        &self,
+        side: Side,
+        path: &[u8],
+    ) -> Result<Option<Arc<[Files]>>> {
+        self.lineage.before_leftovers(side, path, &self.work_trees, self.policy.scratch()).await
+    }
+
+    /// What the source has changed since the ancestors that the target had before it left anything behind.
+    pub async fn changes_since_leftovers(&self) -> Result<BTreeSet<Path>> {
+        let (mut paths, excluded) = (BTreeSet::new(), self.policy.exclusion());
+        let trees = self.lineage.usual_before_leftovers(Side::Target).await?;
+        for tree in trees.iter().flat_map(|it| it.iter()) {
+            paths.extend(changed_paths(tree, &self.sides.source, excluded).await?);
+        }
+        Ok(paths)
     }
 
     pub fn has_exclusions(&self) -> bool {

@@ -185,6 +185,11 @@ impl Zones {
     }
 }
 
+/// Whether the preset would put this file in a zone.
+pub async fn is_in_a_zone(path: &[u8], git: &Git, policy: &Policy) -> Result<bool> {
+    Ok(Zone::of(path, false, git, policy).await?.is_some())
+}
+
 /// A directory that holds rows of something else, such as a repository, merges as any path does.
 async fn find_members(table: &mut Table<'_, impl Ancestry>, git: &Git) -> Result<Members> {
     let (rows, policy) = (Vec::from_iter(&table.rows), table.policy);

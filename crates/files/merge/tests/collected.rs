@@ -8,7 +8,7 @@ use forklog_gc::Limits;
 use forklog_gc::selection::{Decision, Selection};
 use forklog_ledger::history::{self, Links};
 use forklog_merge::{
-    Exclusion, Graph, Link, is_ancestor_behind_exclusions, last_links_among,
+    Exclusion, Graph, Link, Side, is_ancestor_behind_exclusions, last_links_among,
     newest_common_ancestors,
 };
 use forklog_protocol::api::{MergePolicy, Point};
@@ -168,8 +168,9 @@ fn collection_changes_no_ancestor() {
                 block_on(newest_common_ancestors(graph, tips, &ignored, &mut BTreeSet::new()))
             });
             assert_eq!(pruned, whole, "seed {seed}");
-            let [is_behind, is_still_behind] = [&history.whole, &history.pruned]
-                .map(|graph| block_on(is_ancestor_behind_exclusions(graph, tips, &ignored)));
+            let [is_behind, is_still_behind] = [&history.whole, &history.pruned].map(|graph| {
+                block_on(is_ancestor_behind_exclusions(graph, tips, Side::Source, &ignored))
+            });
             assert_eq!(is_still_behind, is_behind, "seed {seed}");
             for graph in [&history.whole, &history.pruned] {
                 check_met(graph, tips, &ignored, &policies);

@@ -137,6 +137,12 @@ impl WorkTrees {
         Ok(self.files.resolve(path).await?.is_some_and(|it| it.kind == Kind::Directory))
     }
 
+    /// It is `None` unless the path is a regular file.
+    pub(crate) async fn file_size(&self, path: &[u8]) -> Result<Option<u64>> {
+        let inode = self.files.inode_at(path).await?;
+        Ok(inode.filter(|(_, it)| it.kind == Kind::File).map(|(_, it)| it.size))
+    }
+
     /// The outermost git directory that holds `path` as one of git's own files. A `.git` holds
     /// itself, but a bare repository is a directory like any other to what lies around it.
     pub(crate) async fn git_dir_of(&self, path: &[u8]) -> Result<Option<Path>> {

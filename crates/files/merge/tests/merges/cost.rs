@@ -24,7 +24,11 @@ impl Ancestry for Ancestor {
         Ok(vec![self.0.clone()])
     }
 
-    async fn is_behind_exclusions(&self, _: &BTreeSet<Exclusion>) -> Result<bool> {
+    async fn is_behind_exclusions(
+        &self,
+        _: forklog_merge::Side,
+        _: &BTreeSet<Exclusion>,
+    ) -> Result<bool> {
         Ok(false)
     }
 

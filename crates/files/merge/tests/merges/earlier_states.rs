@@ -108,6 +108,35 @@ async fn a_move_that_stayed_behind_is_a_conflict_for_the_files_owner() {
 }
 
 #[tokio::test]
+async fn a_push_does_not_vouch_for_a_move_that_stayed_behind() {
+    for is_siblings in [false, true] {
+        let write = |fs: &mut Fs| fs.write("app/results", "p");
+        let mut world = after_a_childs_merge(write, |fs| fs.rename("app/results", "tmp/r")).await;
+        let pusher = if is_siblings { world.fork(PARENT) } else { PARENT };
+        world.edit(pusher, |fs| fs.write("app/more", "p")).await;
+        assert_eq!(world.merge_with(pusher, ROOT, &code()).await.conflicts, [""; 0]);
+        let answer = world.merge_with(ROOT, PARENT, &code()).await;
+        assert_eq!(answer.conflicts, ["app/results edit/delete"]);
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_came_keeps_its_ancestor_although_it_is_named_like_a_log() {
+    for (name, text) in [("app/a.db-shm", "index"), ("app/a.db-wal", ""), ("app/d.log.wal", "s")] {
+        let work = |fs: &mut Fs| {
+            ["app/a.db", "app/d.log/x"].iter().for_each(|it| fs.write(it, "s"));
+            fs.write(name, text);
+        };
+        let mut world = World::diverged_from(image, work, |fs| fs.write("app/t.log", "t")).await;
+        world.merge_with(SOURCE, TARGET, &code()).await;
+        assert!(has(&world, TARGET, name));
+        world.edit(SOURCE, |fs| fs.remove(name)).await;
+        assert_eq!(world.merge_with(SOURCE, TARGET, &code()).await.conflicts, [""; 0]);
+        assert!(!has(&world, TARGET, name), "{name}");
+    }
+}
+
+#[tokio::test]
 async fn removals_that_can_be_shown_to_be_whole_still_merge() {
     let child = |fs: &mut Fs| {
         fs.rename("app/new", "app/renamed");
@@ -185,6 +214,11 @@ async fn a_pull_takes_no_file_that_a_descendant_has_kept() {
             return;
         }
         for owner in line {
+            if rng.random_bool(0.5) {
+                let pusher = world.fork(owner);
+                world.edit(pusher, |fs| fs.write("pushed", "p")).await;
+                world.merge_with(pusher, ROOT, &code()).await;
+            }
             let before = world.fs(owner).clone();
             let answer = world.merge_with(ROOT, owner, &code()).await;
             println!("{ROOT} into {owner}: {answer:?}");

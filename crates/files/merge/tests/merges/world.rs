@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use forklog_core::{Edits, Position, Reservation, Result, SessionId, Snapshot};
 use forklog_merge::{
-    Action, Ancestry, Exclusion, Graph, Inputs, LeftBehind, Link, Plan, Policy, State,
+    Action, Ancestry, Exclusion, Graph, Inputs, LeftBehind, Link, Plan, Policy, Side, State,
 };
 use forklog_protocol::api::{MergePolicy, Point, Preset};
 use forklog_tree::testing::{MemoryPacks, upload};
@@ -325,8 +325,12 @@ impl Ancestry for Tips<'_> {
         Ok(self.world.records.iter().filter(|it| points.contains(&it.point)).map(state).collect())
     }
 
-    async fn is_behind_exclusions(&self, ignored: &BTreeSet<Exclusion>) -> Result<bool> {
-        forklog_merge::is_ancestor_behind_exclusions(self.world, self.tips, ignored).await
+    async fn is_behind_exclusions(
+        &self,
+        side: Side,
+        ignored: &BTreeSet<Exclusion>,
+    ) -> Result<bool> {
+        forklog_merge::is_ancestor_behind_exclusions(self.world, self.tips, side, ignored).await
     }
 
     async fn is_source_at(&self, ancestor: &State) -> Result<bool> {

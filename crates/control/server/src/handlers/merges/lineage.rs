@@ -10,7 +10,7 @@ use forklog_ledger::history::{self, Cause};
 use forklog_ledger::pins::{self, Held};
 use forklog_log::View;
 use forklog_merge::{
-    Ancestry, Exclusion, Graph, Link, State, is_only_forked_from, last_links_among,
+    Ancestry, Exclusion, Graph, Link, Side, State, is_only_forked_from, last_links_among,
     newest_common_ancestors,
 };
 use forklog_protocol::api::Point;
@@ -280,9 +280,13 @@ impl Ancestry for Searches<'_> {
         Ok(states)
     }
 
-    async fn is_behind_exclusions(&self, ignored: &BTreeSet<Exclusion>) -> Result<bool> {
+    async fn is_behind_exclusions(
+        &self,
+        side: Side,
+        ignored: &BTreeSet<Exclusion>,
+    ) -> Result<bool> {
         let graph = self.graph();
-        forklog_merge::is_ancestor_behind_exclusions(&graph, graph.tips, ignored).await
+        forklog_merge::is_ancestor_behind_exclusions(&graph, graph.tips, side, ignored).await
     }
 
     async fn is_source_at(&self, ancestor: &State) -> Result<bool> {
