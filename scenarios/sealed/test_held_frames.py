@@ -18,18 +18,18 @@ def networked(scene: Scene) -> tuple[Cluster, Mount]:
     return cluster, cluster.container("", "--sealed", f"--network={NEAR}/32")
 
 
-def start(cluster: Cluster, mount: Mount, script: str) -> subprocess.Popen:
-    return cluster.start("--json", "exec", mount.lease, "--", "sh", "-c", script)
+def start(cluster: Cluster, mount: Mount, script: str, *flags: str) -> subprocess.Popen:
+    return cluster.start("--json", "exec", mount.lease, *flags, "--", "sh", "-c", script)
 
 
 @contextmanager
 def connected(
-    cluster: Cluster, mount: Mount, script: str
+    cluster: Cluster, mount: Mount, script: str, *flags: str
 ) -> Iterator[tuple[subprocess.Popen, socket.socket]]:
     """Runs `script` with a connection to the test as its input and output."""
     with socket.create_server((NEAR, 9000)) as server:
         server.settimeout(PATIENCE)
-        caller = start(cluster, mount, f"nc {NEAR} 9000 -e sh -c '{script}'")
+        caller = start(cluster, mount, f"nc {NEAR} 9000 -e sh -c '{script}'", *flags)
         with server.accept()[0] as link:
             link.settimeout(PATIENCE)
             yield caller, link
@@ -94,3 +94,39 @@ def test_a_large_sync_holds_no_frames_even_after_an_upgrade(
         assert link.recv(9) == b"told\n"
     saves.released.set()
     Result.of(writer).ok()
+
+
+def test_a_host_that_is_frozen_past_a_commands_patience_leaves_it_no_score(
+    own_network: None, scene: Scene, ahead_of_others: None
+) -> None:
+    cluster, mount = networked(scene)
+    script, limits = (
+        "echo ready; read -r go; echo request; exit 1",
+        ["--time-limit=5", "--timeout=5"],
+    )
+    with connected(cluster, mount, script, *limits) as (caller, link):
+        assert link.recv(9) == b"ready\n"
+        with cluster.frozen("host-0"):
+            link.sendall(b"go\n")
+            time.sleep(7)
+        result = Result.of(caller)
+    promise("error" in result.json, result)
+
+
+def test_a_frame_that_once_waited_voids_no_later_command(own_network: None, scene: Scene) -> None:
+    cluster, mount = networked(scene)
+    neighbour = cluster.resume()
+    with cluster.faults("--latency-ms=400"):
+        with connected(cluster, mount, f"{SAVE}; echo told") as (caller, link):
+            assert link.recv(9) == b"told\n"
+            Result.of(caller).ok()
+        cluster.call("sync", mount.lease)
+    with connected(cluster, mount, "echo ready; read -r go; exit 7") as (caller, link):
+        assert link.recv(9) == b"ready\n"
+        with cluster.frozen("store"):
+            (neighbour.path / "large").write_bytes(os.urandom(1 << 20))
+            cluster.start("sync", neighbour.lease)
+            eventually(lambda: "leases are stalled" in cluster.log("host-0"))
+        link.sendall(b"go\n")
+        result = Result.of(caller)
+    promise(result.json.get("exit") == 7, result)

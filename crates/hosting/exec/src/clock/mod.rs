@@ -171,14 +171,14 @@ impl Clock {
         }
     }
 
-    /// Takes the last reading. A host that does not answer leaves the measurements out, and its lease in
-    /// doubt, which the caller finds out by itself.
+    /// Takes the last reading. A clock that cannot wait for a silent host leaves the measurements out, and
+    /// the lease in doubt, which its caller finds out by itself.
     pub async fn stop(&mut self) -> Result<()> {
         let ended = Instant::now();
         loop {
             let waited = ended.elapsed();
-            if self.read(Streams::default(), self.last_patience()).await.is_err() {
-                return Ok(());
+            if let Err(silent) = self.read(Streams::default(), self.last_patience()).await {
+                return if self.outwaits_host { Err(silent) } else { Ok(()) };
             }
             self.check_traffic()?;
             // A program may give up early in a silence that holds its traffic, so that one is waited out.

@@ -80,6 +80,9 @@ struct Counts {
     /// Whether the counts have been left for a successor, in the standstill that is going on.
     #[serde(skip)]
     is_handing_over: bool,
+    /// Whether the last look counted any waits.
+    #[serde(skip)]
+    has_doubts: bool,
     /// The stalls that are going on, with the length of each so far.
     #[serde(skip)]
     causes: BTreeMap<Cause, Duration>,
@@ -267,7 +270,14 @@ impl StallWatch {
         counts.neighbours = neighbours.map(|it| it.silence(at)).unwrap_or_default();
         let is_calm = own.is_none() && outages.silence(|_| true).age < LOOK_INTERVAL;
         counts.looked_at = at;
-        let (causes, sync_held) = match is_calm && counts.in_sync.is_empty() {
+        let is_quiet = is_calm && counts.in_sync.is_empty();
+        // The silence has ended as no stall, so the next one must not inherit its doubts.
+        if replace(&mut counts.has_doubts, !is_quiet) && is_quiet {
+            for lease in counts.leases.values_mut() {
+                (lease.all.in_doubt, lease.traffic.in_doubt) = (Duration::ZERO, Duration::ZERO);
+            }
+        }
+        let (causes, sync_held) = match is_quiet {
             true => Default::default(),
             false => self.count(counts, interval, own),
         };

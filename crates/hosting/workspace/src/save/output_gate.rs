@@ -108,10 +108,9 @@ impl OutputGate {
         state.covered = state.syncs;
     }
 
-    /// Whether a sync has been answered whose save has not yet begun.
+    /// Whether a sync has been answered whose save is not yet committed.
     pub fn owes_save(&self) -> bool {
-        let state = self.state.lock();
-        state.syncs > state.covered
+        self.state.lock().syncs > *self.saved.borrow()
     }
 
     /// The count to give to [`Self::note_saved`] once the save is committed. It is `None` if no sync

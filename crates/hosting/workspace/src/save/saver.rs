@@ -500,7 +500,7 @@ impl Saver {
     }
 
     fn has_room(&self, touches: Touches) -> bool {
-        // A large write after a small sync must not get into that sync's save.
+        // A large write after a small sync must get neither into that sync's save nor ahead of it.
         let swells_owed_save = self.output_gate.as_ref().is_some_and(OutputGate::owes_save)
             && self.would_hold_network_up();
         if self.account.has_room() && !swells_owed_save {
