@@ -6,6 +6,7 @@ import socket
 import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from harness import PATIENCE, Cluster, Mount, Result, Scene, eventually, promise
@@ -130,3 +131,18 @@ def test_a_frame_that_once_waited_voids_no_later_command(own_network: None, scen
         link.sendall(b"go\n")
         result = Result.of(caller)
     promise(result.json.get("exit") == 7, result)
+
+
+def test_services_are_listed_as_an_outage_begins(own_network: None, scene: Scene) -> None:
+    cluster, mount = networked(scene)
+    script = f"echo ready; read -r go; {SAVE}; echo request; sleep 999"
+    with connected(cluster, mount, script) as (_, link), ThreadPoolExecutor(16) as pool:
+        assert link.recv(9) == b"ready\n"
+        with cluster.frozen("store"):
+            link.sendall(b"go\n")
+            calls = []
+            while "leases are stalled" not in cluster.log("host-0"):
+                calls.append(pool.submit(cluster.post, "services", json={"lease": mount.lease}))
+                time.sleep(0.1)
+        answers = [it.result().text for it in calls]
+    promise(not any("was killed" in it for it in answers), answers)

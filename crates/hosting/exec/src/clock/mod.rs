@@ -189,6 +189,11 @@ impl Clock {
         }
     }
 
+    /// Asks for how long the lease has been stalled in all, and judges no command.
+    pub async fn ask_lease_stalled(mut self) -> Result<Duration> {
+        self.read(Streams::default(), self.last_patience()).await.map(|()| self.lease_stalled())
+    }
+
     /// For how long the lease had been stalled in all, at the last reading.
     pub fn lease_stalled(&self) -> Duration {
         self.readings.map(|(_, last)| last.stalls.total + last.calls_held).unwrap_or_default()

@@ -236,9 +236,8 @@ impl Commands {
     async fn list_background(self: Arc<Self>, call: ListBackground) -> Result<BackgroundList> {
         let mut lease_outage_seconds = None;
         if call.outages {
-            let mut clock = self.containers.clock(Limits::new(None, EXEC_TIMEOUT));
-            clock.stop().await?;
-            lease_outage_seconds = Some(seconds(clock.lease_stalled()));
+            let clock = self.containers.clock(Limits::new(None, EXEC_TIMEOUT));
+            lease_outage_seconds = Some(seconds(clock.ask_lease_stalled().await?));
         }
         Ok(BackgroundList {
             commands: self.table.lock().background.list(call.pid),

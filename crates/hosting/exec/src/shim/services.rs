@@ -208,12 +208,12 @@ impl Services {
             return Ok(ServiceList::pending());
         };
         let interruption = self.containers.losses.first().cloned().or(interruption?);
-        let mut clock = self.containers.clock(Limits::new(None, EXEC_TIMEOUT));
-        clock.stop().await?;
+        let clock = self.containers.clock(Limits::new(None, EXEC_TIMEOUT));
+        let stalled = clock.ask_lease_stalled().await?;
         let States { revision, by_name } = &*self.states.borrow();
         Ok(ServiceList {
             pending: false,
-            lease_outage_seconds: seconds(clock.lease_stalled()),
+            lease_outage_seconds: seconds(stalled),
             revision: *revision,
             services: by_name.iter().map(|(name, state)| state.describe(name)).collect(),
             interrupted: interruption.map(|it| it.message),
