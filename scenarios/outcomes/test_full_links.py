@@ -154,5 +154,7 @@ def test_a_containers_own_traffic_on_a_hosts_narrow_link_is_no_outage(scene: Sce
     mount = cluster.container("", f"--network={FAR}", "--sealed")
     eventually(lambda: cluster.exec(mount, f"wget -qO- http://{FAR}:8000/small").out)
     script = f"for it in $(seq 64); do wget -qO /dev/null http://{FAR}:8000/large & done; sleep 999"
-    done = run_through(cluster, mount, 1000, 0.05, script)
-    promise(is_only_timed_out(done), done)
+    # Chance decides whose packets the link drops, and now and then it spares forklog's.
+    for _ in range(4 if TRIGGER else 1):
+        done = run_through(cluster, mount, 1000, 0.05, script)
+        promise(is_only_timed_out(done), done)
