@@ -22,4 +22,4 @@ No option was measured against another.
 - A container that has once reached its own limit on processes is blamed for later refusals too, where the kernel counts them by who asked.
 - Where it counts them by limit, every container that is running something is `interrupted`.
 - Processes outside the containers can still use up `pid_max`, which no cgroup counts.
-- This was run only with cgroups of version 1.
+- The tests run with cgroups of version 1. With version 2, on Linux 6.12, a check by hand under runc and crun showed the three limits, the `interrupted` and the removal. A kill for memory and gVisor were not tried there.

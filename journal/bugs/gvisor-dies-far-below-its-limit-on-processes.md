@@ -10,4 +10,6 @@
 
 **What failed.** This gVisor does not hold root to `RLIMIT_NPROC`. Its controller forgets a limit once it is unmounted, so the mount stays, under a cover. Calling every such death `interrupted` would have let a fork bomb void its score at any limit. It still can where gVisor's threads reach the machine's limit first.
 
+**Not mended.** The tester's shell with 100 workers is no longer scored, but still has no outcome: on a busy machine of 32 cores with 32,768 process ids, gVisor needed more than its 12,288.
+
 **Test.** `test_the_limit_on_processes_counts_only_the_containers_own`.
