@@ -6,10 +6,11 @@ the bugs that checks found. Entries describe the code as it was when they were w
 
 [bugs/](bugs) has one entry for each bug that was found in `9e01e68` or in a fix of it: who found it, how it showed,
 its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-fixes](cost-of-the-fixes.md) times them together, and [cost-of-0.6](cost-of-0.6.md), [cost-of-0.7](cost-of-0.7.md) and [cost-of-0.8](cost-of-0.8.md) do so for those releases.
-[documents-against-the-product](documents-against-the-product.md) says what became of each contradiction in that release's manual, and [changes-until-0.7](changes-until-0.7.md) lists every change of the earlier releases.
+[documents-against-the-product](documents-against-the-product.md) says what became of each contradiction in that release's manual, and [changes-until-0.7](changes-until-0.7.md) lists every change of the earlier releases, as [changes-of-0.8](changes-of-0.8.md) does for that one.
 
 ## The log and its servers
 
+- [one-budget-for-tails](one-budget-for-tails.md): charging all of a server's shards to one budget of memory
 - [saturated-servers](saturated-servers.md): keeping commits ahead of requests, and giving a shard away
 - [flow-control-rules](flow-control-rules.md): every bound and queue, as of release 0.8
 - [coming-back-under-load](coming-back-under-load.md): why 3,000 hosts kept their servers down, and what each cure gained
@@ -34,6 +35,7 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Sessions
 
+- [moves-decided-by-the-cluster](moves-decided-by-the-cluster.md): a move as a pause that the host may refuse
 - [sharing-a-cluster](sharing-a-cluster.md): quotas and a queue that no one process counts
 - [how-sessions-start](how-sessions-start.md): recorded variables and services, with no secret
 - [carrying-on](carrying-on.md): sessions that move between turns, and what a drain's notice is
@@ -98,6 +100,7 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Mounts and saving
 
+- [overlay-unmarked-calls](overlay-unmarked-calls.md): hearing the sync calls and direct transfers that leave no mark on an overlay's disk
 - [overlay-conditions](overlay-conditions.md): why the overlay is not the default
 - [overlay-speed](overlay-speed.md): an overlay's time to ready, and the rollout's cases on both file systems
 - [shared-lower](shared-lower.md): one lazy mount of an image for all of a host's leases
@@ -137,6 +140,8 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Commands
 
+- [containers-commons](containers-commons.md): one cgroup that keeps containers from what their host needs
+- [an-outage-needs-evidence](an-outage-needs-evidence.md): what a client may count as an outage
 - [narrow-links](narrow-links.md): keeping a host from filling its own link, and the cases that are left
 - [output-gates](output-gates.md): why a sealed `fsync` returns at once, what holds outputs back, and `exec --sync`
 - [one-rule-for-time-limits](one-rule-for-time-limits.md): the wall clock less stalls, and why no exact rule exists
@@ -157,6 +162,7 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Merging
 
+- [merges-at-second-hand](merges-at-second-hand.md): what a merge left behind, when an earlier state of its source pulls
 - [merge-zones](merge-zones.md): taking each zone whole from one side, and testing merges by laws
 - [merging-many](merging-many.md): several sources in one commit
 - [merge-rules](merge-rules.md): rules about paths, on a tree of inodes
@@ -172,6 +178,9 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Interfaces
 
+- [a-sandboxs-life](a-sandboxs-life.md): an E2B sandbox as one state machine, changed by compare-and-set
+- [what-a-workspace-remembers](what-a-workspace-remembers.md): keys and checkpoints across Python's moves
+- [swe-rex-and-its-first-prompt](swe-rex-and-its-first-prompt.md): an error of SWE-ReX's that is its own
 - [timeouts-through-e2b](timeouts-through-e2b.md): which failures the SDK's own timer takes for timeouts, and which no front can prevent
 - [a-newcomers-trial](a-newcomers-trial.md): where a reader of the manual alone got stuck
 - [profiles-of-calls](profiles-of-calls.md): where the time of each call that misses its goal goes
