@@ -6,7 +6,7 @@
 
 ## Hearing the calls
 
-Only the last option of each table was built. The others were rejected from what we know of the kernel.
+The options that were not built were rejected from what we know of the kernel.
 
 | where to listen | verdict |
 |---|---|
@@ -16,8 +16,10 @@ Only the last option of each table was built. The others were rejected from what
 | a seccomp notification | exact, and free for other programs. But a signal can then make `fsync` fail with `EINTR`, which it never does on ext4 |
 | an inherited perf counter | Linux drops it at the `exec` of a set-id program |
 | the tracepoints of single calls | they skip 32-bit programs |
-| the raw tracepoint `sys_enter` | cheaper, but only a GPL program can read the arguments. A 32-bit `fsync` has the number of `getresuid`, so every shell's start would be a sync call |
-| **the ordinary tracepoint `raw_syscalls/sys_enter`** | chosen. The first argument tells those two apart |
+| the ordinary tracepoint `raw_syscalls/sys_enter` | built first, since it shows a call's arguments. It cost 57 ns a call, and [hid disks' failures](bugs/call-counter-hides-disk-failures.md) |
+| **the raw tracepoint `sys_enter`** | chosen. Only a GPL program can read the arguments there |
+
+A 32-bit `fsync` has the number of the 64-bit `getresuid`, which each shell calls. So that number counts only in a lease that has made the 32-bit call which sets up a thread, as the usual runtimes do. A 32-bit program with no runtime is heard only by the sectors that it writes.
 
 The best of 300 rounds of 5,000 `getppid` calls took 85 ns each before a host had its first overlay, and 142 ns after, on Linux 7.3. Every process of the machine pays that.
 
@@ -25,11 +27,11 @@ The best of 300 rounds of 5,000 `getppid` calls took 85 ns each before a host ha
 |---|---|
 | by PID namespace | the first plan. The helper matches only the exact namespace, and a command that is process 1 gets a new one at any time |
 | by descent, from the tracepoint of `fork` | one skipped event would make a process deaf for good |
-| **by the cgroup in version 2, or any of its ancestors** | chosen. A table has counts by the low bits of the id, so nothing is updated through `bpf`, during which the kernel skips tracers |
+| **by the cgroup in version 2, or any of its ancestors** | chosen. A table has counts by the low bits of the id, so nothing is updated through `bpf`, during which the kernel skips the tracer of disks |
 
 On a machine with both versions, crun is kept away from version 2, so the host makes that cgroup itself. A machine with no version 2 mounted is refused. Mounting it there was rejected, since a new mount resets the hierarchy's options for the whole machine.
 
-The kernel skips a tracer on a core that is in other BPF work. From Linux 6.7 on it counts that, and each skip then counts as every kind of call. Before 6.7 a skipped call is not heard.
+The kernel skips a raw tracer only on a core that is already running that same one. It counts that, and each skip then counts as every kind of call.
 
 ## Asynchronous writes
 

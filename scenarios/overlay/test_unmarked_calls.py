@@ -47,7 +47,9 @@ WAYS = {
     "unlinked": 'unlink("/old"); fsync(old)',
 }
 if platform.machine() == "x86_64":
-    WAYS = {"32-bit": 'long call = 118; asm volatile("int $128" : "+a"(call) : "b"(old))'} | WAYS
+    # A 32-bit program's runtime calls `set_thread_area` before its `fsync`.
+    SHORT_CALL = 'asm volatile("int $128" : "+a"((long){{{}}}) : "b"(old))'
+    WAYS = {"32-bit": "; ".join(map(SHORT_CALL.format, [243, 118]))} | WAYS
 CASES = "".join(f'if (!strcmp(way, "{name}")) {{ {calls}; }}\n' for name, calls in WAYS.items())
 SYNCER = f"""
 int main(int count, char **words) {{

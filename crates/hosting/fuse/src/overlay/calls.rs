@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::Mutex;
 
-use super::tracer::{LazyTracer, PASS_ON, Tracepoint, Tracer, code, load_address};
+use super::tracer::{Hook, LazyTracer, Tracer, code, load_address};
 use crate::bpf::{Instruction, step};
 
 /// `sync` and `syncfs` need no count. They write whatever has changed, and so does a write with `O_SYNC`.
@@ -27,9 +27,13 @@ pub enum Kind {
     Submission,
     /// `mremap`.
     Move,
+    /// A 32-bit `fsync` or `fdatasync`. One has the number of the 64-bit `getresuid`, which shells call.
+    ShortSync,
+    /// The call by which a 32-bit program's runtime sets up its first thread.
+    ShortStart,
 }
 
-const KINDS: usize = 3;
+const KINDS: usize = 5;
 /// It has a count for each kind, and then the number of leases that watch it.
 type Row = [AtomicU32; KINDS + 1];
 const WATCHERS: usize = KINDS;
@@ -45,21 +49,22 @@ const NATIVE_CALLS: [(libc::c_long, Kind); 5] = [
     (libc::SYS_io_submit, Kind::Submission),
     (libc::SYS_mremap, Kind::Move),
 ];
-/// The numbers of `msync`, `mremap` and `io_submit` in 32-bit programs. The last is that of the x32 ABI.
-const SHORT_CALLS: [(libc::c_long, Kind); 4] = [
+const IS_X86: bool = cfg!(target_arch = "x86_64");
+/// The numbers that 32-bit programs have for those calls.
+const SHORT_CALLS: [(libc::c_long, Kind); 7] = [
+    (118, Kind::ShortSync),
+    (148, Kind::ShortSync),
     (144, Kind::Sync),
-    (163, Kind::Move),
-    (if cfg!(target_arch = "x86_64") { 248 } else { 246 }, Kind::Submission),
+    (if IS_X86 { 248 } else { 246 }, Kind::Submission),
+    // The x32 ABI has an `io_submit` of its own.
     (544, Kind::Submission),
+    (163, Kind::Move),
+    (if IS_X86 { 243 } else { 0xf_0005 }, Kind::ShortStart),
 ];
-/// Those of `fsync` and `fdatasync`. One of them is `getresuid` to a 64-bit program, which shells call as
-/// they start. Its first argument is an address, and so is greater than a descriptor.
-const SHORT_SYNC_CALLS: [libc::c_long; 2] = [118, 148];
-const DESCRIPTOR_MAX: u32 = 1 << 22;
 /// The x32 ABI adds this to each number.
 const X32: u32 = 1 << 30;
 
-pub static TRACER: LazyTracer<Row> = LazyTracer::new("raw_syscalls/sys_enter", ROWS, program);
+pub static TRACER: LazyTracer<Row> = LazyTracer::new(Hook::Raw(c"sys_enter", program), ROWS);
 
 pub struct Calls {
     tracer: &'static Tracer<Row>,
@@ -95,6 +100,13 @@ impl Calls {
         Ok(heard.wrapping_add(offsets[kind as usize]).wrapping_add(missed as u32))
     }
 
+    /// They differ from an earlier reading if there may have been a sync call since then.
+    pub fn sync_counts(&self) -> io::Result<[u32; 3]> {
+        let short =
+            if self.count(Kind::ShortStart)? > 0 { self.count(Kind::ShortSync)? } else { 0 };
+        Ok([self.count(Kind::Sync)?, self.count(Kind::Submission)?, short])
+    }
+
     pub fn descriptor(&self) -> BorrowedFd<'_> {
         self.tracer.program.as_fd()
     }
@@ -106,24 +118,23 @@ impl Drop for Calls {
     }
 }
 
-fn program(tracepoint: &Tracepoint, table: &OwnedFd) -> Option<Vec<Instruction>> {
+fn program(table: &OwnedFd) -> Vec<Instruction> {
     use code::*;
     const ANCESTOR_CGROUP_ID: u32 = 123;
-    let [result, argument, number, first, place, level, row] = [0, 1, 2, 3, 6, 7, 8];
+    /// The tracepoint's arguments are a pointer to the registers, and the call's number.
+    const NUMBER_AT: i16 = 8;
+    let [result, argument, number, place, level, row] = [0, 1, 2, 6, 7, 8];
     let place_of = |column: usize| (column * size_of::<AtomicU32>()) as u32;
-    let exit = || [step(SET, result, 0, 0, PASS_ON), step(EXIT, 0, 0, 0, 0)];
+    let exit = || [step(SET, result, 0, 0, 0), step(EXIT, 0, 0, 0, 0)];
 
     // Each test skips all the later ones, so they are written from the last to the first.
     let mut tests = Vec::from(exit());
-    let calls = NATIVE_CALLS.into_iter().chain(SHORT_CALLS).map(|it| (it, false));
-    for ((call, kind), takes_descriptor) in
-        calls.chain(SHORT_SYNC_CALLS.map(|it| ((it, Kind::Sync), true)))
-    {
-        let mut test =
-            vec![step(SKIP_UNLESS, number, 0, 2 + i16::from(takes_descriptor), call as _)];
-        test.extend(takes_descriptor.then(|| step(SKIP_IF_ABOVE, first, 0, 2, DESCRIPTOR_MAX)));
-        test.push(step(SET, place, 0, 0, place_of(kind as usize)));
-        test.push(step(SKIP, 0, 0, tests.len() as i16, 0));
+    for (call, kind) in NATIVE_CALLS.into_iter().chain(SHORT_CALLS) {
+        let test = [
+            step(SKIP_UNLESS, number, 0, 2, call as u32),
+            step(SET, place, 0, 0, place_of(kind as usize)),
+            step(SKIP, 0, 0, tests.len() as i16, 0),
+        ];
         tests.splice(..0, test);
     }
 
@@ -150,11 +161,10 @@ fn program(tracepoint: &Tracepoint, table: &OwnedFd) -> Option<Vec<Instruction>>
     let repeat = step(SKIP_IF_BELOW, level, 0, -((ask.len() + count.len() + 1) as i16), LEVELS);
 
     let start = [
-        step(LOAD_WORD, number, argument, tracepoint.offset_of("long id")?, 0),
+        step(LOAD_LONG, number, argument, NUMBER_AT, 0),
         step(AND, number, 0, 0, !X32),
-        step(LOAD_LONG, first, argument, tracepoint.offset_of("unsigned long args[6]")?, 0),
         step(SET, level, 0, 0, 0),
     ];
     let all = start.into_iter().chain(tests).chain(ask).chain(count).chain([repeat]);
-    Some(all.chain(exit()).collect())
+    all.chain(exit()).collect()
 }

@@ -9,7 +9,7 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicU8, Ordering};
 
-use super::tracer::{LazyTracer, PASS_ON, Tracepoint, Tracer, code, load_address};
+use super::tracer::{Hook, LazyTracer, PASS_ON, Tracepoint, Tracer, code, load_address};
 use crate::bpf::{Instruction, step};
 
 const LOOP_MAJOR: u32 = 7;
@@ -19,7 +19,7 @@ const MINORS: u32 = 1 << MINOR_BITS;
 
 /// Its table says which devices have failed, by their minor numbers.
 pub static TRACER: LazyTracer<AtomicU8> =
-    LazyTracer::new("block/block_rq_error", MINORS as usize, program);
+    LazyTracer::new(Hook::Ordinary("block/block_rq_error", program), MINORS as usize);
 
 /// The failures of one loop device, from when this was made.
 pub struct DeviceFailures {

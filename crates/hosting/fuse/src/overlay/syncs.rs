@@ -12,7 +12,6 @@ use std::sync::{Arc, OnceLock};
 use forklog_workspace::Workspace;
 use parking_lot::Mutex;
 
-use super::calls::Kind;
 use super::disk::{Disk, THAW_SECTORS};
 use super::room::HostRoom;
 
@@ -26,7 +25,7 @@ pub struct SyncWatch {
     /// output that finds no news can rely on the gate.
     told: Mutex<u64>,
     /// The same for the counts of calls. It is locked only under that lock.
-    calls_told: Mutex<[u32; 2]>,
+    calls_told: Mutex<[u32; 3]>,
     /// The top directory of an empty overlay on the same disk, which is mounted as `volatile`. An `fsync`
     /// of it writes nothing, and fails if any write-back on the disk has ever failed.
     pub error_probe: OnceLock<OwnedFd>,
@@ -101,7 +100,7 @@ impl SyncWatch {
     fn tell(&self, note: fn(&Workspace)) -> io::Result<()> {
         let told = &mut *self.told.lock();
         let count = self.disk.written_sectors()?;
-        let calls = [self.disk.calls.count(Kind::Sync)?, self.disk.calls.count(Kind::Submission)?];
+        let calls = self.disk.calls.sync_counts()?;
         let calls_told = &mut *self.calls_told.lock();
         if count > *told || calls != *calls_told {
             note(&self.files);

@@ -1,5 +1,6 @@
 //! A BPF program at a tracepoint, with a table that it shares with this process. Both go with the process.
 
+use std::ffi::CStr;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
@@ -27,7 +28,6 @@ pub mod code {
     pub const SET: u8 = 0xb7;
     pub const SKIP: u8 = 0x05;
     pub const SKIP_IF: u8 = 0x15;
-    pub const SKIP_IF_ABOVE: u8 = 0x25;
     pub const SKIP_IF_BELOW: u8 = 0xa5;
     /// It compares only the low 32 bits.
     pub const SKIP_UNLESS: u8 = 0x56;
@@ -49,21 +49,28 @@ unsafe impl Cell for AtomicU8 {}
 // SAFETY: these are atomic integers.
 unsafe impl<const N: usize> Cell for [AtomicU32; N] {}
 
-/// Writes a tracer's program. It gives `None` if the tracepoint lacks a field.
-pub type Assembler = fn(&Tracepoint, table: &OwnedFd) -> Option<Vec<Instruction>>;
+/// Where a tracer listens, and the function that writes its program for a table.
+#[derive(Clone, Copy)]
+pub enum Hook {
+    /// A directory among the kernel's events. The function gives `None` if its records lack a field.
+    ///
+    /// The kernel skips every program of this kind on a core that is running another. So this is only for
+    /// events that are rare.
+    Ordinary(&'static str, fn(&Tracepoint, &OwnedFd) -> Option<Vec<Instruction>>),
+    /// A tracepoint's name. The program gets its bare arguments, and hides no event from others.
+    Raw(&'static CStr, fn(&OwnedFd) -> Vec<Instruction>),
+}
 
 /// A tracer that is started when it is first needed.
 pub struct LazyTracer<T: Cell> {
-    /// The tracepoint's directory among the kernel's events.
-    event: &'static str,
+    hook: Hook,
     len: usize,
-    assemble: Assembler,
     started: Mutex<Option<&'static Tracer<T>>>,
 }
 
 impl<T: Cell> LazyTracer<T> {
-    pub const fn new(event: &'static str, len: usize, assemble: Assembler) -> Self {
-        Self { event, len, assemble, started: Mutex::new(None) }
+    pub const fn new(hook: Hook, len: usize) -> Self {
+        Self { hook, len, started: Mutex::new(None) }
     }
 
     /// Blocks.
@@ -85,28 +92,46 @@ impl<T: Cell> LazyTracer<T> {
     }
 
     fn failure(&self, cause: &io::Error) -> io::Error {
-        io::Error::other(format!("cannot trace the kernel's {}: {cause}", self.event))
+        let event = match self.hook {
+            Hook::Ordinary(event, _) => event.into(),
+            Hook::Raw(name, _) => name.to_string_lossy(),
+        };
+        io::Error::other(format!("cannot trace the kernel's {event}: {cause}"))
     }
 
-    /// Gives its table and its program too.
-    fn load(&self) -> io::Result<(Tracepoint, OwnedFd, OwnedFd)> {
+    /// Gives its table and its program.
+    fn load(&self) -> io::Result<(OwnedFd, OwnedFd)> {
         const MAP_CREATE: u32 = 0;
         const MAP_TYPE_ARRAY: u32 = 2;
         const MAPPABLE: u32 = 1 << 10;
         const PROG_TYPE_TRACEPOINT: u32 = 5;
-        let tracepoint = Tracepoint::find(self.event)?;
+        const PROG_TYPE_RAW_TRACEPOINT: u32 = 17;
         let (key_bytes, bytes, entries) = (4, self.len * size_of::<T>(), 1);
         // SAFETY: the call takes only numbers.
         let map = unsafe {
             bpf::open(MAP_CREATE, &[MAP_TYPE_ARRAY, key_bytes, bytes as u32, entries, MAPPABLE])
         }?;
-        let program = (self.assemble)(&tracepoint, &map).ok_or_else(unknown_form)?;
-        Ok((tracepoint, map, bpf::load(PROG_TYPE_TRACEPOINT, &program)?))
+        let program = match self.hook {
+            Hook::Ordinary(event, assemble) => {
+                let program = assemble(&Tracepoint::find(event)?, &map).ok_or_else(unknown_form)?;
+                bpf::load(PROG_TYPE_TRACEPOINT, &program)?
+            }
+            Hook::Raw(_, assemble) => bpf::load(PROG_TYPE_RAW_TRACEPOINT, &assemble(&map))?,
+        };
+        Ok((map, program))
     }
 
     fn start(&self) -> io::Result<Tracer<T>> {
-        let ((tracepoint, map, program), bytes) = (self.load()?, self.len * size_of::<T>());
-        let attachment = tracepoint.attach(&program)?;
+        const RAW_TRACEPOINT_OPEN: u32 = 17;
+        let ((map, program), bytes) = (self.load()?, self.len * size_of::<T>());
+        let attachment = match self.hook {
+            Hook::Ordinary(event, _) => Tracepoint::find(event)?.attach(&program)?,
+            Hook::Raw(name, _) => {
+                let fields = [name.as_ptr() as u64, program.as_raw_fd() as u64];
+                // SAFETY: the pointer is to a C string, which outlives the call.
+                unsafe { bpf::open(RAW_TRACEPOINT_OPEN, &fields) }?
+            }
+        };
         let access = ProtFlags::READ | ProtFlags::WRITE;
         // SAFETY: the mapping is new and never unmapped, and cells may be changed by the kernel.
         let table = unsafe {
