@@ -3,15 +3,10 @@
 import pytest
 
 from e2b import TimeoutException
-from harness import TRIGGER, known_issue, promise, within
+from harness import TRIGGER, promise, within
 from harness.fronts import Front, output
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Through E2B, a command that ignores SIGTERM works on for 5 s past its timeout, and such a"
-    " child is never killed.",
-)
 @pytest.mark.usefixtures("ahead_of_others")
 def test_a_timeout_kills_a_child_that_ignores_sigterm(front: Front) -> None:
     box, trap = front.create(), "trap '' TERM;" if TRIGGER else ""

@@ -3,17 +3,12 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from e2b import CommandExitException, SandboxException
-from harness import PATIENCE, TRIGGER, eventually, known_issue, promise
+from harness import PATIENCE, TRIGGER, eventually, promise
 from harness.fronts import Front, output
 
 AWAITS_GO = "until [ -e go ]; do sleep 0.1; done"
 
 
-@known_issue(
-    harm="wrong answer",
-    text="When an E2B front stops, the background jobs that it started stand still for 30 s once"
-    " they have printed 512 KiB, and commands that wait for them are scored.",
-)
 def test_a_stopped_front_holds_up_no_background_job(front: Front) -> None:
     other = front.another()
     box = other.create()
@@ -30,11 +25,6 @@ def test_a_stopped_front_holds_up_no_background_job(front: Front) -> None:
         promise(not isinstance(error, CommandExitException), error)
 
 
-@known_issue(
-    harm="crash or hang",
-    text="The transfers of an E2B front that is killed keep their places in the sandbox for an"
-    " hour. After 64 of them, every command and file call fails.",
-)
 def test_a_killed_fronts_transfers_give_their_places_up(front: Front) -> None:
     other, box = front.another(), front.create()
     output(box, "mkfifo pipe")
@@ -47,17 +37,11 @@ def test_a_killed_fronts_transfers_give_their_places_up(front: Front) -> None:
             eventually(lambda: len(client.processes(lease)) >= 64)
         assert other.process
         other.process.kill() if TRIGGER else other.process.terminate()
-    try:
-        output(box, "true")
-    except SandboxException as error:
-        promise(False, error)
+    with front.cluster.client() as client:
+        eventually(lambda: not client.processes(lease))
+    output(box, "true")
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Through E2B, the fastest reader of a process's output empties its buffer for all. A"
-    " second one that is behind fails, and never learns the exit code.",
-)
 def test_a_second_reader_breaks_no_first_ones_output(front: Front) -> None:
     box = front.create()
     script = f"{AWAITS_GO}; seq 4000000; touch done"

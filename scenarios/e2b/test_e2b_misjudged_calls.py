@@ -7,7 +7,7 @@ import httpx
 import pytest
 
 from e2b import BuildException, CommandExitException, SandboxException, Template
-from harness import PATIENCE, TRIGGER, eventually, known_issue, promise, sh
+from harness import PATIENCE, TRIGGER, eventually, promise, sh
 from harness.fronts import Front, output
 
 
@@ -25,11 +25,6 @@ def test_a_file_call_with_no_stated_timeout_hears_of_an_outage(front: Front) -> 
     promise("Do not score it" in said, said)
 
 
-@known_issue(
-    harm="wrong answer",
-    text='Through E2B, a request to a service that hangs with a full backlog gets "Do not score'
-    ' it", so a program can void its own score.',
-)
 def test_a_hung_service_is_no_failure_of_forklogs(front: Front) -> None:
     other, box = front.another("--timeout=8"), front.create()
     output(box, "httpd -f -p 8000 -h / > /dev/null 2>&1 & echo $! > pid")

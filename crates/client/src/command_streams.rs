@@ -70,16 +70,17 @@ impl Link {
 pub struct OutputStream {
     link: Link,
     untold_bytes: usize,
+    pub reader: u32,
 }
 
 impl OutputStream {
     pub fn new(client: &Client, lease: LeaseId, key: &str) -> Self {
-        Self { link: Link::new(client, Channel::Output, lease, key), untold_bytes: 0 }
+        Self { link: Link::new(client, Channel::Output, lease, key), untold_bytes: 0, reader: 0 }
     }
 
     /// `offsets` say how much the caller has of `stdout` and of `stderr`.
     pub async fn open(&mut self, offsets: [u64; 2]) {
-        self.link.open(offset_message(&offsets)).await;
+        self.link.open(offset_message(&[offsets[0], offsets[1], self.reader.into()])).await;
     }
 
     /// Gives the next bytes with their index in `offsets`, or `None` if there is no stream any more.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use forklog_core::{Error, ErrorKind, LeaseId, Result, STALL_MIN};
 use forklog_protocol::api::{
-    EarlierInput, Exec, ExecOutcome, ExecProgress, PIECE_BYTES_MAX, Piece, ReadOutput,
+    EarlierInput, Exec, ExecOutcome, ExecProgress, PIECE_BYTES_MAX, Piece, ReadOutput, ReaderNotice,
 };
 use tokio::time::Instant;
 
@@ -84,7 +84,15 @@ impl Client {
             client: self,
             stream: OutputStream::new(self, lease, key),
             is_flowing: false,
-            read: ReadOutput { lease, key: key.into(), stdout_offset, stderr_offset, peek: false },
+            read: ReadOutput {
+                lease,
+                key: key.into(),
+                stdout_offset,
+                stderr_offset,
+                peek: false,
+                reader: None,
+                notice: None,
+            },
             earlier_input: None,
             first: None,
             pid: None,
@@ -107,6 +115,18 @@ impl RemoteCommand<'_> {
     pub fn peeking(mut self) -> Self {
         self.read.peek = true;
         self
+    }
+
+    /// Makes it one more reader of a background command, for which the host keeps output too.
+    #[must_use]
+    pub fn as_reader(mut self, reader: u32) -> Self {
+        (self.read.reader, self.stream.reader) = (Some(reader), reader);
+        self
+    }
+
+    /// The call that tells the host this of its reader.
+    pub fn notice(&self, notice: ReaderNotice) -> ReadOutput {
+        ReadOutput { notice: Some(notice), ..self.read.clone() }
     }
 
     /// The input that an earlier call with the same key has given the command.

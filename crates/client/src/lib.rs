@@ -155,6 +155,8 @@ impl Client {
             time_limit: None,
             timeout: None,
             spares_daemons: false,
+            no_grace: false,
+            ends_with_caller: false,
             kills_daemons: false,
             no_services: false,
             sync: false,

@@ -8,7 +8,7 @@ use axum::extract::Request;
 use axum::http::header::{CONNECTION, COOKIE, HOST, UPGRADE};
 use axum::http::{HeaderMap, HeaderValue, StatusCode, Version};
 use axum::response::Response;
-use forklog_core::{Error, ErrorKind};
+use forklog_core::{Error, ErrorCode, ErrorKind};
 use forklog_protocol::Call;
 use forklog_protocol::api::ForwardPort;
 use forklog_protocol::stream::{CLOSING_TIMEOUT, STREAM_PIECE_BYTES_MAX, Stream};
@@ -70,7 +70,7 @@ pub async fn carry(
     let query = ForwardPort { lease: sandbox.lease, port }.query();
     let stream = match sandbox.client.open_stream(ForwardPort::NAME, &query).await {
         Ok(stream) => stream,
-        Err(error) if error.kind == ErrorKind::NotFound => {
+        Err(error) if error.kind == ErrorKind::NotFound || error.is(ErrorCode::NotAccepting) => {
             return Err(closed(&error));
         }
         Err(error) => return Err(sandbox.explain(error).await),

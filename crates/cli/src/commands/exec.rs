@@ -99,6 +99,8 @@ impl ExecArgs {
                 stdin_base64: None,
                 stdin_open: has_input(),
                 spares_daemons: false,
+                no_grace: false,
+                ends_with_caller: false,
                 kills_daemons: false,
                 no_services,
                 sync,

@@ -71,6 +71,7 @@ impl Launcher<'_> {
                 time_limit: self.flags.time_limit,
                 timeout: self.cx.timeout,
                 spares_daemons: false,
+                no_grace: false,
             },
         };
         let running = invocation.start(&self.mount, sandbox.as_deref())?;

@@ -69,6 +69,8 @@ pub enum ErrorCode {
     Saving,
     /// The session is not as the call's `only_if` says.
     ConditionFailed,
+    /// A program listens on the container's port, but takes no connection.
+    NotAccepting,
     /// An `unnoticed` move was refused, because the session's task could tell. The message says how.
     Obstacle,
 }

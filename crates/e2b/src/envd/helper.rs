@@ -1,20 +1,25 @@
 //! Runs the container's init as a command that works on files. `forklog-init` has its words and its output.
 
+use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use forklog_client::{Client, Output, RemoteCommand};
-use forklog_protocol::api::{Exec, KillCommand};
+use forklog_protocol::api::{Exec, KillCommand, ReaderNotice};
+use tokio::task::JoinSet;
 
 use super::Visit;
+use super::processes::keep_asking;
 use crate::refusal::{Refusal, Result};
 use crate::sandbox::Entered;
 
 /// What its process calls itself.
 pub const HELPER_NAME: &str = "forklog-files";
 const PROGRAM: &str = "/dev/init";
-/// Ends a helper whose front has died, or that waits on a FIFO.
+/// Well within the time after which a host ends a helper that nobody asks about.
+const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
+/// Ends a helper that waits on a FIFO.
 const TIME_LIMIT: Duration = Duration::from_secs(3600);
 /// Bounds a listing, which is some 400,000 entries.
 const ANSWER_BYTES_MAX: usize = 64 << 20;
@@ -29,6 +34,7 @@ pub fn call(visit: &Visit, sandbox: &Entered, verb: &str, path: &str, more: &[St
         cwd: Some("/".into()),
         user: Some("root".into()),
         time_limit: Some(TIME_LIMIT.as_secs_f64()),
+        ends_with_caller: true,
         ..Client::exec_call(
             sandbox.lease,
             words.map(String::from).into_iter().chain(more.to_vec()).collect(),
@@ -43,6 +49,8 @@ pub struct Helper<'a> {
     command: Option<RemoteCommand<'a>>,
     errors: Vec<u8>,
     is_ours: bool,
+    /// It has the task that keeps the helper alive while its caller is slow.
+    reminders: JoinSet<Infallible>,
     pub has_ended: bool,
 }
 
@@ -54,16 +62,30 @@ impl<'a> Helper<'a> {
             command: None,
             errors: Vec::new(),
             is_ours: true,
+            reminders: JoinSet::new(),
             has_ended: false,
         };
-        helper.command = Some(sandbox.attempt(sandbox.client.start(exec)).await?.peeking());
+        let command = sandbox.attempt(sandbox.client.start(exec)).await?.peeking();
+        let (client, stays) = (sandbox.client.clone(), command.notice(ReaderNotice::Stays));
+        helper
+            .reminders
+            .spawn(async move { keep_asking(&client, &stays, REMINDER_INTERVAL).await });
+        helper.command = Some(command);
         Ok(helper)
     }
 
     /// Takes up one that was [left running](Self::leave_running), from these offsets.
     pub fn follow(sandbox: &'a Entered, exec: &'a Exec, offsets: [u64; 2]) -> Self {
         let command = Some(sandbox.client.follow(sandbox.lease, &exec.key, offsets).peeking());
-        Self { sandbox, exec, command, errors: Vec::new(), is_ours: false, has_ended: false }
+        Self {
+            sandbox,
+            exec,
+            command,
+            errors: Vec::new(),
+            is_ours: false,
+            reminders: JoinSet::new(),
+            has_ended: false,
+        }
     }
 
     /// Returns its process id.

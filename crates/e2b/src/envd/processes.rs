@@ -1,20 +1,21 @@
 //! A sandbox's processes. Each is a background command, which its host finds by its id.
 
 use std::collections::BTreeMap;
-use std::pin::pin;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
-use forklog_client::{CommandInput, InputFailure, Output, RemoteCommand, fresh_key};
+use forklog_client::{Client, CommandInput, InputFailure, Output, RemoteCommand, fresh_key};
 use forklog_protocol::api::{
-    BackgroundCommand, Base64, ControlCommand, Exec, ExecOutcome, InputSource, TerminalSize,
+    BackgroundCommand, Base64, ControlCommand, Exec, ExecOutcome, InputSource, ReadOutput,
+    ReaderNotice, TerminalSize,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::connect::{Replies, Streams};
 use super::outages::{self, timed_out};
@@ -25,8 +26,8 @@ use crate::sandbox::Entered;
 
 /// A process's key has this, a random word, and then its tag if it has one.
 const KEY_PREFIX: &str = "process ";
-/// Well within the time after which a host drops the output of a command that nobody asks about.
-const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
+/// Well within the time after which a host forgets a reader that is behind another.
+const REMINDER_INTERVAL: Duration = Duration::from_secs(1);
 /// The SDK for JavaScript refuses larger messages by default.
 const DATA_BYTES_MAX: usize = 256 << 10;
 
@@ -123,6 +124,7 @@ pub async fn start(visit: Visit, Streams { mut requests, replies, limit }: Strea
         cwd: cwd.filter(|it| !it.is_empty()).map(in_home).or(exec.cwd),
         time_limit: limit.map(|it| it.as_secs_f64()),
         spares_daemons: true,
+        no_grace: true,
         stdin_open: pty.is_some() || stdin.unwrap_or(true),
         terminal: pty.map(Into::into),
         background: true,
@@ -131,44 +133,36 @@ pub async fn start(visit: Visit, Streams { mut requests, replies, limit }: Strea
     // Nothing shows whether the caller reads its stream, which for a command in the background it may never.
     let mut command = sandbox.attempt(sandbox.client.start(&exec)).await?.peeking();
     let pid = command.pid().unwrap_or_default();
-    if let Some(ending) = relay(&sandbox, pid, &exec, &mut command, &replies).await {
-        return ending;
-    }
-    // The host would hold the process up for a while before it dropped any output itself.
-    let mut connected = sandbox.connected.subscribe();
-    while connected.wait_for(|it| !it.contains_key(&pid)).await.is_ok()
-        && command.next().await.is_ok_and(|it| it.outcome.is_none())
-    {}
-    Ok(())
+    relay(&sandbox, pid, &exec, &mut command, &replies, false).await
 }
 
 pub async fn connect(visit: Visit, Streams { mut requests, replies, .. }: Streams) -> Result<()> {
     let Order { process, .. } = requests.only().await?;
     let sandbox = visit.enter().await?;
     let BackgroundCommand { exec, pid, written, .. } = find(&sandbox, &process).await?;
-    sandbox.connected.send_modify(|counts| *counts.entry(pid).or_default() += 1);
     // As under E2B it gets only what is written from now on. It may have had any of the earlier bytes.
-    let mut command = sandbox.client.follow(sandbox.lease, &exec.key, written).peeking();
-    let ending = relay(&sandbox, pid, &exec, &mut command, &replies).await;
-    sandbox.connected.send_modify(|counts| {
-        counts.entry(pid).and_modify(|count| *count -= 1);
-        counts.retain(|_, count| *count > 0);
-    });
-    ending.unwrap_or(Ok(()))
+    let command = sandbox.client.follow(sandbox.lease, &exec.key, written);
+    let mut command = command.peeking().as_reader(rand::random_range(1..=u32::MAX));
+    sandbox.attempt(sandbox.client.call_long(&command.notice(ReaderNotice::Stays))).await?;
+    relay(&sandbox, pid, &exec, &mut command, &replies, true).await
 }
 
-/// Passes on a process's output and its end. Gives `None` if the caller has gone before that.
+/// Passes on a process's output and its end, or else tells the host that this reader has gone, so that the process
+/// does not wait for it. One that `is_joining` a process that is under way has no claim to its first bytes.
 async fn relay(
     sandbox: &Entered,
     pid: u32,
     exec: &Exec,
     command: &mut RemoteCommand<'_>,
     replies: &Replies,
-) -> Option<Result<()>> {
+    mut is_joining: bool,
+) -> Result<()> {
+    let [stays, leaves] = [ReaderNotice::Stays, ReaderNotice::Leaves].map(|it| command.notice(it));
     let send = async |event: Value| {
-        let mut sending = pin!(replies.send(json!({ "event": event })));
-        while timeout(REMINDER_INTERVAL, &mut sending).await.is_err() {
-            let _ = sandbox.background(Some(pid)).await;
+        tokio::select! {
+            biased;
+            () = replies.send(json!({ "event": event })) => {}
+            never = keep_asking(&sandbox.client, &stays, REMINDER_INTERVAL) => match never {},
         }
     };
     let pass_all = async {
@@ -176,10 +170,10 @@ async fn relay(
         loop {
             let Output { stdout, stderr, outcome, .. } = sandbox.attempt(command.next()).await?;
             let dropped = stdout.dropped + stderr.dropped;
-            if dropped > 0 {
+            if !std::mem::take(&mut is_joining) && dropped > 0 {
                 return Err(Refusal::internal(format!(
-                    "{dropped} bytes of the output are gone, since another reader was ahead or the \
-                    cluster was out of reach"
+                    "{dropped} bytes of the output are gone, since the cluster was out of reach. \
+                    Do not score it"
                 )));
             }
             let first = if exec.terminal.is_some() { "pty" } else { "stdout" };
@@ -197,8 +191,18 @@ async fn relay(
     };
     tokio::select! {
         biased;
-        () = replies.closed() => None,
-        ending = pass_all => Some(ending),
+        () = replies.closed() => {}
+        ending = pass_all => return ending,
+    }
+    let _ = sandbox.client.call(&leaves).await;
+    Ok(())
+}
+
+/// Keeps the host from taking a reader for gone. It awaits no answer for long, since a save may hold that back.
+pub async fn keep_asking(client: &Client, stays: &ReadOutput, interval: Duration) -> Infallible {
+    sleep(interval).await;
+    loop {
+        let _ = tokio::join!(timeout(interval, client.call(stays)), sleep(interval));
     }
 }
 

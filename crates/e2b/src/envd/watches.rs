@@ -85,6 +85,7 @@ fn call(visit: &Visit, sandbox: &Entered, watch: &NewWatch, is_polled: bool) -> 
         time_limit: None,
         stdin_open: true,
         background: true,
+        ends_with_caller: !is_polled,
         ..exec
     }
 }

@@ -3,7 +3,6 @@
 //! A command is sent to one lease only. Had it been refused there, nothing could tell whether it had begun.
 //! So a cached lease is first tried with a call that changes nothing and does not wait for the store.
 
-use std::collections::HashMap;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +13,7 @@ use forklog_protocol::api::{
     BackgroundCommand, Exec, ListBackground, RollBack, RolledBack, Show, Unnoticed,
 };
 use parking_lot::Mutex;
-use tokio::sync::{OwnedRwLockReadGuard, RwLock, watch};
+use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 use tokio::time::Instant;
 
 use super::life::unless_overtaken;
@@ -38,8 +37,6 @@ pub struct Live {
     pub lease: LeaseId,
     pub settings: Settings,
     pub info: Info,
-    /// How many callers have connected to each process through this front, after its start.
-    pub connected: watch::Sender<HashMap<u32, usize>>,
     pub stalls: Mutex<Stalls>,
     host: String,
     refused_move: Mutex<Option<Instant>>,
@@ -224,8 +221,8 @@ impl Live {
         settings: Settings,
         info: Info,
     ) -> Arc<Self> {
-        let (connected, stalls, refused_move, turn) = Default::default();
-        Arc::new(Self { id, lease, settings, info, connected, stalls, host, refused_move, turn })
+        let (stalls, refused_move, turn) = Default::default();
+        Arc::new(Self { id, lease, settings, info, stalls, host, refused_move, turn })
     }
 
     fn must_stay(&self) -> bool {

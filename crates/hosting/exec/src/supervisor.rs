@@ -116,7 +116,8 @@ impl Supervisor {
         {
             // These are the steps of `timeout -k`, so that a program can remove its locks.
             let signal_group = |signal: i32| self.order(Order::SignalGroup(signal as u8));
-            [libc::SIGTERM, libc::SIGCONT].into_iter().for_each(signal_group);
+            let first = if clock.gives_grace() { libc::SIGTERM } else { libc::SIGKILL };
+            [first, libc::SIGCONT].into_iter().for_each(signal_group);
             let ended = tokio::select! {
                 report = report.clone() => Some(report),
                 grace = clock.run_until(clock.elapsed() + GRACE, &streams) => {

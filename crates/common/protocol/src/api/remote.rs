@@ -45,6 +45,12 @@ pub struct Exec {
     /// Whether the time limit kills only the command's process group, as `timeout` does.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub spares_daemons: bool,
+    /// Whether that group gets SIGKILL at the limit, and no SIGTERM before.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub no_grace: bool,
+    /// Whether it is killed once nobody has asked about it for 30 s.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ends_with_caller: bool,
     /// Whether the command's other processes are killed when its first exits, as a build's are.
     /// Except under gVisor, that one is then process 1, and sees no other command.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -227,8 +233,22 @@ pub struct ReadOutput {
     /// Says that nobody may ever look at the answer, so a loss in it stays due to the next command.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub peek: bool,
+    /// A background command keeps its output until each of up to 64 readers has it. Its starter is reader 0. One is
+    /// forgotten after a silence of 30 s, or of 5 s if it holds another up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reader: Option<u32>,
+    /// Only says this of the reader. The answer comes at once, and has nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub notice: Option<ReaderNotice>,
 }
 call!(ReadOutput => ExecProgress, "exec/read", Json, Write, |c| [c.lease.session.family]);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReaderNotice {
+    Stays,
+    Leaves,
+}
 
 /// Gives a command this input, unless its host still holds too much. With no input, it waits up to 10 s
 /// for room. What the command can no longer read is dropped.

@@ -582,6 +582,8 @@ async fn an_answer_waits_for_the_store_and_then_has_the_output_that_came_meanwhi
             stdout_offset: 0,
             stderr_offset: 0,
             peek: false,
+            reader: None,
+            notice: None,
         });
         let mut read = std::pin::pin!(futures::future::maybe_done(read));
         let early = tokio::time::timeout(Duration::from_millis(100), &mut read).await;

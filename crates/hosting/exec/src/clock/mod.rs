@@ -74,11 +74,12 @@ pub struct Limits {
     pub timeout: Duration,
     /// Whether the time limit kills only the command's process group.
     pub spares_daemons: bool,
+    pub no_grace: bool,
 }
 
 impl Limits {
     pub fn new(time_limit: Option<Duration>, timeout: Duration) -> Self {
-        Self { time_limit, timeout, spares_daemons: false }
+        Self { time_limit, timeout, spares_daemons: false, no_grace: false }
     }
 }
 
@@ -119,6 +120,10 @@ impl Clock {
 
     pub fn spares_daemons(&self) -> bool {
         self.limits.spares_daemons
+    }
+
+    pub fn gives_grace(&self) -> bool {
+        !self.limits.no_grace
     }
 
     pub fn elapsed(&self) -> Duration {

@@ -1,5 +1,6 @@
 //! Commands that may outlive their callers, and that another caller can find by their process ids.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -13,19 +14,77 @@ use super::streams::Output;
 
 /// A caller that is still there gets past a failed server sooner than this.
 const ATTENTION_SPAN: Duration = Duration::from_secs(30);
+/// A reader that takes over from one that has died must not wait as long.
+const LAGGARDS_SPAN: Duration = Duration::from_secs(5);
+const READERS_MAX: usize = 64;
 /// Each keeps its request, so this bounds their memory. The limit on running commands bounds the rest.
 const ENDED_MAX: usize = 64;
 
 /// What callers have made of a command.
 pub struct Attention {
     asked: Mutex<Instant>,
-    /// Whether one has been sent its outcome.
+    readers: Mutex<BTreeMap<u32, Reader>>,
+    /// Whether one has been sent its outcome, or all have said that they do not want it.
     pub is_answered: AtomicBool,
 }
 
+struct Reader {
+    taken: [u64; 2],
+    heard: Instant,
+}
+
+impl Default for Attention {
+    fn default() -> Self {
+        let starter = Reader { taken: [0; 2], heard: Instant::now() };
+        Self {
+            asked: Instant::now().into(),
+            readers: Mutex::new([(0, starter)].into()),
+            is_answered: false.into(),
+        }
+    }
+}
+
 impl Attention {
-    pub fn renew(&self) {
+    /// For a question that names no reader, which counts for one that is alone.
+    fn renew(&self) {
         *self.asked.lock() = Instant::now();
+        let readers = &mut *self.readers.lock();
+        if let (1, Some(starter)) = (readers.len(), readers.get_mut(&0)) {
+            starter.heard = Instant::now();
+        }
+    }
+
+    /// Gives the offsets before which every reader has all.
+    pub fn note(&self, id: u32, offsets: [u64; 2]) -> [u64; 2] {
+        let (heard, readers) = (Instant::now(), &mut *self.readers.lock());
+        if readers.is_empty() {
+            self.is_answered.store(false, Ordering::Relaxed);
+        }
+        let reader = readers.entry(id).or_insert(Reader { taken: offsets, heard });
+        *reader = Reader { taken: [0, 1].map(|it| reader.taken[it].max(offsets[it])), heard };
+        if readers.len() > READERS_MAX {
+            let oldest = readers.iter().min_by_key(|(_, it)| it.heard).map(|(id, _)| *id);
+            readers.retain(|id, _| Some(*id) != oldest);
+        }
+        *self.asked.lock() = heard;
+        [0, 1].map(|stream| readers.values().map(|it| it.taken[stream]).min().unwrap_or_default())
+    }
+
+    pub fn forget(&self, id: u32) {
+        let readers = &mut *self.readers.lock();
+        readers.remove(&id);
+        self.is_answered.fetch_or(readers.is_empty(), Ordering::Relaxed);
+    }
+
+    /// The offset before which no reader that is still there wants a stream.
+    pub fn unwanted_before(&self, stream: usize) -> u64 {
+        let readers = &mut *self.readers.lock();
+        let furthest = readers.values().map(|it| it.taken[stream]).max().unwrap_or_default();
+        readers.retain(|_, it| {
+            it.heard.elapsed()
+                < if it.taken[stream] < furthest { LAGGARDS_SPAN } else { ATTENTION_SPAN }
+        });
+        readers.values().map(|it| it.taken[stream]).min().unwrap_or(u64::MAX)
     }
 
     /// Returns once nobody has asked for a while.
@@ -47,9 +106,7 @@ pub struct Background(Vec<(Exec, Arc<Command>)>);
 
 impl Background {
     pub fn add(&mut self, call: &Exec, command: Arc<Command>) {
-        let _ = command
-            .attention
-            .set(Attention { asked: Instant::now().into(), is_answered: false.into() });
+        command.attention.get_or_init(Attention::default);
         self.0.push((Exec { stdin_base64: None, ..call.clone() }, command));
         self.prune();
     }

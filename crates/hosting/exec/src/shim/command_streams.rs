@@ -19,15 +19,15 @@ use super::running::{Command, State};
 const IDLE_TIME: Duration = Duration::from_millis(200);
 
 pub async fn send(command: &Command, stream: &mut Stream) -> Result<()> {
-    let note_taken = |mut message| {
-        let offsets = [take_offset(&mut message)?, take_offset(&mut message)?];
-        command.note_taken(offsets).map(|()| offsets)
-    };
-    let mut sent = note_taken(expect_message(stream).await?)?;
+    let offsets = |message: &mut _| Result::<_>::Ok([take_offset(message)?, take_offset(message)?]);
+    let mut first = expect_message(stream).await?;
+    let mut sent = offsets(&mut first)?;
+    let reader = if first.is_empty() { 0 } else { take_offset(&mut first)? as u32 };
+    command.note_taken(reader, sent)?;
     let Stream { sender, receiver } = stream;
     let free_taken = async {
-        while let Some(message) = receiver.receive().await? {
-            note_taken(message)?;
+        while let Some(mut message) = receiver.receive().await? {
+            command.note_taken(reader, offsets(&mut message)?)?;
         }
         Ok(())
     };

@@ -17,7 +17,7 @@ use forklog_init::Request;
 use forklog_protocol::api::{
     BackgroundList, ControlCommand, Done, EXEC_TIMEOUT, Exec, ExecOutcome, ExecProgress,
     InputSource, InputWritten, KillCommand, ListBackground, PIECE_BYTES_MAX, ReadOutput,
-    TerminalSize, WriteInput,
+    ReaderNotice, TerminalSize, WriteInput,
 };
 use forklog_protocol::node::{ListCommands, Refusal, RefuseExec};
 use forklog_protocol::{Attempt, Attempted, Call, Router, while_wanted};
@@ -27,7 +27,7 @@ use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::background::Background;
+use super::background::{Attention, Background};
 use super::history::History;
 use super::metrics::{Event, ShowUsage, Usage};
 use super::refusals::Refusals;
@@ -189,8 +189,19 @@ impl Commands {
     async fn read(self: Arc<Self>, call: ReadOutput) -> Result<ExecProgress> {
         let (key, command) = self.find(&call.key)?;
         let offsets = [call.stdout_offset, call.stderr_offset];
-        command.note_taken(offsets)?;
+        let reader = call.reader.unwrap_or_default();
+        match call.notice {
+            Some(ReaderNotice::Leaves) => {
+                _ = command.attention.get().inspect(|it| it.forget(reader))
+            }
+            _ => command.note_taken(reader, offsets)?,
+        }
+        if call.notice.is_some() {
+            return Ok(ExecProgress { started: true, ..ExecProgress::default() });
+        }
         let progress = self.answer(key, &command, offsets, WAIT_MAX, call.peek).await?;
+        // The wait was no silence of the reader's.
+        command.note_taken(reader, offsets)?;
         let input = command.input.borrow();
         let is_to_compare = progress.outcome.is_some() && input.given.is_shared;
         Ok(ExecProgress {
@@ -334,6 +345,15 @@ impl Commands {
         if call.background {
             table.background.add(call, command.clone());
         }
+        if call.ends_with_caller {
+            let command = command.clone();
+            tokio::spawn(async move {
+                tokio::select! {
+                    () = command.ended() => {}
+                    () = command.attention.get_or_init(Attention::default).lapse() => command.killed.cancel(),
+                }
+            });
+        }
         self.containers.record.note_turn(&call.key);
         let (this, run, name) = (self.clone(), command.clone(), call.key.clone());
         tokio::spawn(async move {
@@ -471,7 +491,7 @@ fn check(call: &Exec) -> Result<Limits> {
         let time = |seconds| Duration::try_from_secs_f64(seconds).unwrap_or(FOREVER).min(FOREVER);
         let timeout = call.timeout.map_or(EXEC_TIMEOUT, time);
         let (time_limit, spares_daemons) = (call.time_limit.map(time), call.spares_daemons);
-        return Ok(Limits { time_limit, timeout, spares_daemons });
+        return Ok(Limits { time_limit, timeout, spares_daemons, no_grace: call.no_grace });
     };
     Err(Error::invalid(format!("the command {fault}")))
 }

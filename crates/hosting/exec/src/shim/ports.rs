@@ -9,7 +9,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::{Error, Result};
+use forklog_core::{Error, ErrorCode, Result};
 use forklog_protocol::api::{Done, ForwardPort};
 use forklog_protocol::{Call, call};
 use rustix::process::{PidfdFlags, pidfd_open};
@@ -29,6 +29,8 @@ use crate::registry::greeted;
 use crate::{LeaseMount, greeting};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// On loopback, only a full backlog makes a connection wait. Its caller tries again for as long as it likes.
+const DIAL_TIME_MAX: Duration = Duration::from_secs(4);
 
 /// Asks whether the container to which a connection was made is still running.
 #[derive(Serialize, Deserialize)]
@@ -88,7 +90,12 @@ impl Ports {
         });
         let container = starting.await.map_err(|panic| Error::internal(panic.to_string()))??;
         loop {
-            match connect_within(&container, self.containers.own_address()?, port).await {
+            let dial = connect_within(&container, self.containers.own_address()?, port);
+            let Ok(dialled) = timeout(DIAL_TIME_MAX, dial).await else {
+                let message = format!("the program on port {port} is accepting no connection");
+                return Err(Error::unavailable(message).with_code(ErrorCode::NotAccepting));
+            };
+            match dialled {
                 Ok(Some(socket)) => return Ok((socket, container.instance)),
                 Ok(None) if self.services.are_starting() => sleep(RETRY_PAUSE).await,
                 Ok(None) => {

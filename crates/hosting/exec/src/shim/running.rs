@@ -46,6 +46,8 @@ const LATE_OUTPUT_TIME: Duration = Duration::from_secs(2);
 const LATE_OUTPUT_BYTES: u64 = 16 << 20;
 /// What a pipe holds by default.
 const PIPE_BYTES: usize = 64 << 10;
+/// How often a background command whose output is full looks for readers that have gone.
+const READERS_LOOK: Duration = Duration::from_millis(250);
 const CONTROLS_MAX: usize = 64;
 const STDERR: usize = 1;
 
@@ -62,7 +64,7 @@ pub struct Command {
     pub remains: OnceLock<Remains>,
     /// What the machine took from the lease while it ran.
     pub loss: OnceLock<Box<Loss>>,
-    /// Only a background command has it.
+    /// Only a command that is in the background, or ends with its caller, has it.
     pub attention: OnceLock<Attention>,
     /// It gets the id of the command's first process.
     entered: Arc<SetOnce<u32>>,
@@ -207,12 +209,12 @@ impl Command {
         taken.map(|(has_room, offset)| InputWritten { offset, full: !has_room, earlier_input })
     }
 
-    /// Lets it free its output before these offsets.
-    pub fn note_taken(&self, offsets: [u64; 2]) -> Result<()> {
+    /// Lets it free its output before these offsets, as far as this reader is concerned.
+    pub fn note_taken(&self, reader: u32, offsets: [u64; 2]) -> Result<()> {
         if self.state.borrow().outputs.iter().zip(offsets).any(|(it, offset)| offset > it.end()) {
             return Err(Error::invalid("the command has not written that much"));
         }
-        self.attention.get().inspect(|it| it.renew());
+        let offsets = self.attention.get().map_or(offsets, |it| it.note(reader, offsets));
         self.state.send_modify(|state| {
             for (output, offset) in state.outputs.iter_mut().zip(offsets) {
                 output.note_taken(offset);
@@ -445,17 +447,16 @@ impl Command {
     /// Moves one stream from its pipe to its buffer, until the pipe closes.
     async fn pump(&self, stream: usize, pipe: &mut Reader) {
         loop {
-            let has_room = self.until(|state| state.outputs[stream].room() > 0);
-            if let Some(attention) = self.attention.get() {
-                tokio::select! {
-                    biased;
-                    () = has_room => {}
-                    () = attention.lapse() => {
-                        self.state.send_modify(|state| state.outputs[stream].note_taken(u64::MAX));
+            let has_room = |state: &State| state.outputs[stream].room() > 0;
+            match self.attention.get() {
+                None => self.until(has_room).await,
+                Some(attention) => {
+                    while !has_room(&self.state.borrow()) {
+                        let unwanted = attention.unwanted_before(stream);
+                        self.state.send_modify(|state| state.outputs[stream].note_taken(unwanted));
+                        let _ = timeout(READERS_LOOK, self.until(has_room)).await;
                     }
                 }
-            } else {
-                has_room.await;
             }
             let room = self.state.borrow().outputs[stream].room();
             let Some(data) = pipe.read(room.min(PIPE_BYTES)).await else { return };

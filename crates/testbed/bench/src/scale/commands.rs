@@ -212,8 +212,15 @@ pub async fn run(
             return check(is_right, format_args!("command {key} ended wrongly: {outcome:?}"));
         }
         let stdout_offset = (script.bytes - left.len()) as u64;
-        let read =
-            ReadOutput { lease, key: key.clone(), stdout_offset, stderr_offset: 0, peek: false };
+        let read = ReadOutput {
+            lease,
+            key: key.clone(),
+            stdout_offset,
+            stderr_offset: 0,
+            peek: false,
+            reader: None,
+            notice: None,
+        };
         progress = client.call(&read).await?;
     }
 }
