@@ -21,7 +21,7 @@ The options that were not built were rejected from what we know of the kernel.
 
 A 32-bit `fsync` has the number of the 64-bit `getresuid`, which each shell calls. So that number counts only in a lease that has made the 32-bit call which sets up a thread, as the usual runtimes do. A 32-bit program with no runtime is heard only by the sectors that it writes.
 
-The best of 300 rounds of 5,000 `getppid` calls took 85 ns each before a host had its first overlay, and 142 ns after, on Linux 7.3. Every process of the machine pays that.
+The best of 300 rounds of 5,000 `getppid` calls took 85 ns each before a host had its first overlay, and 142 ns after, on Linux 7.3 with the ordinary tracepoint. The raw one was measured only on a busy machine that had other tracers, where it added 60 to 130 ns. Every process of the machine pays that.
 
 | whose call it is | verdict |
 |---|---|

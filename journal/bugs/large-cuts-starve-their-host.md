@@ -13,7 +13,7 @@
 | turns and a packed map | 2,098 and 2,202 | 1,337 |
 | encoded contents too | 1,824, 1,876 and 1,907 | 1,086 |
 
-On one core no command reported an outage any more. But saves need the host to have more than one container's share of that core, which no order of cuts can give it. What the host keeps for each file is still in no budget. Moving it to a file would leave about 32 bytes for each.
+On one core no command reported an outage any more. But saves need the host to have more than one container's share of that core, which no order of cuts can give it. With the containers' common cgroup, 15 of the 25 had a save after 40 s. What the host keeps for each file is still in no budget. Moving it to a file would leave about 32 bytes for each.
 
 **Test.** `a_turn_waits_for_another_to_end_or_to_lapse` in `crates/hosting/fuse/src/overlay/turns.rs`. No test of the repository measures the memory.
 

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_sync_call_that_writes_nothing_saves_all_before_it` and `test_a_neighbours_sync_calls_hold_no_output` in `scenarios/overlay/test_unmarked_calls.py`.
 
-**Cost.** Every system call on a machine whose host has had an overlay takes 57 ns more.
+**Cost.** Every system call on a machine whose host has had an overlay takes about 60 ns more.
