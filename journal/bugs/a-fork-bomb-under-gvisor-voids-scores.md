@@ -1,0 +1,11 @@
+# Under gVisor a fork bomb voids scores
+
+**Found by** the tester of [the cgroup that brought it](../containers-commons.md).
+
+**How it showed.** On a host with 2,000 process ids, a bomb in a container of 32 processes took 1,337 and was `interrupted`. In one of two runs a neighbour lost its container.
+
+**Cause,** by reading. The container's cap on the machine's ids ignores the cgroups above the host, and every refusal under gVisor is taken for the host's shortage.
+
+**Open.** No fix has been tried. The cap could be half of the containers' real share, and a refusal at it the command's own.
+
+**Test.** None yet.

@@ -1,0 +1,27 @@
+"""A host takes only the sessions to which it can give all their limits."""
+
+import pytest
+
+from harness import TRIGGER, Scene, known_issue, promise
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A host offers more memory than its containers may have together. A lone container with"
+    " such a limit is `interrupted` within it, and a program can void its score by allocating.",
+)
+@pytest.mark.heavy
+def test_a_lone_container_is_blamed_for_passing_its_limit(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runc")
+    session = cluster.create(cluster.image(), "--memory=1000m")
+    group = scene.cap_memory(1200 if TRIGGER else 2000)
+    cluster.inside = ["sh", "-c", f'echo $$ > {group}/cgroup.procs; exec "$@"', "sh"]
+    cluster.call("cluster", "restart", "host-0")
+    cluster.inside = []
+    done = cluster.run("--json", "--timeout=20", "resume", session, "--host=host-0")
+    if done.code == 0:
+        hog = ["dd", "if=/dev/zero", "of=/dev/null", "bs=1500M", "count=1"]
+        done = cluster.run("--json", "exec", done.json["lease"], "--", *hog)
+        promise(done.json.get("out_of_memory"), done)
+    else:
+        assert TRIGGER and "memory" in done.out, done
