@@ -220,3 +220,28 @@ def test_a_move_keeps_what_was_synced_under_a_lease_that_it_never_heard_of(
         pair.call("cluster", "drain", "host-1", "--pause")
         may_answer.set()
         promise(say(workspace, "echo *") == "other own")
+
+
+@pytest.mark.parametrize("writer", ["twin", "path"])
+def test_a_put_after_a_loss_undoes_no_write_that_the_leader_cannot_tell_apart(
+    pair: Cluster, writer: str
+) -> None:
+    async def play() -> None:
+        async with forklog.AsyncClient(cluster=pair.directory, timeout=PATIENCE) as client:
+            session = await client.create(pair.image())
+            workspace = await client.resume(session, host="host-0", key="once")
+            await workspace.exec("touch", "own", sync=True)
+            if writer == "twin":
+                twin = await client.resume(session, host="host-0", key="once")
+                await twin.write_file("/work/other", "")
+            else:
+                Path(workspace.resumed.path, "work/other").touch()
+            pair.call("sync", workspace.lease)
+            pair.call("cluster", "kill", "host-0")
+            pair.call("cluster", "restart", "host-0")
+            with pytest.raises(forklog.Fenced, match="cannot move: another"):
+                await workspace.write_file("/work/next", "")
+            names = [it.path async for it in client.ls(f"{session}@saved", "work")]
+            promise(names == ["work/other", "work/own"], names)
+
+    asyncio.run(play())

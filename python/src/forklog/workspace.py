@@ -204,7 +204,12 @@ class AsyncWorkspace(Mount, _Pausing):
         self._service_changes = StartupOptions()
         self._image: str | None = None
         self._mover = Mover(self, carry_on=carry_on, is_new=is_new)
+        # Each would go back to its own checkpoint, and the leader would take them for one caller.
+        if (twin := client._workspaces.get(self.lease)) and twin.lease == self.lease:
+            for it in twin, self:
+                it._pin("another workspace of this client has the same lease")
         client._workspaces[self.lease] = self
+        self._name_in_moves = key_or_fresh(None)
 
     @property
     def resumed(self) -> Resumed:
@@ -411,7 +416,7 @@ class AsyncWorkspace(Mount, _Pausing):
         client, old = self._client, self.lease
         call = _RollBack(self, old, None)
         call.body |= {"same_session": True, "unnoticed": unnoticed}
-        call.body["key"] = f"move-{old}-{client._servers.caller}"
+        call.body["key"] = f"move-{old}-{self._name_in_moves}"
 
         async def move_within(seconds: float | None) -> Moved:
             mount = await call.carry_out(Wait(timeout=seconds, for_running_trial=True))
