@@ -75,8 +75,9 @@ def test_a_stall_outlives_its_lease(pair: Cluster) -> None:
 
 @known_issue(
     harm="loss",
-    text="If a host dies while a Python workspace has a call under way, the move that follows also"
-    " undoes what another program has synced through the lease's path since the last checkpoint.",
+    text="If a host dies or is drained while a Python workspace with `carry_on` has a call under"
+    " way, the move that follows also undoes what another program has synced through the lease's"
+    " path since the last checkpoint.",
 )
 def test_no_move_undoes_a_write_through_the_leases_path(pair: Cluster) -> None:
     mount = pair.resume()
