@@ -8,7 +8,7 @@
 
 **Fix.** A draft is made with `O_TMPFILE`, and linked when it is whole. A dated directory is entered again, and dated again, if the archive comes back to it.
 
-**Not mended.** Linux cannot link over a name, so a file that replaces another has a draft's name between two calls, when it is whole. An overlay has no `O_TMPFILE` before Linux 6.10.
+**Not mended.** Linux cannot link over a name, and [watchers need a rename](a-put-escapes-watchers.md), so a file has a draft's name between two calls, when it is whole. An overlay has no `O_TMPFILE` before Linux 6.10.
 
 **Cost.** A watcher sees a new file as `IN_CREATE`, and no longer as `IN_MOVED_TO`.
 

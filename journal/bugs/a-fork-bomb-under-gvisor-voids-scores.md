@@ -6,6 +6,8 @@
 
 **Cause,** by reading. The container's cap on the machine's ids ignores the cgroups above the host, and every refusal under gVisor is taken for the host's shortage.
 
-**Open.** No fix has been tried. The cap could be half of the containers' real share, and a refusal at it the command's own.
+**Mended in part.** The cap is now half of the containers' real share, as it is when their host starts, so one bomb leaves its neighbours the rest.
+
+**Open.** The bomb still voids its own score. A refusal at that cap could count as the command's own.
 
 **Test.** None yet.

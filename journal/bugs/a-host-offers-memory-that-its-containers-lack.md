@@ -6,6 +6,8 @@
 
 **Cause,** by reading. `OfferArgs::offer` still offers all of the machine's memory, while `commons::limit` gives the containers less.
 
-**Open.** No fix has been tried. The offer could use the same formula.
+**Fix.** The offer of memory and of processes comes from the commons' own formula, as the host starts, and caps its flags too. A sixteenth is held back, since spare containers are in the commons as well, and a container whose limit equalled theirs would meet the shared one first. That size is a choice, and was not measured.
 
-**Test.** `test_a_lone_container_is_blamed_for_passing_its_limit` is an expected failure.
+**Tests.** Those of `scenarios/commands/test_offered_memory.py`.
+
+**Cost.** A host with less than 5.7 GiB takes no session of 4 GiB. A cap that is lowered under a running host changes its offer only at its next start.

@@ -6,6 +6,10 @@
 
 **Cause,** by reading. `Draft::finish` links a nameless file straight to a free name.
 
-**Open.** No fix has been tried. It could always link to a draft's name and rename that.
+**Fix.** A whole file is always linked to a draft's name and renamed, which gives `moved_to`.
 
-**Test.** None yet.
+**Not mended.** The close under a wrong name comes with any `O_TMPFILE`.
+
+**Test.** `test_each_name_changes_in_one_step` asks for `IN_MOVED_TO` again.
+
+**Cost.** One rename and one `stat` for each new file, and a save between the two calls holds the whole file under a draft's name.

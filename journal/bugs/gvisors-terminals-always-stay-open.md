@@ -6,6 +6,8 @@
 
 **Cause,** by reading. gVisor seems to report no hang-up when a terminal's last process closes it. The timer that the fix removed was what ended it there.
 
-**Open.** No fix has been tried. The relay could close once the command has no descendant left.
+**Fix.** Under gVisor alone, the init again hangs up a terminal that has been quiet for 500 ms after its command.
 
-**Test.** `test_a_terminal_that_nothing_holds_is_not_open` is an expected failure.
+**Not mended.** So there, as in release 0.8, a daemon that keeps the terminal earns no `output_open`. To look for the processes that hold it would mend that, and has not been tried.
+
+**Test.** `test_a_terminal_that_nothing_holds_is_not_open`.

@@ -2,14 +2,9 @@
 
 import pytest
 
-from harness import TRIGGER, Scene, known_issue, promise
+from harness import TRIGGER, Scene, promise
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A host offers more memory than its containers may have together. A lone container with"
-    " such a limit is `interrupted` within it, and a program can void its score by allocating.",
-)
 @pytest.mark.heavy
 def test_a_lone_container_is_blamed_for_passing_its_limit(scene: Scene) -> None:
     cluster = scene.up("--runtime=runc")
@@ -25,3 +20,19 @@ def test_a_lone_container_is_blamed_for_passing_its_limit(scene: Scene) -> None:
         promise(done.json.get("out_of_memory"), done)
     else:
         assert TRIGGER and "memory" in done.out, done
+
+
+@pytest.mark.heavy
+def test_a_small_hosts_default_limit_is_one_that_a_container_can_reach(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runc")
+    image, group = cluster.image(), scene.cap_memory(1200) / "host"
+    group.mkdir()
+    cluster.call("cluster", "kill", "host-0")
+    cluster.inside = ["sh", "-c", f'echo $$ > {group}/cgroup.procs; exec "$@"', "sh"]
+    cluster.call("cluster", "restart", "host-0")
+    cluster.inside = []
+    mount = cluster.resume(cluster.create(image))
+    hog = "dd if=/dev/zero of=/dev/null bs={}M count=1"
+    promise(cluster.exec(mount, hog.format(700)).code == 0)
+    done = cluster.exec(mount, hog.format(1500), "--json")
+    promise(done.json.get("out_of_memory"), done)

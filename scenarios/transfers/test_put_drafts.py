@@ -30,7 +30,7 @@ def test_each_name_changes_in_one_step(cluster: Cluster) -> None:
     mount = cluster.resume(cluster.create(cluster.base("echo first | tee file > link")))
     sh("mkdir source; cd source; echo second | tee file > new; ln -s new link", Path())
     changes = changes_during_put(cluster, mount.lease, mount.path)
-    steps = {"file": [IN_MOVED_TO], "new": [IN_CREATE], "link": [IN_MOVED_TO]}
+    steps = {"file": [IN_MOVED_TO], "new": [IN_MOVED_TO], "link": [IN_MOVED_TO]}
     promise(all(changes[name] == steps[name] for name in (steps if TRIGGER else ["file"])), changes)
     promise((mount.path / "new").read_text() == "second\n")
 

@@ -11,13 +11,16 @@ use std::path::{Path, PathBuf};
 
 use rustix::param::page_size;
 
-use super::cgroups::{are_version_2, own_dir};
+use super::cgroups::{are_version_2, own_dir, root_of};
 
 pub const CONTROLLERS: [&str; 3] = ["memory", "pids", "cpu"];
 /// One part in this many of the memory and of the process ids is left to the host.
 const HOSTS_PART: u64 = 4;
 /// A large machine leaves it less than that: what its settings allow at most by default, and its shims.
 const HOSTS_BYTES_MAX: u64 = 6 << 30;
+/// One part in this many of the commons is offered to no container. Spare containers are in there too, and
+/// one that runs alone must reach its own limit first.
+const UNOFFERED_PART: u64 = 16;
 
 /// A machine may have several hosts. `mount_dir` is a real name.
 pub fn tag_of(mount_dir: &Path) -> String {
@@ -34,8 +37,42 @@ pub fn machines_process_ids() -> u64 {
     limits.iter().filter_map(|it| number_in(it)).min().unwrap_or(u32::MAX.into())
 }
 
-/// What the containers get of so many process ids.
-pub fn share_of_ids(all: u64) -> u64 {
+/// The bytes of memory that this process's containers will have together.
+pub fn own_memory() -> u64 {
+    memory_of(&own_place("memory"))
+}
+
+/// The process ids that this process's containers will have together.
+pub fn own_process_ids() -> u64 {
+    process_ids_of(&own_place("pids"), machines_process_ids())
+}
+
+/// The most that one container is offered, if all have so much `together`.
+pub fn most_for_one(together: u64) -> u64 {
+    together - together / UNOFFERED_PART
+}
+
+/// A path with the same cgroups above it as the commons, which exist only while containers do.
+fn own_place(controller: &str) -> PathBuf {
+    let own = own_dir(controller);
+    let is_beside = are_version_2() && own != root_of(controller);
+    if is_beside { own } else { own.join(name_for("")) }
+}
+
+fn memory_limits_name() -> &'static str {
+    if are_version_2() { "memory.max" } else { "memory.limit_in_bytes" }
+}
+
+fn memory_of(commons: &Path) -> u64 {
+    let machine = rustix::system::sysinfo();
+    let machines = machine.totalram * u64::from(machine.mem_unit);
+    let all = room_above(commons, memory_limits_name(), machines);
+    let (bytes, page) = (all - (all / HOSTS_PART).min(HOSTS_BYTES_MAX), page_size() as u64);
+    bytes / page * page
+}
+
+fn process_ids_of(commons: &Path, machines: u64) -> u64 {
+    let all = room_above(commons, "pids.max", machines);
     all - all / HOSTS_PART
 }
 
@@ -50,14 +87,10 @@ pub fn limit(dir_of: impl Fn(&str) -> PathBuf, id: &str, process_ids: u64) -> io
         own.parent().map(Path::to_owned)
     };
     if let Some(dir) = commons("memory") {
-        let name = if are_version_2() { "memory.max" } else { "memory.limit_in_bytes" };
-        let machine = rustix::system::sysinfo();
-        let all = room_above(&dir, name, machine.totalram * u64::from(machine.mem_unit));
-        let (bytes, page) = (all - (all / HOSTS_PART).min(HOSTS_BYTES_MAX), page_size() as u64);
-        set(&dir.join(name), bytes / page * page)?;
+        set(&dir.join(memory_limits_name()), memory_of(&dir))?;
     }
     if let Some(dir) = commons("pids") {
-        set(&dir.join("pids.max"), share_of_ids(room_above(&dir, "pids.max", process_ids)))?;
+        set(&dir.join("pids.max"), process_ids_of(&dir, process_ids))?;
     }
     // Beside the host's cgroup they weigh as much as that. Below it they weigh as much as one of its threads,
     // which work for them and so come first.

@@ -8,6 +8,8 @@ use forklog_protocol::api::{Cpus, Limits, Memory, Network};
 use forklog_protocol::node::Offer;
 use rustix::thread::{CpuSet, sched_setaffinity};
 
+use super::commons;
+
 /// These are the same on any host that is large enough, so a task does not depend on its host's size.
 const USUAL_CPUS: Cpus = Cpus::whole(4);
 const USUAL_MEMORY: Memory = Memory::mebibytes(4096);
@@ -27,12 +29,11 @@ pub struct OfferArgs {
 
 impl OfferArgs {
     pub fn offer(&self, runtime: &Path, processes: u32) -> Offer {
-        let machine = rustix::system::sysinfo();
-        let mebibytes = (machine.totalram * u64::from(machine.mem_unit)) >> 20;
+        let mebibytes = commons::most_for_one(commons::own_memory()) >> 20;
         let (all_cpus, all_memory) = (all_cpus(), Memory::mebibytes(mebibytes as _));
         let given = Limits {
             cpus: self.container_cpus,
-            memory: self.container_memory_mib.map(Memory::mebibytes),
+            memory: self.container_memory_mib.map(|it| all_memory.min(Memory::mebibytes(it))),
             network: Some(if self.container_network { Network::Out } else { Network::None }),
             runtime: runtime.file_name().map(|name| name.to_string_lossy().into_owned()),
             architecture: Some(forklog_tree::native_architecture().to_owned()),

@@ -56,6 +56,8 @@ pub struct Runtime {
     pub(crate) processes: u32,
     /// The machine's, as its host sees them.
     pub(crate) process_ids: u64,
+    /// How many of those all containers had together when their host started.
+    shared_ids: u64,
     spares: u16,
 }
 
@@ -71,7 +73,10 @@ impl RuntimeArgs {
         }
         let found = find(program)?;
         let kind = kind_of(&found)?;
-        let mut offer = self.offer.offer(program, self.container_processes);
+        let shared_ids = commons::own_process_ids();
+        let most = commons::most_for_one(shared_ids).try_into().unwrap_or(u32::MAX);
+        let processes = self.container_processes.min(most);
+        let mut offer = self.offer.offer(program, processes);
         // Under any other runtime a program's calls may not be the kernel's own.
         let has_overlays = [RUNC, CRUN].contains(&&*kind) && super::overlay::are_possible();
         offer.most.file_system = has_overlays.then_some(FileSystem::Overlay);
@@ -80,8 +85,9 @@ impl RuntimeArgs {
             program: found,
             arguments: self.runtime_arg.clone(),
             offer,
-            processes: self.container_processes,
+            processes,
             process_ids: commons::machines_process_ids(),
+            shared_ids,
             spares: self.spare_containers,
         }))
     }
@@ -206,7 +212,7 @@ impl Runtime {
     /// How many of the machine's process ids a container may take. gVisor keeps to the container's own
     /// limit by itself, and needs an unknown number of threads for that, so it gets half of what all share.
     pub(crate) fn machines_processes(&self) -> u32 {
-        let half = (commons::share_of_ids(self.process_ids) / 2).try_into().unwrap_or(u32::MAX);
+        let half = (self.shared_ids / 2).try_into().unwrap_or(u32::MAX);
         if self.is_gvisor() { self.processes.max(half) } else { self.processes }
     }
 

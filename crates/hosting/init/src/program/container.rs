@@ -88,6 +88,7 @@ struct Init {
     /// How many relays have ever been in use at once. The others' memory is never touched.
     relays_used: usize,
     terminals: Result<Fd>,
+    is_under_gvisor: bool,
     signals: ChildSignals,
     /// It is never read, since the shim needs the signal to stay pending.
     sigterm: Fd,
@@ -128,6 +129,7 @@ pub fn serve(under_gvisor: Option<(&CStr, &CStr)>) -> Result {
         relay_of: [None; SLOTS],
         relays_used: 0,
         terminals: sys::open(sys::AT_FDCWD, c"/dev/pts", sys::O_RDONLY),
+        is_under_gvisor: under_gvisor.is_some(),
         signals: ChildSignals::new()?,
         sigterm: sys::watch_signals(sys::signal_bit(sys::SIGTERM))?,
         is_sigterm_reported: false,
@@ -295,7 +297,7 @@ impl Init {
             } else if input_kind == b"\"Tty\"" {
                 let free = self.relays.0.iter().position(Relay::is_free).ok_or(sys::EAGAIN)?;
                 let terminal = Terminal::open(self.terminals?)?;
-                self.relays.0[free].start(terminal, [streams[0], streams[1]]);
+                self.relays.0[free].start(terminal, [streams[0], streams[1]], self.is_under_gvisor);
                 (streams[0], streams[1]) = (-1, -1);
                 self.relay_of[index] = Some(free);
                 self.relays_used = self.relays_used.max(free + 1);

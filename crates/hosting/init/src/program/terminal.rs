@@ -14,6 +14,9 @@ use super::wire::Size;
 const END_OF_INPUT: u8 = 4;
 /// A shell that still has lines to run changes the terminal's mode again sooner than this.
 pub const SETTLED_MS: u32 = 100;
+/// gVisor does not tell a master that its last replica has closed. So there a terminal whose command has
+/// exited is hung up once it has been quiet for this long.
+const QUIET_MS: u64 = 500;
 
 #[derive(Clone, Copy)]
 pub struct Terminal {
@@ -51,6 +54,7 @@ pub struct Relay {
     /// Whether the kernel has edited lines since the input's end was typed. A program that then edits them
     /// itself, as shells do, gets a NUL in its place.
     may_lose_end: bool,
+    is_under_gvisor: bool,
     pub terminal: Terminal,
     pipes: [Fd; 2],
     typed: Flow,
@@ -60,7 +64,8 @@ pub struct Relay {
 
 impl Relay {
     /// Takes over the terminal's descriptors, and the pipes.
-    pub fn start(&mut self, terminal: Terminal, pipes @ [input, output]: [Fd; 2]) {
+    pub fn start(&mut self, terminal: Terminal, pipes: [Fd; 2], is_under_gvisor: bool) {
+        let [input, output] = pipes;
         pipes.into_iter().for_each(sys::stop_blocking);
         let (typed, shown) =
             (Flow::new(input, terminal.master), Flow::new(terminal.master, output));
@@ -68,6 +73,7 @@ impl Relay {
             is_open: true,
             is_held: true,
             may_lose_end: false,
+            is_under_gvisor,
             terminal,
             pipes,
             typed,
@@ -90,7 +96,7 @@ impl Relay {
     /// The command has ended.
     pub fn release(&mut self) {
         sys::close(self.terminal.replica);
-        self.is_held = false;
+        (self.is_held, self.last_active) = (false, sys::milliseconds());
         if !self.is_open {
             sys::close(self.terminal.master);
         }
@@ -105,7 +111,11 @@ impl Relay {
 
     /// Whether it must [`advance`](Self::advance) before long, even if nothing is ready.
     pub fn is_timed(&self) -> bool {
-        self.is_open && self.is_held && self.typed.has_ended()
+        self.may_hang_up() || self.is_open && self.is_held && self.typed.has_ended()
+    }
+
+    fn may_hang_up(&self) -> bool {
+        self.is_under_gvisor && self.is_open && !self.is_held && self.shown.unwritten.is_empty()
     }
 
     /// Acts on what has become of the [`awaited`](Self::awaited).
@@ -130,7 +140,8 @@ impl Relay {
             }
         }
         let has_closed = shown.is_ready() && !self.shown.advance();
-        if has_closed || is_unheard {
+        let is_quiet = self.may_hang_up() && now - self.last_active >= QUIET_MS;
+        if has_closed || is_unheard || is_quiet {
             self.is_open = false;
             self.pipes.into_iter().for_each(sys::close);
             if !self.is_held {

@@ -74,12 +74,9 @@ impl Draft<'_> {
         status.mtime.map_or(Ok(()), |mtime| futimens(&self.file, &times(mtime)))?;
         if self.temporary.is_none() {
             let own = format!("/proc/self/fd/{}", self.file.as_raw_fd());
-            let link =
-                |name: &OsStr| linkat(CWD, &own, &self.name.0, name, AtFlags::SYMLINK_FOLLOW);
-            match link(self.name.1) {
-                Err(Errno::EXIST) => link(self.temporary.insert(draft_name()))?,
-                linked => return Ok(linked?),
-            }
+            // Even a free name is reached by a rename, which is how a watcher knows a finished file.
+            let temporary = self.temporary.insert(draft_name()).as_os_str();
+            linkat(CWD, &own, &self.name.0, temporary, AtFlags::SYMLINK_FOLLOW)?;
         }
         let temporary = self.temporary.as_deref().expect("it has just been given one");
         // Programs have run since it got that name.
