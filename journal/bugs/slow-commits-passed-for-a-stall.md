@@ -12,4 +12,4 @@ We first meant to ask only whether slots advance. But a full slot on such a stor
 
 **Test.** `test_slow_commits_are_no_stall`. `test_errors_that_last_are_a_stall` guards the other side.
 
-**Cost.** While commits take over half a second, each waiting host makes two more calls a second for each shard, and each server has at most one write of 10 KiB more in flight. A store that leaves only slots hanging, and takes other writes, now passes for slow.
+**Cost.** While commits take over half a second, each waiting host makes two more calls a second for each shard, and each server has at most one write of 10 KiB more in flight. A store that left only slots hanging [passed for slow](a-hung-slot-passed-for-a-slow-one.md) at first.

@@ -242,12 +242,11 @@ impl Shard {
         self.wait_for(last).await
     }
 
-    /// Runs `wait`, and then waits for any slot of which the store has failed a write.
-    pub async fn past_failures(&self, wait: impl Future<Output = ()>) -> Result<()> {
+    /// Runs `wait`, and then tells whether every slot of which the store has failed a write is durable.
+    pub async fn is_past_failures(&self, wait: impl Future<Output = ()>) -> Result<bool> {
         self.patiently(async {
             wait.await;
-            self.watch_for(Slot(self.0.failed.load(Relaxed))).await;
-            Ok(())
+            Ok(self.0.failed.load(Relaxed) <= self.last_durable().0)
         })
         .await
     }

@@ -173,14 +173,19 @@ impl Lease {
     async fn await_sign_of_life(&self, host: &Shared) {
         let (servers, leader) =
             (host.resources.servers(), Service::Leader(Some(self.id.session.shard())));
-        let silent_for = servers.outages().silence(|it| it == leader).age;
+        let silent_for = servers.outages().unheard_for(leader);
         let (Ok(_only), true) = (self.doubting.try_lock(), silent_for >= DOUBT_AFTER) else {
             return;
         };
         let unwatched = servers.clone().with_outages(Outages::default());
         let call = AwaitSignOfLife { lease: self.id, silent_for };
-        if unwatched.call(&call, CONFIRM_TIMEOUT).await.is_ok() {
-            servers.outages().note_answer(leader);
+        match unwatched.call(&call, CONFIRM_TIMEOUT).await {
+            Ok(true) => servers.outages().note_only_slow(leader),
+            Ok(false) => {
+                servers.outages().note_recanted(leader);
+                sleep(DOUBT_AFTER).await;
+            }
+            Err(_) => {}
         }
     }
 

@@ -107,6 +107,10 @@ struct Health {
     /// The same, but a request that is given up does not outweigh the signs of life, since a program
     /// that fills the link can bring that about.
     quiet_since: Instant,
+    /// Since when it has given only its word that it is slow, which it may yet take back.
+    slow_since: Option<Instant>,
+    /// Whether it has taken that word back.
+    has_recanted: bool,
     /// Whether a request has failed promptly since the last answer, which no program can bring about.
     was_refused: bool,
     is_failing: bool,
@@ -205,15 +209,14 @@ impl Outages {
                 0 => awaits_retry.then_some(it.last_ended)?,
                 _ => now,
             };
-            let age = now - it.quiet_since;
             let is_link_clear =
                 *link_was_clear > Some(it.quiet_since) && *link_was_full < Some(it.quiet_since);
             let needed = if it.was_refused || is_link_clear { STALL_MIN } else { SILENCE_MAX };
-            Some(Silence {
-                is_stall: until - it.quiet_since >= needed,
-                age,
-                service: Some(*service),
-            })
+            let is_stall = until - it.quiet_since >= needed;
+            // What it has called slow stays in doubt, and is part of a stall only if it recants.
+            let since = it.slow_since.filter(|_| !is_stall || it.has_recanted);
+            let age = now - since.unwrap_or(it.quiet_since);
+            Some(Silence { is_stall, age, service: Some(*service) })
         };
         let all = services.iter().filter_map(of).chain(refused.values().map(Refused::silence));
         all.filter(|it| it.service.is_some_and(&is_chosen)).max().unwrap_or_default()
@@ -225,6 +228,7 @@ impl Outages {
         let now = Instant::now();
         for health in self.0.state.lock().services.values_mut().filter(|it| !it.was_refused) {
             health.quiet_since = now.min(health.quiet_since + delay);
+            health.slow_since = health.slow_since.map(|it| now.min(it + delay));
         }
     }
 
@@ -286,9 +290,24 @@ impl Outages {
         self.0.note(service, Event::SignOfLife { explains: Duration::MAX });
     }
 
-    /// Says that the service has answered a request that was not watched.
-    pub fn note_answer(&self, service: Service) {
-        self.0.note(service, Event::Answered);
+    /// For how long requests have waited for the service with no word from it.
+    pub fn unheard_for(&self, service: Service) -> Duration {
+        let services = &self.0.state.lock().services;
+        let waiting = services.get(&service).filter(|it| it.requests > 0);
+        waiting.map(|it| it.quiet_since.elapsed()).unwrap_or_default()
+    }
+
+    /// Says that the service has given its word that it is only slow. Its [`Silence`] goes on ageing, but is
+    /// no stall.
+    pub fn note_only_slow(&self, service: Service) {
+        self.0.note(service, Event::OnlySlow);
+    }
+
+    /// Says that the work which the service may have called slow has failed.
+    pub fn note_recanted(&self, service: Service) {
+        if let Some(health) = self.0.state.lock().services.get_mut(&service) {
+            health.has_recanted = true;
+        }
     }
 
     /// Says that the node's link now has a queue, which can add this much to any service's silence.
@@ -406,6 +425,7 @@ enum Event {
     SignOfLife {
         explains: Duration,
     },
+    OnlySlow,
     Answered,
     Failed,
     FailedLate,
@@ -437,7 +457,13 @@ impl Inner {
             health.was_refused |= !is_late;
         }
         match event {
-            Event::Answered => (health.quiet_since, health.was_refused) = (now, false),
+            Event::Answered | Event::OnlySlow => {
+                // A word that follows a recantation speaks of later work.
+                let goes_on = event == Event::OnlySlow && !health.has_recanted;
+                let since = health.slow_since.unwrap_or(health.quiet_since);
+                (health.slow_since, health.has_recanted) = (goes_on.then_some(since), false);
+                (health.quiet_since, health.was_refused) = (now, false);
+            }
             Event::SignOfLife { explains }
                 if !health.was_refused && now - health.unanswered_since < explains =>
             {
@@ -453,7 +479,7 @@ impl Inner {
             }
         }
         match event {
-            Event::Answered => {
+            Event::Answered | Event::OnlySlow => {
                 (health.has_error, health.was_starved) = (false, false);
                 (health.unanswered_since, health.may_starve_until) = (now, now + DOUBT_AFTER);
             }
@@ -494,6 +520,8 @@ impl<'a> Request<'a> {
             unanswered_since: now,
             silent_since: now,
             quiet_since: now,
+            slow_since: None,
+            has_recanted: false,
             was_refused: false,
             is_failing: false,
             has_error: false,
@@ -637,6 +665,26 @@ mod tests {
                 sleep(SECOND).await;
             }
         });
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wait_that_was_called_slow_joins_a_stall_only_if_that_is_recanted() {
+        for (recants, stalled) in [(false, 2 * SECOND), (true, 6 * SECOND)] {
+            let (outages, leader) = (Outages::default(), Service::Leader(None));
+            let silence = || outages.silence(|_| true);
+            tokio::join!(request(&outages, leader, 9 * SECOND, Ok(())), async {
+                for _ in 0..4 {
+                    sleep(SECOND).await;
+                    outages.note_only_slow(leader);
+                }
+                assert_eq!((silence().is_stall, silence().age), (false, 4 * SECOND));
+                if recants {
+                    outages.note_recanted(leader);
+                }
+                sleep(2 * SECOND).await;
+                assert_eq!((silence().is_stall, silence().age), (true, stalled));
+            });
+        }
     }
 
     #[tokio::test(start_paused = true)]

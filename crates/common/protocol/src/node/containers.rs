@@ -67,14 +67,14 @@ pub(super) mod all_limits {
     }
 }
 
-/// Succeeds once the leader of a lease knows that its commits are only slow: its store has taken a write
-/// since the host last heard from that leader, and has failed none of the slot that is on its way.
+/// Answered once the store of a lease's leader has taken a write since the host last heard from that leader.
+/// True if its commits may be only slow, and false if the store has failed a write of the slot on its way.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitSignOfLife {
     pub lease: LeaseId,
     pub silent_for: std::time::Duration,
 }
-call!(AwaitSignOfLife => (), "host/await-sign-of-life", Binary, Host, |c| [c.lease.session.family]);
+call!(AwaitSignOfLife => bool, "host/await-sign-of-life", Binary, Host, |c| [c.lease.session.family]);
 
 /// Asks whether the leader of a lease can call its host, as it must to move a command's streams.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -22,9 +22,10 @@ pub fn register(routes: &mut Routes) {
     routes.on_leader(call_back).on_leader(await_sign_of_life);
 }
 
-async fn await_sign_of_life(leader: Arc<ShardLeader>, call: AwaitSignOfLife) -> Result<()> {
+async fn await_sign_of_life(leader: Arc<ShardLeader>, call: AwaitSignOfLife) -> Result<bool> {
     let (node, since) = (&leader.node, Instant::now().checked_sub(call.silent_for));
-    leader.shard.past_failures(node.cluster.watched.written_after(since, node.env.random())).await
+    let written = node.cluster.watched.written_after(since, node.env.random());
+    leader.shard.is_past_failures(written).await
 }
 
 async fn call_back(leader: Arc<ShardLeader>, CallBack { lease }: CallBack) -> Result<bool> {
