@@ -47,11 +47,14 @@ The third needs to know whether a link leads straight to the ancestor. Without t
 
 **A push undid the third rule.** If the parent or a sibling is merged into the root first, the file does not come, since the root seems to have removed it. That merge's link then vouched for the removal, and the pull deleted the file. Refusing the push would refuse every second winner of a search in which the first deleted a file. So the push applies as before, and its link names those files, which keep their earlier ancestors. The law now has such pushes. The figures above are from before that.
 
+**So did a second push,** as the next tester found. Its ancestor is the state of the first push, to which that link leads straight, so no file was looked at. The candidates are now all that the source has changed since any older ancestor, which the merge lists anyway. That tester also had a second winner refused after the first had deleted 6,000 files, since the link had no room for their names. A directory that the result lacks now stands for its files. After a collection, two links could lead to one state, and the search named the exclusions of one while it took the reach of the other. It now keeps the way that has the better reach.
+
 **The first rule was too wide.** It went by names alone, so `app.db-shm`, an empty log, or `build.wal` beside a directory `build` lost its ancestor although it had come. A later removal of it was then dropped. The rule now takes a log as the merge itself does, with bytes and beside a file. If the link has only a wider glob for the database, the log must merge alike with both ancestors.
 
 ## What is left
 
 - A fork that has changed nothing counts as a later state than its origin. So if a session's checkpoint is merged in its place, its pull can have a false conflict.
+- A push is still refused if the files that its link must name, in directories that remain, pass 16,384 or 384 KiB.
 - A link that 0.8's collector has already joined has no mark, and counts as straight.
 - Links with the same list of globs are ignored together. So a file that did reach the root by an earlier merge can still be doubted.
 - If the parent is merged *into* the root, a tracked file that its child left behind under a directory's glob or an ending does not come, and is not listed again. Nothing is removed, and a merge of the child with `--take-source` brings it.

@@ -6,7 +6,7 @@
 
 **Cause.** `lost_paths` listed a scratch file only if `--take-source` removed it, and only names that ended empty.
 
-**Fix.** It lists every file of a zone that goes without another of its kind in its place.
+**Fix.** It lists every file of a zone that goes without another of its kind in its place. The law's seed 1412 then showed that a fast-forward still listed none.
 
 **Test.** `removed_scratch_files_are_listed_as_lost`, `test_lost_lists_a_removed_scratch_file`, and seed 8435 of the law.
 

@@ -1,6 +1,6 @@
 """Pushes into a root that has left part of an earlier merge behind."""
 
-from harness import TRIGGER, Cluster, known_issue, promise
+from harness import TRIGGER, Cluster, promise
 
 from .test_merge_limits import work
 from .test_merged_units import CODE, forks, merge
@@ -8,11 +8,6 @@ from .test_suggested_globs import sides
 from .units import files_of
 
 
-@known_issue(
-    harm="loss",
-    text="If a child moves its parent's file into a zone that stays behind, and the parent is then"
-    " merged into the root twice, its next pull deletes that file with exit 0.",
-)
 def test_a_second_push_vouches_for_no_removal(cluster: Cluster) -> None:
     parent, root = sides(cluster, "mkdir -p tmp", "echo 1 > results", "echo 2 > tmp/log")
     child, _ = forks(cluster, parent, "mv results tmp; touch edit")
@@ -24,11 +19,6 @@ def test_a_second_push_vouches_for_no_removal(cluster: Cluster) -> None:
     promise({"results", "tmp/results"} & files_of(cluster, parent).keys(), answer)
 
 
-@known_issue(
-    harm="other",
-    text="Once one winner has deleted thousands of its parent's files, and left a zone behind, a"
-    " second winner's merge into the root is `invalid`.",
-)
 def test_a_second_winner_merges_after_a_large_removal(cluster: Cluster) -> None:
     many = f"mkdir data; cd data; seq -f %0200g {2200 if TRIGGER else 9} | xargs touch"
     parent, root = sides(cluster, "mkdir -p tmp", many, "echo 2 > tmp/log")

@@ -2,16 +2,11 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import TRIGGER, Mount, Scene, known_issue, promise
+from harness import TRIGGER, Mount, Scene, promise
 
 from .test_unnoticed_moves import move
 
 
-@known_issue(
-    harm="loss",
-    text="Nothing holds a session between the two commits of its move. A `delete` without force"
-    " then removes it with its files, and a waiting resume takes it from its trial.",
-)
 def test_a_session_is_held_all_through_its_move(scene: Scene) -> None:
     """Several callers keep trying each session, and one that gets through is enough."""
     cluster = scene.up(hosts=2)

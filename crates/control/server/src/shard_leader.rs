@@ -15,7 +15,7 @@ use futures::future::try_join;
 use crate::handlers::leases::lifetimes;
 use crate::handlers::leases::liveness;
 use crate::soft_state::{
-    Holders, InFlightCalls, MergeReads, PulledNames, WaitingForks, Work, Workers,
+    Holders, InFlightCalls, MergeReads, MovingSessions, PulledNames, WaitingForks, Work, Workers,
 };
 use crate::{Node, collector};
 
@@ -24,6 +24,7 @@ pub struct ShardLeader {
     pub node: Arc<Node>,
     pub shard: Shard,
     pub(crate) holders: Holders,
+    pub(crate) moving: MovingSessions,
     pub(crate) waiting_forks: WaitingForks,
     pub(crate) workers: Workers,
     pub(crate) in_flight: InFlightCalls,
@@ -48,6 +49,7 @@ impl ShardLeader {
             holders: Holders::new(node.stalled_renewals.clone()),
             node,
             shard,
+            moving: MovingSessions::default(),
             waiting_forks: WaitingForks::default(),
             workers: Workers::new(),
             in_flight: InFlightCalls::default(),
@@ -107,7 +109,7 @@ impl ShardLeader {
         }
     }
 
-    /// `Held` if the session's lease is live.
+    /// `Held` if the session's lease is live, or is being moved.
     pub(crate) async fn check_unheld(&self, session: &Session) -> Result<()> {
         match &session.holder {
             Some(holder)
@@ -121,6 +123,9 @@ impl ShardLeader {
                 }
                 Err(Error::held(format!("session {id} is mounted on {host}"))
                     .with_hint(format!("`forklog pause {lease}` releases it")))
+            }
+            None if self.moving.contains(session.id) => {
+                Err(Error::held(format!("session {} is moving to another host", session.id)))
             }
             _ => Ok(()),
         }

@@ -46,7 +46,7 @@ pub fn last_links_among(links: &[Link], position: Position) -> Vec<Link> {
 /// The exclusions on one way to a point. With none, that way holds for every path.
 type Way = Arc<BTreeSet<Exclusion>>;
 
-/// How much the left tip is known to have had of a point's files. The best comes first.
+/// How much a tip is known to have had of a point's files. The best comes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Reach {
     /// No merge on the way left anything out.
@@ -65,7 +65,8 @@ struct Paint {
     right: Option<Way>,
     /// An ancestor of an answer, and so not an answer itself.
     stale: Option<Way>,
-    reach: Option<Reach>,
+    /// That of the left way and of the right.
+    reaches: [Option<Reach>; 2],
 }
 
 impl Paint {
@@ -86,16 +87,20 @@ impl Paint {
     }
 
     fn add(&mut self, mut other: Self) {
-        self.reach = self.reach.into_iter().chain(other.reach).min();
-        for (own, other) in self.ways().into_iter().zip(other.ways()) {
-            *own = own.take().into_iter().chain(other.take()).min_by_key(|way| way.len());
+        // The way that is kept must be the one that gives the reach, since only its exclusions are met.
+        let reaches = [self.reaches, other.reaches];
+        self.reaches = [0, 1].map(|at| reaches.iter().filter_map(|it| it[at]).min());
+        for (at, (own, other)) in self.ways().into_iter().zip(other.ways()).enumerate() {
+            let ways = [own.take(), other.take()].into_iter().zip(reaches);
+            let ways = ways.filter_map(|(way, reaches)| Some((reaches.get(at).copied(), way?)));
+            *own = ways.min_by_key(|(reach, way)| (*reach, way.len())).map(|it| it.1);
         }
     }
 
     /// What is stale for every path stays so for each path that has the link at all.
     fn past(&self, exclusions: &BTreeSet<Exclusion>, reach: Reach) -> Self {
         let mut paint = if self.is_stale_for_all() { Self::stale() } else { self.clone() };
-        paint.reach = paint.reach.map(|own| own.max(reach));
+        paint.reaches = paint.reaches.map(|own| Some(own?.max(reach)));
         for way in paint.ways().into_iter().flatten().filter(|way| !way.is_superset(exclusions)) {
             *way = Arc::new(&**way | exclusions);
         }
@@ -199,10 +204,10 @@ pub async fn is_ancestor_behind_exclusions(
     side: Side,
     ignored: &BTreeSet<Exclusion>,
 ) -> Result<bool> {
-    let (tips, met) = ([side, side.other()].map(|it| tips[it as usize]), &mut BTreeSet::new());
+    let met = &mut BTreeSet::new();
     let reaches = search(graph, tips, ignored, met).await?;
     let answers = newest_common_ancestors(graph, tips, ignored, met).await?;
-    Ok(answers.iter().any(|point| reaches[point] == Reach::Behind))
+    Ok(answers.iter().any(|point| reaches[point][side as usize] == Some(Reach::Behind)))
 }
 
 /// Whether `point` is `ancestor`, or leads to it through the starts of forks alone. It then has no
@@ -227,7 +232,7 @@ async fn search(
     [left, right]: [Point; 2],
     ignored: &BTreeSet<Exclusion>,
     met: &mut BTreeSet<Exclusion>,
-) -> Result<BTreeMap<Point, Reach>> {
+) -> Result<BTreeMap<Point, [Option<Reach>; 2]>> {
     let mut search = Search {
         graph,
         frontier: BTreeMap::new(),
@@ -236,23 +241,25 @@ async fn search(
         meet_at_a_start: None,
     };
     let (way, reach) = (Some(Way::default()), Some(Reach::Whole));
-    search.add(left, Paint { left: way.clone(), reach, ..Paint::default() }).await?;
-    search.add(right, Paint { right: way, ..Paint::default() }).await?;
+    search
+        .add(left, Paint { left: way.clone(), reaches: [reach, None], ..Paint::default() })
+        .await?;
+    search.add(right, Paint { right: way, reaches: [None, reach], ..Paint::default() }).await?;
 
     let mut answers = BTreeMap::new();
     while search.may_hold_an_answer()
         && let Some(((depth, point), mut paint, links)) = search.pop()
     {
         if paint.fresh() == [1, 1] {
-            answers.extend(paint.stale.is_none().then_some(point).zip(paint.reach));
+            answers.extend(paint.stale.is_none().then_some((point, paint.reaches)));
             met.extend(paint.ways().into_iter().flatten().flat_map(|way| way.iter().cloned()));
             paint = Paint::stale();
             if !search.may_hold_an_answer() {
                 break;
             }
         }
-        if paint.reach == Some(Reach::Straight) {
-            paint.reach = Some(Reach::Behind);
+        for reach in paint.reaches.iter_mut().flatten().filter(|it| **it == Reach::Straight) {
+            *reach = Reach::Behind;
         }
         // An earlier point under the same links carries the paint on from here.
         if let Some((&next, _)) = search.frontier.last_key_value()

@@ -68,7 +68,9 @@ impl Exclusion {
     /// The policy for a new link.
     pub(crate) fn stored(asked: &[String], left_behind: &LeftBehind) -> MergePolicy {
         let (LeftBehind { globs, witnesses, scratch, .. }, end) = (left_behind, &[String::new()]);
-        let exclude = [asked, end, globs, witnesses, end, scratch, end].concat();
+        let exclude =
+            [asked, &left_behind.unproven_directories, end, globs, witnesses, end, scratch, end]
+                .concat();
         MergePolicy { exclude, ..MergePolicy::default() }
     }
 

@@ -11,13 +11,15 @@ use forklog_protocol::api::{FilePath, steers_terminal};
 use forklog_tree::Tree;
 
 use crate::file::is_dir;
-use crate::git::{Git, Status};
+use crate::git::Git;
 use crate::globs::quote;
 use crate::path::{Path, is_within, parents, split};
+use crate::removals::Unproven;
 use crate::row::{Row, Rows};
 use crate::scratch::{Scratch, is_system_directory};
 use crate::table::Table;
-use crate::{Ancestry, in_batches, typed_globs};
+use crate::zones::is_in_a_zone;
+use crate::{Ancestry, Policy, in_batches, typed_globs};
 
 /// Past this many paths, ignored files are named by their endings, as a build in the source tree needs.
 const PATHS_NAMED_MAX: usize = 64;
@@ -40,6 +42,8 @@ pub struct LeftBehind {
     /// The globs for paths that must keep their earlier ancestors although nothing stays behind there.
     /// Only the merge's link needs them.
     pub(crate) witnesses: Vec<String>,
+    /// The link has these among the caller's globs, since those cover even what git tracks.
+    pub(crate) unproven_directories: Vec<String>,
     /// The files of zones that the target loses.
     pub lost: Vec<Path>,
     /// What a caller would type to name the shallowest of `paths`.
@@ -52,9 +56,11 @@ impl LeftBehind {
         table: &Table<'_, impl Ancestry>,
         git: &Git,
         witnesses: &[Path],
+        unproven: Unproven,
         base: &Tree,
     ) -> Result<Self> {
-        if !table.policy.is_for_code() && witnesses.is_empty() {
+        let witnesses = [witnesses, &unproven.files].concat();
+        if !table.policy.is_for_code() && witnesses.is_empty() && unproven.directories.is_empty() {
             return Ok(Self::default());
         }
         let rows = &table.rows;
@@ -63,9 +69,12 @@ impl LeftBehind {
         let scratch = table.policy.scratch().map_or(Vec::new(), |it| bounds_of_zones(rows, it));
         let listed = BTreeSet::from_iter(paths.iter().cloned());
         let witnesses = witnesses.iter().filter(|it| !is_within(&listed, it));
-        let named = Vec::from_iter(paths.iter().chain(witnesses.clone()));
+        let named =
+            Vec::from_iter(paths.iter().chain(witnesses.clone()).chain(&unproven.directories));
+        let unproven_directories =
+            Vec::from_iter(unproven.directories.iter().map(|it| glob_of(it)));
         let witnesses = Vec::from_iter(witnesses.map(|it| glob_of(it)));
-        let all = globs.iter().chain(&scratch).chain(&witnesses);
+        let all = globs.iter().chain(&scratch).chain(&witnesses).chain(&unproven_directories);
         if all.clone().count() > GLOBS_MAX || all.map(String::len).sum::<usize>() > GLOBS_BYTES_MAX
         {
             let (count, first) = (named.len(), named[0].escape_ascii());
@@ -78,9 +87,12 @@ impl LeftBehind {
             Some(path) => Some(typed_globs::naming(path, base).await?),
             None => None,
         };
-        let lost =
-            if table.policy.is_for_code() { lost_paths(rows, git).await? } else { Vec::new() };
-        Ok(Self { paths, globs, scratch, witnesses, lost, suggestion })
+        let lost = if table.policy.is_for_code() {
+            lost_paths(rows, git, table.policy).await?
+        } else {
+            Vec::new()
+        };
+        Ok(Self { paths, globs, scratch, witnesses, unproven_directories, lost, suggestion })
     }
 
     /// The first of the lost paths, as the record names them.
@@ -197,16 +209,16 @@ fn bounds_of_zones(rows: &Rows, scratch: &Scratch) -> Vec<String> {
 
 /// The outermost paths that the merge removes and git could not bring back, which are the ignored
 /// ones and the scratch ones.
-async fn lost_paths(rows: &Rows, git: &Git) -> Result<Vec<Path>> {
+async fn lost_paths(rows: &Rows, git: &Git, policy: &Policy) -> Result<Vec<Path>> {
     let is_removed =
         |row: &Row| row.changes_target() && row.result().is_none() || row.drops_targets_file();
     let rows =
         Vec::from_iter(rows.iter().filter(|(_, row)| row.target.is_some() && is_removed(row)));
-    let found = in_batches(&rows, |(path, row)| git.status(path, row.is_dir_on_a_side())).await?;
-    let ignored = rows
-        .iter()
-        .zip(found)
-        .filter(|((_, row), status)| *status == Status::Ignored || row.is_scratch);
+    // A fast-forward has not sorted its rows into zones.
+    let found =
+        in_batches(&rows, |(path, row)| is_in_a_zone(path, row.is_dir_on_a_side(), git, policy))
+            .await?;
+    let ignored = rows.iter().zip(found).filter(|(_, is_in_a_zone)| *is_in_a_zone);
     let ignored = BTreeSet::from_iter(ignored.map(|((path, _), _)| &path[..]));
     let is_outermost = |path: &&&[u8]| parents(path).next().is_none_or(|it| !ignored.contains(it));
     Ok(ignored.iter().filter(is_outermost).map(|path| path.to_vec()).collect())

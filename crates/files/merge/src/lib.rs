@@ -72,6 +72,7 @@ use crate::files::Files;
 use crate::git::Git;
 use crate::lineage::Lineage;
 use crate::path::Path;
+use crate::removals::Unproven;
 use crate::row::{Outcome, Row, Rows};
 use crate::table::Table;
 use crate::zones::Zones;
@@ -159,6 +160,7 @@ impl Plan {
     pub fn excludes(&self) -> bool {
         self.decided.iter().any(|decision| decision.rule == Rule::Exclude)
             || !self.left_behind.witnesses.is_empty()
+            || !self.left_behind.unproven_directories.is_empty()
     }
 }
 
@@ -209,7 +211,7 @@ async fn run_passes(inputs: &Inputs<'_, impl Ancestry>) -> Result<Plan> {
         && Box::pin(split_paths(&table.rows, &git)).await?.is_empty()
         && !(policy.is_for_code() && git.is_in_mid_command(&table).await?)
     {
-        let left_behind = LeftBehind::new(&table, &git, &[], &base).await?;
+        let left_behind = LeftBehind::new(&table, &git, &[], Unproven::default(), &base).await?;
         return Ok(Plan { left_behind, ..fast_forward });
     }
 
@@ -235,9 +237,8 @@ async fn run_passes(inputs: &Inputs<'_, impl Ancestry>) -> Result<Plan> {
     if !conflicts.is_empty() {
         return Ok(Plan::new(Action::Refuse(conflicts), decided));
     }
-    let mut witnesses = Box::pin(removals::unproven_in_target(&table, &git)).await?;
-    witnesses.extend_from_slice(&zones.witnesses);
-    let left_behind = LeftBehind::new(&table, &git, &witnesses, &base).await?;
+    let unproven = Box::pin(removals::unproven_in_target(&table, &git)).await?;
+    let left_behind = LeftBehind::new(&table, &git, &zones.witnesses, unproven, &base).await?;
     let base = Files::new(base, job.clone());
     let dates = Dates::choose(&mut table, &git, &zones, &base).await?;
     let chosen_times = dates.chosen.clone();

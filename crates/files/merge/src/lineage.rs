@@ -202,19 +202,6 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
         scratch: Option<&Scratch>,
     ) -> Result<Option<Arc<[Files]>>> {
         let (own, _) = self.class_of(path, false, sides, scratch).await?;
-        self.class_before_leftovers(side, &own).await
-    }
-
-    /// As [`Self::before_leftovers`], for a path that no merge has excluded.
-    pub async fn usual_before_leftovers(&self, side: Side) -> Result<Option<Arc<[Files]>>> {
-        self.class_before_leftovers(side, &self.usual).await
-    }
-
-    async fn class_before_leftovers(
-        &self,
-        side: Side,
-        own: &Arc<Answer>,
-    ) -> Result<Option<Arc<[Files]>>> {
         let search = async || {
             let mut answer = own.clone();
             loop {

@@ -5,6 +5,7 @@
 //! parent now pulls from that session, the file looks merely deleted. So where the ancestor lies behind
 //! such a merge, a removal must also hold against the ancestor from before it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use forklog_core::Result;
@@ -12,11 +13,19 @@ use forklog_protocol::api::ConflictKind;
 use forklog_tree::Ino;
 
 use crate::git::{Git, Status};
-use crate::path::Path;
+use crate::path::{Path, parents};
 use crate::row::{Outcome, Row, Side};
 use crate::table::Table;
 use crate::zones::{contest, is_in_a_zone};
 use crate::{Ancestry, File, in_batches};
+
+/// Removals of the target's that a link must not vouch for.
+#[derive(Default)]
+pub struct Unproven {
+    pub files: Vec<Path>,
+    /// The result lacks each whole, so it stands for all that is in it.
+    pub directories: BTreeSet<Path>,
+}
 
 /// Makes a conflict of each [`unproven`] removal.
 pub async fn refuse_unproven(table: &mut Table<'_, impl Ancestry>, git: &Git) -> Result<()> {
@@ -47,20 +56,40 @@ pub async fn unproven(table: &Table<'_, impl Ancestry>, git: &Git) -> Result<Vec
 /// The source's files that do not come because the target seems to have removed them, although it may
 /// never have had them. They keep their earlier ancestors, or this merge's link would vouch for the
 /// removal in a later pull.
-pub async fn unproven_in_target(table: &Table<'_, impl Ancestry>, git: &Git) -> Result<Vec<Path>> {
-    let paths = Vec::from_iter(table.changes_since_leftovers().await?);
-    let is_doubted = async |path: &Path| {
-        let (Some(file), target) = table.sides.versions(path).await? else { return Ok(false) };
+pub async fn unproven_in_target(table: &Table<'_, impl Ancestry>, git: &Git) -> Result<Unproven> {
+    let paths = Vec::from_iter(&table.touched_earlier);
+    let is_doubted = async |&path: &&Path| {
+        let kinds =
+            [table.sides.source.resolve(path).await?, table.sides.target.resolve(path).await?];
+        let [source, target] = kinds.map(|it| it.map(|entry| entry.kind));
+        if source == target {
+            return Ok(false);
+        }
+        let Some(file) = table.sides.source.at(path).await? else { return Ok(false) };
         let is_decided =
             table.rows.get(path).is_some_and(|it| it.rule.is_some() || it.changes_target());
         Ok(!file.is_dir()
             && !is_decided
-            && target.is_none_or(|it| it.inode.kind != file.inode.kind)
-            && !is_in_a_zone(path, git, table.policy).await?
+            && !is_in_a_zone(path, false, git, table.policy).await?
             && is_unproven(table, git, Side::Target, path, &file, &[]).await?)
     };
     let doubts = in_batches(&paths, is_doubted).await?;
-    Ok(paths.into_iter().zip(doubts).filter(|it| it.1).map(|it| it.0).collect())
+    let mut found = Unproven::default();
+    for (path, _) in paths.into_iter().zip(doubts).filter(|it| it.1) {
+        let mut top = None;
+        for dir in parents(path) {
+            let comes = table.rows.get(dir).is_some_and(|it| it.result().is_some());
+            if comes || table.sides.target.resolve(dir).await?.is_some() {
+                break;
+            }
+            top = Some(dir);
+        }
+        match top {
+            Some(dir) => _ = found.directories.insert(dir.to_vec()),
+            None => found.files.push(path.clone()),
+        }
+    }
+    Ok(found)
 }
 
 /// Whether `remover` may never have had this file of the other side's. `inos` are its earlier inodes.

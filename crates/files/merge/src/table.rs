@@ -29,6 +29,8 @@ pub struct Table<'a, A> {
     pub rows: Rows,
     /// The paths that the source wrote or touched since a usual ancestor.
     pub touched_in_source: BTreeSet<Path>,
+    /// Those that it wrote since an ancestor that only excluded paths have.
+    pub touched_earlier: BTreeSet<Path>,
     lineage: Lineage<'a, A>,
     /// Those of the two sides, which say what a glob covers.
     work_trees: [WorkTrees; 2],
@@ -49,6 +51,7 @@ impl<'a, A: Ancestry> Table<'a, A> {
             policy,
             rows: Rows::new(),
             touched_in_source: BTreeSet::new(),
+            touched_earlier: BTreeSet::new(),
             lineage,
             named: HashSet::new(),
             listed: HashSet::new(),
@@ -77,9 +80,11 @@ impl<'a, A: Ancestry> Table<'a, A> {
         // Whatever its ancestors are, a path can change the target only if the sides differ on it.
         let target = (!older.are_all).then_some(&self.sides.target);
         for tree in older.trees.iter().chain(target) {
-            let changed = changed_paths(tree, source, excluded).await?.into_iter();
-            paths.extend(changed.filter(|path| self.lineage.may_be_excluded(path)));
+            self.touched_earlier.extend(changed_paths(tree, source, excluded).await?);
         }
+        paths.extend(
+            self.touched_earlier.iter().filter(|it| self.lineage.may_be_excluded(it)).cloned(),
+        );
         self.add(paths).await
     }
 
@@ -94,16 +99,6 @@ impl<'a, A: Ancestry> Table<'a, A> {
         path: &[u8],
     ) -> Result<Option<Arc<[Files]>>> {
         self.lineage.before_leftovers(side, path, &self.work_trees, self.policy.scratch()).await
-    }
-
-    /// What the source has changed since the ancestors that the target had before it left anything behind.
-    pub async fn changes_since_leftovers(&self) -> Result<BTreeSet<Path>> {
-        let (mut paths, excluded) = (BTreeSet::new(), self.policy.exclusion());
-        let trees = self.lineage.usual_before_leftovers(Side::Target).await?;
-        for tree in trees.iter().flat_map(|it| it.iter()) {
-            paths.extend(changed_paths(tree, &self.sides.source, excluded).await?);
-        }
-        Ok(paths)
     }
 
     pub fn has_exclusions(&self) -> bool {

@@ -185,9 +185,9 @@ impl Zones {
     }
 }
 
-/// Whether the preset would put this file in a zone.
-pub async fn is_in_a_zone(path: &[u8], git: &Git, policy: &Policy) -> Result<bool> {
-    Ok(Zone::of(path, false, git, policy).await?.is_some())
+/// Whether the preset would put this path in a zone.
+pub async fn is_in_a_zone(path: &[u8], is_dir: bool, git: &Git, policy: &Policy) -> Result<bool> {
+    Ok(Zone::of(path, is_dir, git, policy).await?.is_some())
 }
 
 /// A directory that holds rows of something else, such as a repository, merges as any path does.

@@ -5,6 +5,7 @@ mod hosts;
 mod in_flight;
 mod merge_reads;
 mod mounts;
+mod moves;
 mod pages;
 mod pulled_names;
 mod waiting_forks;
@@ -18,6 +19,7 @@ pub use hosts::{
 pub use in_flight::{InFlightCalls, InFlightKey};
 pub use merge_reads::MergeReads;
 pub use mounts::Mounts;
+pub use moves::MovingSessions;
 pub use pages::Pages;
 pub use pulled_names::{LastNamed, PulledNames};
 pub use waiting_forks::WaitingForks;

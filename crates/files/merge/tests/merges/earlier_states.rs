@@ -109,14 +109,18 @@ async fn a_move_that_stayed_behind_is_a_conflict_for_the_files_owner() {
 
 #[tokio::test]
 async fn a_push_does_not_vouch_for_a_move_that_stayed_behind() {
-    for is_siblings in [false, true] {
-        let write = |fs: &mut Fs| fs.write("app/results", "p");
-        let mut world = after_a_childs_merge(write, |fs| fs.rename("app/results", "tmp/r")).await;
+    for (is_siblings, pushes, top) in
+        [(false, 1, "app/d/r"), (true, 1, "app/d"), (false, 3, "app/d/r"), (false, 3, "app/d")]
+    {
+        let write = |fs: &mut Fs| fs.write("app/d/r", "p");
+        let mut world = after_a_childs_merge(write, |fs| fs.rename(top, "tmp/r")).await;
         let pusher = if is_siblings { world.fork(PARENT) } else { PARENT };
-        world.edit(pusher, |fs| fs.write("app/more", "p")).await;
-        assert_eq!(world.merge_with(pusher, ROOT, &code()).await.conflicts, [""; 0]);
+        for push in 0..pushes {
+            world.edit(pusher, |fs| fs.write("app/more", push.to_string())).await;
+            assert_eq!(world.merge_with(pusher, ROOT, &code()).await.conflicts, [""; 0]);
+        }
         let answer = world.merge_with(ROOT, PARENT, &code()).await;
-        assert_eq!(answer.conflicts, ["app/results edit/delete"]);
+        assert_eq!(answer.conflicts, ["app/d/r edit/delete"]);
     }
 }
 
@@ -200,8 +204,8 @@ fn taken(old: &Fs, before: &Fs, descendant: &Fs, after: &Fs, answer: &Answer) ->
 
 #[tokio::test]
 async fn a_pull_takes_no_file_that_a_descendant_has_kept() {
-    // A longer run found a fault with the last.
-    for_each_story(seeds(500).chain([8435]), async |mut world, mut rng, tally| {
+    // Longer runs found a fault with each of the last two.
+    for_each_story(seeds(500).chain([1412, 8435]), async |mut world, mut rng, tally| {
         let mut line = vec![PARENT];
         for _ in 0..rng.random_range(1..=3) {
             work_in(&mut world, line[line.len() - 1], &mut rng).await;
@@ -214,9 +218,9 @@ async fn a_pull_takes_no_file_that_a_descendant_has_kept() {
             return;
         }
         for owner in line {
-            if rng.random_bool(0.5) {
-                let pusher = world.fork(owner);
-                world.edit(pusher, |fs| fs.write("pushed", "p")).await;
+            let pusher = if rng.random_bool(0.5) { world.fork(owner) } else { owner };
+            for push in 0..rng.random_range(0..3) {
+                world.edit(pusher, |fs| fs.write(&format!("pushed-{pusher}-{push}"), "p")).await;
                 world.merge_with(pusher, ROOT, &code()).await;
             }
             let before = world.fs(owner).clone();

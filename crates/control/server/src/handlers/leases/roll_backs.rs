@@ -54,6 +54,7 @@ async fn roll_back(
     let mut request = Request::new(leader, call_key, attempt, wanted, terms, call.fsync).await;
     request.only_if = call.only_if.clone();
     let _flight = leader.in_flight.enter(&call_key).await?;
+    let _moving = call.is_move().then(|| leader.moving.enter(call.lease.session));
     let mounted = async {
         let admission = match call_key.is_used(&leader.shard).await? {
             true => Box::pin(request.admit(call.lease.session, None, call.wait)).await?,
