@@ -53,6 +53,7 @@ The third needs to know whether a link leads straight to the ancestor. Without t
 
 ## What is left
 
+- With up to two pushes before each pull, the law fails for one of 10,000 seeds, 8762, and 1,257 of 9,973 pulls conflict. A child moves a tracked file of its parent's repository in `/tmp` into an ignored place, and leaves a symlink. We had no time to find the cause.
 - A fork that has changed nothing counts as a later state than its origin. So if a session's checkpoint is merged in its place, its pull can have a false conflict.
 - A push is still refused if the files that its link must name, in directories that remain, pass 16,384 or 384 KiB.
 - A link that 0.8's collector has already joined has no mark, and counts as straight.

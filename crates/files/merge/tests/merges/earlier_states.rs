@@ -205,7 +205,18 @@ fn taken(old: &Fs, before: &Fs, descendant: &Fs, after: &Fs, answer: &Answer) ->
 #[tokio::test]
 async fn a_pull_takes_no_file_that_a_descendant_has_kept() {
     // Longer runs found a fault with each of the last two.
-    for_each_story(seeds(500).chain([1412, 8435]), async |mut world, mut rng, tally| {
+    check_pulls(seeds(500).chain([1412, 8435])).await;
+}
+
+/// This is an open bug, which `docs/known-issues.md` lists.
+#[tokio::test]
+#[should_panic(expected = "1 stories failed: [8762]")]
+async fn a_pull_still_takes_a_file_of_a_repository_in_a_scratch_place() {
+    check_pulls([8762].into_iter()).await;
+}
+
+async fn check_pulls(stories: impl Iterator<Item = u64>) {
+    for_each_story(stories, async |mut world, mut rng, tally| {
         let mut line = vec![PARENT];
         for _ in 0..rng.random_range(1..=3) {
             work_in(&mut world, line[line.len() - 1], &mut rng).await;
