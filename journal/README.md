@@ -5,7 +5,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 [docs/](../docs) describes it as it is. Commit `41cd7a3`, the *baseline commit*, is the first working version.
 
 [bugs/](bugs) has one entry for each bug that was found in `9e01e68` or in a fix of it: who found it, how it showed,
-its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-fixes](cost-of-the-fixes.md) times them together, and [cost-of-0.6](cost-of-0.6.md), [cost-of-0.7](cost-of-0.7.md) and [cost-of-0.8](cost-of-0.8.md) do so for those releases.
+its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-fixes](cost-of-the-fixes.md) times them together, and [cost-of-0.6](cost-of-0.6.md), [cost-of-0.7](cost-of-0.7.md) and [cost-of-0.8](cost-of-0.8.md) do so for those releases, and [cost-of-0.9](cost-of-0.9.md) for this one.
 [documents-against-the-product](documents-against-the-product.md) says what became of each contradiction in that release's manual, and [changes-until-0.7](changes-until-0.7.md) lists every change of the earlier releases, as [changes-of-0.8](changes-of-0.8.md) does for that one.
 
 ## The log and its servers

@@ -1,0 +1,38 @@
+# What the fixes of 0.9 cost
+
+We timed `fe71cf48` (0.8) and `1e343cd1` in turn, as release builds on an idle machine of 32 cores, three times each after a warm-up. The store was the stand-in with the latency of S3. Each cell has the three runs in order, in milliseconds.
+
+| | 0.8 | 0.9 |
+|---|---|---|
+| a move with one unsaved file, by the command line, median of 5 | 67, 51, 69 | **182, 157, 173** |
+| `import --no-share` of 18,769 files, 300 MiB | 1,054, 1,181, 1,077 | 1,040, 966, 1,206 |
+| the same of `docs` | 265, 248, 376 | 229, 257, 304 |
+| `put` of `crates` | 1,338, 1,320, 1,200 | 1,363, 1,487, 1,354 |
+| `bench turn`, p50: HTTP on a busy shard | 307, 262, 256 | 220, 213, 306 |
+| the command line | 57, 97, 68 | 71, 44, 74 |
+| Python, idle | 55, 38, 49 | 51, 47, 41 |
+| Python, busy | 283, 373, 277 | 293, 250, 268 |
+| `bench exec`, CPU: a resume | 85, 91, 95 | 88, 96, 74 |
+| a container's first command | 19, 19, 15 | 18, 16, 13 |
+| a later one | 13, 14, 14 | 13, 12, 12 |
+| `bench merge`, p50: in turn | 143, 116, 126 | 130, 120, 140 |
+| at once | 340, 364, 265 | 406, 371, 366 |
+
+**A move takes two and a half times as long,** since it is three commits in a row where it was one. That is the price of [keeping every write](moves-decided-by-the-cluster.md).
+
+`put` of a tree and sixteen merges at once were slower in every run, by about 3% and 9% at the median. We did not look for the causes. A draft now takes a link as well as a rename. The other ranges overlap, and the benchmarks ran at their small scale, where a difference of a fifth would not show.
+
+We did not time the rollout step, a failover, overlays, E2B, a sealed container that has a network, or merges after one that left something behind.
+
+## Costs that are no times
+
+- Once a host has had an overlay, every system call on its machine takes [60 to 130 ns more](overlay-unmarked-calls.md).
+- In [seeded stories](merges-at-second-hand.md) that are rich in removals, 13% of pulls into an ancestor conflict, where 4% did.
+- Containers get three quarters of a small machine's memory, and under gVisor have no FIFOs or asynchronous I/O.
+- A shard with a long tail [opens only once that is folded](bugs/a-takeover-waits-for-checkpoints.md).
+
+## The checks of these fixes
+
+Seven testers who had written none of the code ran the real programs. Three began on 0.8, and found 26 bugs that no list had. Four then read the fixes and tried to break them, and made 31 finds. About half of those were faults that a fix had brought, among them the loss of a session in mid-move. So nearly every large fix was wrong or incomplete in its first form, although its script and its tests passed. The rule for merges took three rounds. The mends of the last three testers' finds have had no tester of their own.
+
+`checker.releases` upgraded a store of 0.8 with 95 states and 14 merges, and found nothing lost.
