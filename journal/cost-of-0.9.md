@@ -33,6 +33,6 @@ We did not time the rollout step, a failover, overlays, E2B, a sealed container 
 
 ## The checks of these fixes
 
-Seven testers who had written none of the code ran the real programs. Three began on 0.8, and found 26 bugs that no list had. Four then read the fixes and tried to break them, and made 31 finds. About half of those were faults that a fix had brought, among them the loss of a session in mid-move. So nearly every large fix was wrong or incomplete in its first form, although its script and its tests passed. The rule for merges took three rounds. The mends of the last three testers' finds have had no tester of their own.
+Seven testers who had written none of the code ran the real programs. Three began on 0.8, and found 26 bugs that no list had, and scripted three that one did. Four then read the fixes and tried to break them, and made 31 finds. At least half of those were faults that a fix had brought, among them the loss of a session in mid-move. So nearly every large fix was wrong or incomplete in its first form, although its script and its tests passed. The rule for merges took three rounds. The mends of the last three testers' finds have had no tester of their own.
 
 `checker.releases` upgraded a store of 0.8 with 95 states and 14 merges, and found nothing lost.

@@ -150,5 +150,6 @@ def test_a_build_that_gives_its_name_is_never_denied(
         with client, pytest.raises(forklog.Unavailable, match="may have given"):
             client.build(directory, name="a-rare-name")
     may_commit.set()
-    file.write_text(cluster.admin_token)
+    # A later write that has the name, or another copy of this one, spoils that file again.
+    monkeypatch.delenv("FORKLOG_TOKEN_FILE", raising=False)
     assert "a-rare-name" in stored(cluster)["bases"]
