@@ -58,6 +58,17 @@ impl Link {
 
     pub(super) fn note_answer(self: &Arc<Self>, dialer: &Dialer) {
         self.state.lock().answered = Some(Instant::now());
+        self.end_silence(dialer);
+    }
+
+    /// A probe waits behind a large answer, and a host whose answer is arriving is not cut off.
+    fn look_for_bulk(self: &Arc<Self>, dialer: &Dialer) {
+        if dialer.net.0.last_bulk_from(&self.host).is_some_and(|at| self.cuts.was_silent_at(at)) {
+            self.end_silence(dialer);
+        }
+    }
+
+    fn end_silence(self: &Arc<Self>, dialer: &Dialer) {
         if let Some(silence) = self.cuts.note_answer() {
             tokio::spawn(settle(self.clone(), dialer.clone(), silence));
         }
@@ -128,7 +139,8 @@ impl Link {
     async fn probe(self: Arc<Self>, dialer: Dialer, via: Option<Address>) -> Result<Heartbeat> {
         let (body, sent) = (Probe::WIRE.encode(&Probe {}), Instant::now());
         let reply = dialer.send(via.as_ref(), &self.host, Probe::NAME, body);
-        let reply = timeout(LEASE_TERM, self.cuts.time_probe(reply)).await;
+        let reply = self.cuts.time_probe(reply, || self.look_for_bulk(&dialer));
+        let reply = timeout(LEASE_TERM, reply).await;
         let reply = reply.map_err(|_| Error::unavailable("no answer"))??;
         self.note_answer(&dialer);
         self.cuts.note_round_trip(sent.elapsed());

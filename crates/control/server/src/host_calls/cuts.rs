@@ -116,15 +116,21 @@ fn raise(seconds: &mut Option<f64>, least: Duration) {
 }
 
 impl Cuts {
-    /// Runs a probe. The host is silent from the first one on, until it answers any call.
-    pub(super) async fn time_probe<T>(&self, probe: impl Future<Output = T>) -> T {
+    /// Runs a probe. The host is silent from the first one on, until it answers any call. While the probe
+    /// waits, `look` may end the silence on other evidence, and a new one then begins.
+    pub(super) async fn time_probe<T>(&self, probe: impl Future<Output = T>, look: impl Fn()) -> T {
         let mut probe = pin!(probe);
         loop {
             self.state.lock().listen();
             if let Ok(answer) = timeout(TICK, &mut probe).await {
                 return answer;
             }
+            look();
         }
+    }
+
+    pub(super) fn was_silent_at(&self, moment: Instant) -> bool {
+        self.state.lock().silence.is_some_and(|it| it.since < moment)
     }
 
     pub(super) fn note_round_trip(&self, took: Duration) {
