@@ -43,7 +43,8 @@ pub async fn pace_sending(outages: &Outages) {
             }
             // The store is taking bytes, although buffers hide that from the upload itself.
             outages.vouch_for(Service::StoreWrites);
-            outages.note_busy_link();
+            // Pacing moves the queue into the sockets, so calls wait in it while the link looks clear.
+            outages.allow_for_queue(Duration::ZERO);
             for socket in &senders {
                 socket.pace((bytes_per_second / senders.len() as f64) as u32);
             }
