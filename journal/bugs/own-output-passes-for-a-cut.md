@@ -13,3 +13,5 @@
 **Cost.** While output is arriving, the ends of a cut are known only to within 250 ms.
 
 **The same mistake in the host.** With that fix alone, 2 runs of 24 still failed. The log named `Silent(CallsFrom)`, for 1.0 s, just after pacing began. Pacing drains the link, and on a clear link 1 s of silence is a stall. A host whose paced backlog is advancing now allows for a queue, as one whose reads give way does. The cost is that such a host overlooks the first 2 s of a real silence.
+
+With both fixes it passed 24 runs of 24, which proves little at that rate. Release 0.8 passed 36 of 36.
