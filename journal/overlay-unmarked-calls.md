@@ -48,4 +48,4 @@ The tester proposed to freeze while the loop device has writes in flight, or whi
 
 A mapping shows a copied file under its origin's number, so the files are matched by their times of birth. If the look fails, every file that the cut has read stays in doubt.
 
-One case is left. A program can unmap a buffer while its own direct read into it is under way, and those bytes are then saved only with the file's next change.
+A buffer can also be [unmapped while its read is under way](bugs/a-save-misses-a-read-into-an-unmapped-buffer.md).

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from harness import Scene, promise, within
+from harness import Scene, promise, sh, within
 from harness.processes import kill_and_await
 
 from .leases import ON_OVERLAY, Disk, out, start
@@ -42,3 +42,24 @@ def test_a_host_that_can_make_no_disk_is_given_no_overlay(scene: Scene) -> None:
     promise(refused.kind == "invalid" and "overlay" in refused.out, refused)
     promise("offers no overlays" in cluster.log("host-0"))
     assert out(cluster, cluster.resume(cluster.create(image)), "echo fine") == "fine\n"
+
+
+@pytest.mark.parametrize("holder", ["tmpfs", "ext4"])
+def test_an_older_kernel_gets_overlays_only_where_no_write_ends_short(
+    scene: Scene, holder: str
+) -> None:
+    cluster = scene.up("--runtime=runc")
+    disks = cluster.directory / "nodes/host-0/disk"
+    cluster.call("cluster", "kill", "host-0")
+    if holder == "tmpfs":
+        sh(f"mount -t tmpfs -o size=2g tmpfs {disks}", scene.directory)
+    else:
+        sh("EXT2FS_PRETEND_RO_MOUNT=1 mkfs.ext4 -qFF -O ^has_journal ext4 2g", scene.directory)
+        sh(f"mount -o loop,noinit_itable ext4 {disks}", scene.directory)
+    cluster.inside = ["setarch", "--uname-2.6"]
+    cluster.call("cluster", "restart", "host-0")
+    cluster.inside = []
+    session = cluster.create(cluster.image(), *ON_OVERLAY)
+    resumed = cluster.run("--json", "resume", session, "--host=host-0")
+    promise(resumed.kind == ("ok" if holder == "ext4" else "invalid"), resumed)
+    promise(("on ext4 or XFS" in cluster.log("host-0")) == (holder != "ext4"))

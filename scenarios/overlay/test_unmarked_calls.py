@@ -69,12 +69,22 @@ int main(void) {
     return write(1, "\\n", 1) != 1;
 }
 """
+# A second line has it unmap its buffer.
 DIRECT_READER = """
+static void *unmap(void *buffer) {
+    char byte;
+    if (read(0, &byte, 1) != 1 || munmap(buffer, 4096) || write(1, "\\n", 1) != 1) exit(1);
+    return 0;
+}
+
 int main(void) {
+    pthread_t other;
     int fd = open("data", O_RDWR | O_CREAT, 0644), cold = open("/cold", O_RDONLY | O_DIRECT);
     if (ftruncate(fd, 4096)) return 1;
     await_line();
-    submit(IOCB_CMD_PREAD, cold, mmap(0, 4096, PROT_WRITE, MAP_SHARED, fd, 0), 4096, 4 << 20);
+    void *buffer = mmap(0, 4096, PROT_WRITE, MAP_SHARED, fd, 0);
+    pthread_create(&other, 0, unmap, buffer);
+    submit(IOCB_CMD_PREAD, cold, buffer, 4096, 4 << 20);
     await_request();
 }
 """
@@ -145,8 +155,12 @@ def test_a_write_that_outlasts_its_program_is_saved(scene: Scene, cluster: Clust
     promise(saved(cluster, sync(cluster, mount), "data") == b"x" * 4096)
 
 
-@pytest.mark.parametrize("first", ["true", "mkdir -p work; touch work/data"], ids=["new", "copied"])
-def test_a_direct_read_into_a_mapping_is_saved(scene: Scene, first: str) -> None:
+@pytest.mark.parametrize(
+    ("first", "unmaps"),
+    [("true", False), ("mkdir -p work; touch work/data", False), ("true", True)],
+    ids=["new", "copied", "unmapped"],
+)
+def test_a_direct_read_into_a_mapping_is_saved(scene: Scene, first: str, unmaps: bool) -> None:
     cluster, proxy = scene.up_behind_proxy("--runtime=runc")
     script = f"{first}; head -c 9000000 /dev/urandom | tee {scene.directory}/cold > cold"
     mount = start(cluster, f"{script}; {compiled(PRELUDE + DIRECT_READER)}")
@@ -165,6 +179,8 @@ def test_a_direct_read_into_a_mapping_is_saved(scene: Scene, first: str) -> None
     reader.stdin.write(b"\n")
     reader.stdin.flush()
     assert is_held.wait(PATIENCE)
+    if unmaps:
+        prompt(reader)
     # The second cut comes too late to doubt the file for its recent ctime.
     for _ in range(2):
         out(cluster, mount, "echo >> other", "--sync")

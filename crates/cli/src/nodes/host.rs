@@ -121,7 +121,7 @@ impl HostArgs {
         let mut seeds = addresses(&self.servers.join(","))?;
         let credentials = self.listen.check()?;
         Registry::check(&self.secrets())?;
-        self.containers.open()?.map(|runtime| runtime.check()).transpose()?;
+        self.containers.open(&self.disk_dir())?.map(|runtime| runtime.check()).transpose()?;
         if LiveUpgrade::accept_offer(&self.identity())? {
             // A successor that could not make a mount would stop, and end those it has inherited.
             let scratch = self.mount_dir.join(".trial");
@@ -187,6 +187,10 @@ impl HostArgs {
         )
     }
 
+    fn disk_dir(&self) -> PathBuf {
+        self.cache.cache_dir.clone().unwrap_or_else(|| DEFAULT_DISK_DIR.into())
+    }
+
     fn secrets(&self) -> Secrets {
         let (clusters, hidden): (Vec<_>, Vec<_>) =
             self.hide.iter().cloned().partition(|dir| LocalCluster::open(dir).is_ok());
@@ -222,10 +226,10 @@ impl HostArgs {
         let name = self.name();
         let same_store = SameStore::of_host(&name, store.clone());
         let net = forklog_net::connect_node(&same_store, &credentials, &throttle);
-        let caching = self.cache.open();
+        let (disk_dir, caching) = (self.disk_dir(), self.cache.open());
         let cache_disk = caching.disk.clone();
         let cache = HostCache::new(store.clone(), net.clone(), address.clone(), caching);
-        let runtime = self.containers.open()?;
+        let runtime = self.containers.open(&disk_dir)?;
         // An upgrade has had its trial, before the old program let go.
         runtime.as_ref().filter(|_| host_state.is_none()).map(|it| it.check()).transpose()?;
         let mount_dir = self.mount_dir.canonicalize().unwrap_or_else(|_| self.mount_dir.clone());
@@ -239,7 +243,6 @@ impl HostArgs {
             written => written?,
         }
         let quota = LayerQuota { bytes: mebibytes(self.quota_mib), inodes: self.quota_inodes };
-        let disk_dir = self.cache.cache_dir.clone().unwrap_or_else(|| DEFAULT_DISK_DIR.into());
         let _disks = LayerDisks::serve(&mount_dir, &disk_dir, quota)?;
         let must_hear_syncfs = !self.allow_unheard_syncfs;
         let mounts = MountArgs { must_hear_syncfs, disk_dir, cache_disk, ..self.mounts };

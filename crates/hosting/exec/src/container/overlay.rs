@@ -54,8 +54,8 @@ const BUSY_PAUSE: Duration = Duration::from_millis(10);
 
 /// Whether this machine can have overlays. A host that offered them in vain would end the leases that it
 /// took over. Blocks.
-pub fn are_possible() -> bool {
-    let tried = version_2_top().and_then(|_| forklog_fuse::try_out_overlays());
+pub fn are_possible(disk_dir: &Path) -> bool {
+    let tried = version_2_top().and_then(|_| forklog_fuse::try_out_overlays(disk_dir));
     tried.inspect_err(|cause| tracing::warn!(%cause, "this host offers no overlays")).is_ok()
 }
 

@@ -62,8 +62,8 @@ pub struct Runtime {
 }
 
 impl RuntimeArgs {
-    /// `None` if no runtime is named.
-    pub fn open(&self) -> Result<Option<Runtime>> {
+    /// `None` if no runtime is named. Overlays' disks are to be in `disk_dir`.
+    pub fn open(&self, disk_dir: &Path) -> Result<Option<Runtime>> {
         let Some(program) = &self.runtime else { return Ok(None) };
         if !forklog_fuse::may_mount() {
             return Err(Error::invalid("only a host that runs as root can have a --runtime"));
@@ -78,7 +78,7 @@ impl RuntimeArgs {
         let processes = self.container_processes.min(most);
         let mut offer = self.offer.offer(program, processes);
         // Under any other runtime a program's calls may not be the kernel's own.
-        let has_overlays = [RUNC, CRUN].contains(&&*kind) && super::overlay::are_possible();
+        let has_overlays = [RUNC, CRUN].contains(&&*kind) && super::overlay::are_possible(disk_dir);
         offer.most.file_system = has_overlays.then_some(FileSystem::Overlay);
         Ok(Some(Runtime {
             kind,

@@ -62,10 +62,14 @@ impl LoopDevice {
     /// has larger ones. The kernel would then fall back to the cache.
     pub fn claim_uncached(backing_file: BorrowedFd<'_>) -> io::Result<Self> {
         let usual = Self::configure(backing_file, AUTOCLEAR | DIRECT_IO, SECTOR_BYTES)?;
-        if fs::read(usual.path.replace("/dev/", "/sys/block/") + "/loop/dio")?.starts_with(b"1") {
+        if usual.is_uncached()? {
             return Ok(usual);
         }
         Self::configure(backing_file, AUTOCLEAR | DIRECT_IO, super::BLOCK_BYTES as u32)
+    }
+
+    pub fn is_uncached(&self) -> io::Result<bool> {
+        Ok(fs::read(self.path.replace("/dev/", "/sys/block/") + "/loop/dio")?.starts_with(b"1"))
     }
 
     fn configure(backing_file: BorrowedFd<'_>, flags: u32, block_bytes: u32) -> io::Result<Self> {

@@ -51,7 +51,7 @@ pub use self::lookups::Lookups;
 pub use self::operations::{fit, name_list, seek, statistics};
 pub use self::reader::Reader;
 pub use self::summed_waits::SummedWaits;
-pub use self::waiting::Request;
+pub use self::waiting::{Request, Waiter};
 
 /// A request up to this size takes less memory than the kernel's stack for its caller.
 const SMALL_REQUEST_BYTES: usize = 8 << 10;

@@ -214,6 +214,11 @@ pub fn write_of_kind(header: InHeader, mut args: Args<'_>, kind: WriteKind) -> O
     (write.write_kind() == kind).then_some(write)
 }
 
+pub fn reads_directly(header: InHeader, mut args: Args<'_>) -> bool {
+    header.opcode == opcode::READ
+        && args.take().is_ok_and(|it: TransferIn| it.open_flags & libc::O_DIRECT as u32 != 0)
+}
+
 pub fn writes_mapped_pages(header: InHeader, args: Args<'_>) -> bool {
     write_of_kind(header, args, WriteKind::WriteBack).is_some()
 }

@@ -62,12 +62,14 @@ pub fn absent() -> Answer {
 /// inode by another way in. An older kernel that has dropped the inode by then takes the answer for
 /// true, so it is told to ask again.
 pub fn slow_entry_out(attr: Attr) -> abi::EntryOut {
-    static IS_TRUSTING: LazyLock<bool> = LazyLock::new(|| {
-        let release = rustix::system::uname().release().to_string_lossy().into_owned();
-        release.split(['.', '-', '+']).map_while(|it| it.parse::<u32>().ok()).lt(SEES_LATE_ANSWERS)
-    });
+    static IS_TRUSTING: LazyLock<bool> = LazyLock::new(|| is_kernel_before(&SEES_LATE_ANSWERS));
     let attr_valid = if *IS_TRUSTING { 0 } else { FOREVER_SECONDS };
     abi::EntryOut { attr_valid, ..entry_out(attr) }
+}
+
+pub fn is_kernel_before(release: &[u32]) -> bool {
+    let own = rustix::system::uname().release().to_string_lossy().into_owned();
+    own.split(['.', '-', '+']).map_while(|it| it.parse::<u32>().ok()).lt(release.iter().copied())
 }
 
 pub fn attributes(attr: Attr, validity: Duration) -> Answer {

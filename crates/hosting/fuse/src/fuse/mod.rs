@@ -7,7 +7,8 @@ mod listing;
 mod nodes;
 
 pub use attributes::{
-    FOREVER_SECONDS, absent, attributes, change, entry_out, extended_attributes, slow_entry_out,
+    FOREVER_SECONDS, absent, attributes, change, entry_out, extended_attributes, is_kernel_before,
+    slow_entry_out,
 };
 pub use device::{Answer, Device, REQUEST_BYTES_MAX, RequestBuffer, answer_with};
 pub use listing::Listing;

@@ -20,7 +20,7 @@ mod survey;
 mod xattrs;
 
 use std::io;
-use std::os::fd::{BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,8 +40,9 @@ use self::pins::User;
 use self::requests::BASE_NAME;
 pub use self::requests::LowerFiles;
 pub use self::survey::Unfit;
-use crate::connection::SummedWaits;
+use crate::connection::{SummedWaits, Waiter};
 use crate::context::MountContext;
+use crate::fuse::abi;
 use crate::git_hook::OptionalLocks;
 use crate::mount::blocking;
 use crate::self_calls::with_own_descriptors;
@@ -195,6 +196,19 @@ impl Layers {
     /// The age of the oldest request that is waiting in the lower, for any of its leases.
     pub fn longest_wait(&self) -> Option<Duration> {
         self.mount.connection.waiting.waits().longest
+    }
+
+    /// Whether the lower may have a direct read to answer, for any of its leases. Blocks, and must run with a
+    /// table of descriptors of its own, which has [`Self::descriptor`].
+    pub fn may_be_read_directly(&self) -> bool {
+        let is_direct = |it: &Waiter| abi::reads_directly(it.header, it.request.args());
+        // The lower takes its requests in order, so by this answer it has seen all the earlier ones.
+        rustix::fs::fstatfs(self.descriptor()).is_err()
+            || self.mount.connection.waiting.any(is_direct)
+    }
+
+    pub fn descriptor(&self) -> BorrowedFd<'_> {
+        self.mount.anchor.as_fd()
     }
 
     fn layer(&self) -> &Layer {

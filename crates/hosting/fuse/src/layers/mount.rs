@@ -27,7 +27,7 @@ pub struct LowerMount {
     filling: Once,
     _reader: Reader,
     /// Pins are opened through this mount, which must stay in its anonymous namespace for that.
-    _anchor: OwnedFd,
+    pub anchor: OwnedFd,
 }
 
 impl LowerMount {
@@ -47,14 +47,7 @@ impl LowerMount {
         let again = openat(&anchor, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
         let pins = Pins::new(again.map_err(|errno| failed(errno.into()))?);
         let _ = files.pins.set(pins.clone());
-        Ok(Arc::new(Self {
-            connection,
-            pins,
-            top,
-            filling: Once::new(),
-            _reader: reader,
-            _anchor: anchor,
-        }))
+        Ok(Arc::new(Self { connection, pins, top, filling: Once::new(), _reader: reader, anchor }))
     }
 
     /// Does nothing but for the first lease, which must be a user of the pins by now.

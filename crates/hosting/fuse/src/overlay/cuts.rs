@@ -143,11 +143,18 @@ impl Cutter {
     /// for it. Nothing says when the last has ended, so a lease that has ever made one is always frozen.
     fn is_all_stamped(&self, processes: &Processes) -> bool {
         self.disk.calls.count(Kind::Submission).is_ok_and(|count| count == 0)
-            && processes.mapped(&self.disk.calls).is_some_and(|it| it.is_empty())
+            && self.mapped_by(processes).is_some_and(|it| it.is_empty())
     }
 
     fn mapped(&self) -> Option<Mapped> {
-        self.find_soon(|it| it.mapped(&self.disk.calls))
+        self.find_soon(|it| self.mapped_by(it))
+    }
+
+    /// A direct read goes on filling a file's pages after their mapping has gone, and nothing says whose pages
+    /// those are. It was asked for before that, so this looks for reads after it has looked for mappings.
+    fn mapped_by(&self, processes: &Processes) -> Option<Mapped> {
+        let mapped = processes.mapped(&self.disk.calls)?;
+        (!self.disk.may_be_reading() && !self.layers.may_be_read_directly()).then_some(mapped)
     }
 
     fn find_soon<T>(&self, find: impl Fn(&Processes) -> Option<T>) -> Option<T> {
@@ -162,6 +169,7 @@ impl Cutter {
     fn apart<T: Send>(&self, work: impl FnOnce() -> T + Send) -> Option<T> {
         let mut kept = self.upper.descriptors().to_vec();
         kept.extend(self.disk.descriptors());
+        kept.push(self.layers.descriptor());
         kept.extend(self.assembly.as_ref().map(|(it, _)| it.proc.as_fd()));
         with_own_descriptors(&kept, || Ok(work())).ok()
     }

@@ -22,6 +22,7 @@ use rustix::mount::{
 use super::calls::Calls;
 use super::failures::DeviceFailures;
 use super::reserve;
+use super::short_writes::check_whole_writes;
 use crate::attach::{BLOCK_BYTES, DISK_FILE_PREFIX, DiskImage, LoopDevice};
 
 /// Without it, a file whose attributes fill more than a block could not be copied up.
@@ -46,6 +47,8 @@ pub struct Disk {
     pub calls: Calls,
     device: LoopDevice,
     statistics: File,
+    /// It has the numbers of the reads and the writes that are under way.
+    in_flight: File,
     /// Another opening of the top directory, whose lock tells other hosts that this one is alive. No cut
     /// has it, so it goes with the host even if a cut's thread is stuck.
     _claim: OwnedFd,
@@ -58,9 +61,11 @@ impl Disk {
         let file = image.copy_to(dir, tag)?;
         let device = LoopDevice::claim_uncached(file.as_fd())?;
         let (failures, calls) = (DeviceFailures::watch(&device.open)?, Calls::new()?);
-        let statistics = File::open(device.path.replace("/dev/", "/sys/block/") + "/stat")?;
+        let about = |name| File::open(device.path.replace("/dev/", "/sys/block/") + name);
+        let (statistics, in_flight) = (about("/stat")?, about("/inflight")?);
+        check_whole_writes(dir, device.is_uncached()?)?;
         let (before, settings) =
-            (written_sectors(&statistics)?, device.path.replace("/dev/", "/sys/fs/ext4/"));
+            (number_in(&statistics, WRITTEN_FIELD)?, device.path.replace("/dev/", "/sys/fs/ext4/"));
         // A starting host mounts the disks that it suspects of being left behind.
         let was_mounted = fs::exists(&settings)?;
         let mounted = mount(&device.path)?;
@@ -76,6 +81,7 @@ impl Disk {
             calls,
             device,
             statistics,
+            in_flight,
             _claim: claim,
             is_abandoned: false.into(),
         };
@@ -91,8 +97,12 @@ impl Disk {
         mount(&self.device.path)
     }
 
-    pub fn descriptors(&self) -> [BorrowedFd<'_>; 3] {
-        [self.top.as_fd(), self.statistics.as_fd(), self.calls.descriptor()]
+    pub fn descriptors(&self) -> [BorrowedFd<'_>; 4] {
+        [self.top.as_fd(), self.statistics.as_fd(), self.in_flight.as_fd(), self.calls.descriptor()]
+    }
+
+    pub fn may_be_reading(&self) -> bool {
+        !number_in(&self.in_flight, 0).is_ok_and(|reads| reads == 0)
     }
 
     pub fn used_inodes(&self) -> u64 {
@@ -101,7 +111,7 @@ impl Disk {
 
     /// The count moves before the call that caused the write returns.
     pub fn written_sectors(&self) -> io::Result<u64> {
-        written_sectors(&self.statistics)
+        number_in(&self.statistics, WRITTEN_FIELD)
     }
 
     /// Fails if ext4 has not been able to write some of its own records. It starts no write, and
@@ -187,10 +197,10 @@ fn open_top(mount: &OwnedFd) -> io::Result<OwnedFd> {
     Ok(openat(mount, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?)
 }
 
-fn written_sectors(statistics: &File) -> io::Result<u64> {
+fn number_in(statistics: &File, field: usize) -> io::Result<u64> {
     let mut text = [0; 512];
     let len = statistics.read_at(&mut text, 0)?;
-    let parse = || str::from_utf8(&text[..len]).ok()?.split_whitespace().nth(WRITTEN_FIELD);
+    let parse = || str::from_utf8(&text[..len]).ok()?.split_whitespace().nth(field);
     parse().and_then(|it| it.parse().ok()).ok_or_else(|| io::ErrorKind::InvalidData.into())
 }
 

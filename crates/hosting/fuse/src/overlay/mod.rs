@@ -22,6 +22,7 @@
 //! | `tracer` | the BPF programs with which those two listen |
 //! | `reserve` | keeping room on the disk for the next shim |
 //! | `room` | noticing that the host's own disk is short of room |
+//! | `short_writes` | refusing the places where a disk could lose a write unheard |
 //! | `lease` | one lease's overlay, from its grant to its end |
 
 mod calls;
@@ -33,12 +34,14 @@ mod lease;
 mod processes;
 mod reserve;
 mod room;
+mod short_writes;
 mod syncs;
 mod tracer;
 mod turns;
 
 use std::collections::HashMap;
 use std::io;
+use std::path::Path;
 use std::sync::{Arc, Weak};
 
 use forklog_core::{Error, LeaseId, Result};
@@ -59,8 +62,9 @@ use crate::context::MountContext;
 use crate::layers::SharedLowers;
 use crate::mounter::MountArgs;
 
-/// Fails if this machine lacks something that every overlay needs. Blocks.
-pub fn try_out_overlays() -> io::Result<()> {
+/// Fails if this machine lacks something that every overlay needs, with its disk in `disk_dir`. Blocks.
+pub fn try_out_overlays(disk_dir: &Path) -> io::Result<()> {
+    short_writes::check_whole_writes(disk_dir, true)?;
     DiskImage::format(Space { bytes: 0, inodes: 0 }, FORMAT_OPTIONS, 0)?;
     failures::TRACER.try_out().and_then(|()| calls::TRACER.try_out())
 }
