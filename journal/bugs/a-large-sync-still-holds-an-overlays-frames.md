@@ -6,6 +6,12 @@
 
 **Cause,** by reading. The only defence is that a large sync waits for its save. An overlay's call cannot be made to wait, and a killed one has stopped waiting. The gate then holds the frames for the whole save, and a slow save is no stall.
 
-**Open.** No fix has been tried. The container could be frozen while its frames are held, though monotonic timeouts would run on. Or a command that fails after such a hold could have no score, which would let a program void its own.
+**Fix.** A killed call has returned to nobody, so it no longer shuts the gate where it could not have run ahead. The kernel drops such a request anyway if the host has not yet read it. A call that fails still counts.
 
-**Test.** `test_a_large_sync_fails_no_later_request` is an expected failure.
+On an overlay the wait cannot be moved into the call. So the host tells the shim when frames have waited for over 6 MiB of uploads, and a command that fails after a second or more of that is `interrupted`. [The options](../large-saves-on-an-overlay.md) are apart.
+
+**Left.** A program on an overlay with a network can void its own score in that way. One that hides its failed request and exits with 0 is still scored.
+
+**Tests.** `test_a_large_sync_fails_no_later_request`, `test_a_large_sync_takes_no_score_from_a_command_that_sends_nothing` and `with_a_network_a_large_sync_that_is_killed_holds_nothing`.
+
+**Cost.** None was measured. A failed command's outcome waits for frames that are held, whose save it needed anyway.

@@ -4,29 +4,43 @@ import socket
 
 import pytest
 
-from harness import TRIGGER, Scene, known_issue, promise
+from harness import Scene, promise
 
 from .slow_saves import NEAR
 
 
-@known_issue(
-    harm="wrong answer",
-    text="On an overlay, or after a sync call that was killed, a large save holds a sealed"
-    " container's network for as long as it takes. A request that times out meanwhile is scored.",
+@pytest.mark.parametrize(
+    ("file_system", "sync", "ending", "kinds"),
+    [
+        ("fuse", "timeout 1 sync large", "", {"ok"}),
+        ("overlay", "sync large", "", {"ok", "interrupted"}),
+        ("overlay", "sync large", "; true", {"ok"}),
+    ],
+    ids=["killed", "overlay", "unharmed"],
 )
-@pytest.mark.parametrize(("file_system", "sync"), [("overlay", "sync"), ("fuse", "timeout 1 sync")])
 def test_a_large_sync_fails_no_later_request(
-    own_network: None, scene: Scene, file_system: str, sync: str
+    own_network: None, scene: Scene, file_system: str, sync: str, ending: str, kinds: set[str]
 ) -> None:
     cluster = scene.up("--runtime=runc", "--container-network")
-    if not TRIGGER:
-        file_system, sync = "fuse", "sync"
     limits = ["--sealed", f"--file-system={file_system}", f"--network={NEAR}/32"]
     mount = cluster.resume(cluster.create(cluster.image(), *limits))
     request = f"nc -w 2 {NEAR} 9000 -e true"
-    script = f"dd if=/dev/urandom of=large bs=1M count=48; {sync} large; {request}"
+    script = f"dd if=/dev/urandom of=large bs=1M count=48; {sync}; {request}{ending}"
     with socket.create_server((NEAR, 9000)):
         cluster.exec(mount, request).ok()
         with cluster.faults("--mb-per-second=4"):
             done = cluster.exec(mount, script, "--json")
-    promise(done.code == 0 or done.kind != "ok", done)
+        promise(done.kind in kinds and (done.code == 0 or done.kind != "ok"), done)
+        # That save takes no later command's score.
+        promise(cluster.exec(mount, f"{request}; exit 3").code == 3)
+
+
+def test_a_large_sync_takes_no_score_from_a_command_that_sends_nothing(
+    own_network: None, scene: Scene
+) -> None:
+    cluster = scene.up("--runtime=runc", "--container-network")
+    limits = ["--sealed", "--file-system=overlay", f"--network={NEAR}/32"]
+    mount = cluster.resume(cluster.create(cluster.image(), *limits))
+    with cluster.faults("--mb-per-second=4"):
+        done = cluster.exec(mount, "dd if=/dev/urandom of=large bs=1M count=16 conv=fsync; exit 3")
+    promise(done.code == 3, done)

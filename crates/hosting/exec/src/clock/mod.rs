@@ -176,6 +176,25 @@ impl Clock {
         }
     }
 
+    /// Call it when a command on an overlay has failed. Nothing can make a sync call wait there, so frames
+    /// can be held for a save of any size, and the command may have met its own timeouts for that.
+    pub async fn check_large_saves(&mut self) -> Result<()> {
+        let span = self.started.into_std()..std::time::Instant::now();
+        loop {
+            match frames::were_held_by_large_save(&span) {
+                Some(false) => return Ok(()),
+                Some(true) => {
+                    let cause = "the command failed after a large save had held back its network";
+                    return Err(Error::interrupted(cause).with_hint(
+                        "do not score it; with --file-system fuse, a sync call waits for such a save",
+                    ));
+                }
+                // Its outcome would have to wait for the same save.
+                None => sleep(READ_INTERVAL_MIN).await,
+            }
+        }
+    }
+
     /// Takes the last reading. A clock that cannot wait for a silent host leaves the measurements out, and
     /// the lease in doubt, which its caller finds out by itself.
     pub async fn stop(&mut self) -> Result<()> {

@@ -167,7 +167,11 @@ impl Containers {
     }
 
     pub fn report(&self, event: &Event) {
-        event.send(&self.registry);
+        event.send(&self.registry, self.settings.lease);
+    }
+
+    pub fn is_on_overlay(&self) -> bool {
+        self.settings.limits.is_on_overlay()
     }
 
     /// The container, if it is running, and not still being started.

@@ -6,11 +6,13 @@
 //! interface's own queue, so nothing here grows in an outage.
 //!
 //! The shim opens a connection with its lease's id and a line break. Each byte after that is a
-//! question, and the answer is one byte, [`PASS`] or [`NEVER`]. The connection also tells the host that
-//! the lease has a network, so the shim makes a new one after an upgrade without waiting for a frame.
+//! question, and the answer is one byte, [`PASS`], [`PASS_AFTER_LARGE_SAVE`] or [`NEVER`]. The connection
+//! also tells the host that the lease has a network, so the shim makes a new one after an upgrade without
+//! waiting for a frame.
 
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
@@ -19,7 +21,6 @@ use std::time::Instant;
 
 use forklog_core::{LeaseId, STALL_MIN};
 use forklog_host::Host;
-use forklog_workspace::Output;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{ioctl_fionbio, read, retry_on_intr, write};
@@ -29,11 +30,12 @@ use rustix::process::geteuid;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 
 use super::MTU;
+use crate::OutputGate;
 use crate::registry::{ACCEPT_PAUSE, address, bind_patiently, is_listed, listen_async};
-use crate::{OutputGate, Ungated};
 
 const SOCKET: &str = "frames";
 const PASS: u8 = 1;
+const PASS_AFTER_LARGE_SAVE: u8 = 2;
 /// The lease has ended without the save that the frames needed.
 const NEVER: u8 = 0;
 /// A packet, with room for its Ethernet header and tags.
@@ -42,18 +44,29 @@ const FRAME_BYTES_MAX: usize = MTU as usize + 64;
 const BATCH_BYTES: usize = 1 << 20;
 
 /// A shim serves one lease, so these are that lease's.
-static WAITS: Mutex<Waits> = Mutex::new(Waits { began: None, last_long_ended: None });
+static WAITS: Mutex<Waits> =
+    Mutex::new(Waits { began: None, last_long_ended: None, last_large_ended: None });
 
 /// The waits of frames for their host's answer. A host that stands still cannot time those itself.
 struct Waits {
     began: Option<Instant>,
     last_long_ended: Option<Instant>,
+    /// That of the last long one which was for a large save.
+    last_large_ended: Option<Instant>,
 }
 
 /// Whether frames have been in a wait of [`STALL_MIN`] or more at any time `since`.
 pub fn were_held(since: Instant) -> bool {
     let waits = WAITS.lock();
     waits.began.is_some_and(|it| it.elapsed() >= STALL_MIN) || waits.last_long_ended >= Some(since)
+}
+
+/// Whether a large save has held frames for [`STALL_MIN`] or more, at any time in `span`. It is `None` while
+/// a wait goes on that may turn out so.
+pub fn were_held_by_large_save(span: &Range<Instant>) -> Option<bool> {
+    let waits = WAITS.lock();
+    let were_held = waits.last_large_ended >= Some(span.start);
+    (were_held || waits.began.is_none_or(|it| it > span.end)).then_some(were_held)
 }
 
 /// Answers shims for as long as the host runs.
@@ -85,8 +98,12 @@ async fn answer(host: Host, shim: tokio::net::UnixStream) -> io::Result<()> {
     loop {
         shim.read_u8().await?;
         outages.note_busy_link();
-        let passed = gate.pass(Output::Traffic, Ungated::of(Ok(PASS))).await;
-        shim.write_u8(passed.unwrap_or(NEVER)).await?;
+        let answer = match gate.pass_frames().await {
+            Ok(false) => PASS,
+            Ok(true) => PASS_AFTER_LARGE_SAVE,
+            Err(_) => NEVER,
+        };
+        shim.write_u8(answer).await?;
     }
 }
 
@@ -175,10 +192,10 @@ impl FrameGate {
     fn may_pass(&mut self) -> bool {
         let (lease, began) = (*self.lease.wait(), Instant::now());
         WAITS.lock().began = Some(began);
-        let may_pass = loop {
+        let answer = loop {
             match self.ask() {
-                Ok(answer) => break answer == PASS,
-                Err(_) if !is_listed(&self.registry, lease) => break false,
+                Ok(answer) => break answer,
+                Err(_) if !is_listed(&self.registry, lease) => break NEVER,
                 Err(_) => std::thread::sleep(ACCEPT_PAUSE),
             }
         };
@@ -186,8 +203,11 @@ impl FrameGate {
         waits.began = None;
         if ended - began >= STALL_MIN {
             waits.last_long_ended = Some(ended);
+            if answer == PASS_AFTER_LARGE_SAVE {
+                waits.last_large_ended = Some(ended);
+            }
         }
-        may_pass
+        answer != NEVER
     }
 
     fn ask(&mut self) -> io::Result<u8> {

@@ -10,16 +10,19 @@ use forklog_protocol::api::{CommandInfo, LeaseActivity};
 use forklog_protocol::node::{ListBusiest, ListCommands};
 use forklog_protocol::{Call, Router, while_wanted};
 use forklog_workspace::{Output, Waits};
+use futures::future::{OptionFuture, join, join_all};
 use futures::{FutureExt, StreamExt, stream};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::metrics::{Usage, usage_of};
+use super::metrics::{Usage, pass_figures, usage_of};
 use super::relay::ask_running_shim;
 use crate::{LeaseMount, OutputGate, Ungated};
 
 const WINDOW: Duration = Duration::from_millis(500);
 /// A shim that has not answered by then shows as having no container.
 const SHIMS_TIMEOUT: Duration = Duration::from_secs(2);
+/// A lease whose output gate stays shut for this long shows only what it spends on saves.
+const GATE_TIMEOUT: Duration = Duration::from_secs(1);
 const ASKED_AT_ONCE: usize = 32;
 
 #[derive(Clone)]
@@ -31,7 +34,7 @@ pub struct Activity {
 /// A lease's totals at one moment.
 struct Sample {
     taken: Instant,
-    usage: Option<Usage>,
+    usage: Ungated<Usage>,
     waits: Waits,
     uploaded_bytes: u64,
 }
@@ -73,9 +76,11 @@ impl Activity {
         sleep(WINDOW).await;
         let pairs = before.into_iter().zip(self.sample_all(&leases).await);
         let rates = |(lease, (before, after)): (_, (Option<Sample>, Option<Sample>))| {
-            Some(after?.rates_since(&before?, lease, report.name.clone()))
+            let pair = before.zip(after);
+            OptionFuture::from(pair.map(|pair| self.rates(lease, pair, report.name.clone())))
         };
-        let mut busiest = Vec::from_iter(leases.into_iter().zip(pairs).filter_map(rates));
+        let all = join_all(leases.into_iter().zip(pairs).map(rates)).await;
+        let mut busiest = Vec::from_iter(all.into_iter().flatten());
         call.by.keep_busiest(&mut busiest, call.limit);
         Ok(busiest)
     }
@@ -88,21 +93,26 @@ impl Activity {
 
     /// `None` if the lease has ended.
     async fn sample(&self, lease: LeaseId, deadline: Instant) -> Option<Sample> {
-        let usage = timeout_at(deadline, usage_of(&self.mount(lease))).await.ok().flatten();
+        let usage = timeout_at(deadline, usage_of(&self.mount(lease))).await;
+        let usage = usage.unwrap_or(Ungated::of(Err(Error::unavailable("its shim is silent"))));
         let uploaded_bytes = self.host.live_workspace(lease).now_or_never()?.ok()?.uploaded_bytes();
         let waits = self.host.waits_of(lease, false).ok()?;
         Some(Sample { taken: Instant::now(), usage, waits, uploaded_bytes })
     }
-}
 
-impl Sample {
-    fn rates_since(&self, before: &Self, lease: LeaseId, host: String) -> LeaseActivity {
-        let window = (self.taken - before.taken).as_secs_f64();
+    async fn rates(&self, lease: LeaseId, pair: (Sample, Sample), host: String) -> LeaseActivity {
+        let (before, after) = pair;
+        let window = (after.taken - before.taken).as_secs_f64();
         let rate = |now: Duration, then| {
             (100.0 * now.saturating_sub(then).as_secs_f64() / window).round() / 100.0
         };
-        let (usage, earlier) = self.usage.zip(before.usage).unwrap_or_default();
-        let uploaded = self.uploaded_bytes.saturating_sub(before.uploaded_bytes);
+        let reading = rate(after.waits.reading(), before.waits.reading());
+        let pass = |usage| pass_figures(&self.host, lease, usage);
+        let passed = timeout(GATE_TIMEOUT, join(pass(after.usage), pass(before.usage))).await;
+        let reading = if passed.is_ok() { reading } else { 0.0 };
+        let (usage, earlier) =
+            passed.ok().and_then(|(now, then)| now.zip(then)).unwrap_or_default();
+        let uploaded = after.uploaded_bytes.saturating_sub(before.uploaded_bytes);
         LeaseActivity {
             lease,
             namespace: None,
@@ -110,8 +120,8 @@ impl Sample {
             cpus: rate(usage.cpu_time, earlier.cpu_time),
             throttled: rate(usage.throttled_time, earlier.throttled_time).min(1.0),
             memory_bytes: usage.memory_bytes,
-            reading: rate(self.waits.reading(), before.waits.reading()),
-            saving: rate(self.waits.saving, before.waits.saving),
+            reading,
+            saving: rate(after.waits.saving, before.waits.saving),
             uploaded_bytes_per_second: (uploaded as f64 / window) as u64,
             commands: usage.commands,
         }

@@ -1,9 +1,10 @@
 //! What a host can say of its containers.
 //!
 //! Shims outlive hosts' programs, and leases end between two scrapes. So a shim sends each event to
-//! the host as it happens, and is asked for its present state at each scrape.
+//! the host as it happens, and is asked for its present state at each scrape. Both could tell of a sync,
+//! so they pass the lease's output gate.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::PermissionsExt;
@@ -12,25 +13,30 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::Error;
+use forklog_core::{Error, LeaseId};
+use forklog_host::Host;
 use forklog_protocol::api::ExecOutcome;
 use forklog_protocol::{Call, call};
-use futures::StreamExt;
+use forklog_workspace::Output;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rustix::net::{SendFlags, SocketAddrUnix, sendto};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::output_gate::Ungated;
+use super::output_gate::{OutputGate, Ungated};
 use super::relay::ask_running_shim;
 use crate::LeaseMount;
-use crate::registry::{address, bind_patiently, registry_of};
+use crate::registry::{address, bind_patiently};
 
 const SOCKET: &str = "events";
 const EVENT_BYTES_MAX: usize = 1024;
-/// A scrape leaves out the shims that have not answered by then.
+/// A scrape repeats the last figures of the leases that have given no new ones by then.
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
 const ASKED_AT_ONCE: usize = 32;
+/// Bounds the ends of commands that wait for saves. Any more are not counted.
+static GATED_EVENTS: Semaphore = Semaphore::const_new(1 << 14);
 
 #[derive(Serialize, Deserialize)]
 #[expect(
@@ -46,9 +52,9 @@ pub enum Event {
 
 impl Event {
     /// It is dropped if the host is not listening, or is behind.
-    pub fn send(&self, registry: &File) {
+    pub fn send(&self, registry: &File, lease: LeaseId) {
         let send = || {
-            let (to, event) = (address(registry, SOCKET), serde_json::to_vec(self)?);
+            let (to, event) = (address(registry, SOCKET), serde_json::to_vec(&(lease, self))?);
             let to = SocketAddrUnix::new(to)?;
             io::Result::Ok(sendto(UnixDatagram::unbound()?, &event, SendFlags::DONTWAIT, &to)?)
         };
@@ -72,14 +78,18 @@ pub struct Usage {
     pub throttled_time: Duration,
 }
 
-/// `None` if the lease has no shim.
-pub async fn usage_of(mount: &LeaseMount) -> Option<Usage> {
+/// It fails if the lease has no shim.
+pub async fn usage_of(mount: &LeaseMount) -> Ungated<Usage> {
     let show = |behind| async move {
         let reply = ask_running_shim(behind, mount, ShowUsage::NAME, b"{}").await;
         ShowUsage::WIRE.decode(&reply.map_err(|cause| Error::unavailable(cause.to_string()))??)
     };
-    // Operators need these figures most while a store is down, and they hold nothing that a program wrote.
-    Ungated::read(show).await.exempt().ok()
+    Ungated::read(show).await
+}
+
+/// `None` if there are no `figures`, or the save that they need can never be made.
+pub async fn pass_figures<T>(host: &Host, lease: LeaseId, figures: Ungated<T>) -> Option<T> {
+    OutputGate::of(host, lease).await.ok()?.pass(Output::Figures, figures).await.ok()
 }
 
 /// Counted since this program started.
@@ -119,29 +129,35 @@ impl Totals {
 }
 
 pub struct ContainerMetrics {
+    host: Host,
     mount_dir: PathBuf,
     totals: Arc<Mutex<Totals>>,
+    last_passed: Mutex<HashMap<LeaseId, Usage>>,
 }
 
 impl ContainerMetrics {
     /// It counts for as long as the runtime lasts.
-    pub fn listen(mount_dir: &Path) -> io::Result<Self> {
+    pub fn listen(host: Host, mount_dir: &Path) -> io::Result<Self> {
         let socket = bind_patiently(mount_dir, SOCKET, |path| {
             let _ = fs::remove_file(path);
             let socket = tokio::net::UnixDatagram::bind(path)?;
             fs::set_permissions(path, fs::Permissions::from_mode(0o600)).map(|()| socket)
         })?;
         let totals = Arc::<Mutex<Totals>>::default();
-        let counted = totals.clone();
+        let (counted, gates) = (totals.clone(), host.clone());
         tokio::spawn(async move {
             let (socket, mut bytes) = (socket.await, [0; EVENT_BYTES_MAX]);
             while let Ok(len) = socket.recv(&mut bytes).await {
-                if let Ok(event) = serde_json::from_slice(&bytes[..len]) {
-                    counted.lock().add(&event);
+                match serde_json::from_slice(&bytes[..len]) {
+                    Ok((lease, Event::CommandEnded(Some(outcome)))) => {
+                        tokio::spawn(count_end(gates.clone(), lease, outcome, counted.clone()));
+                    }
+                    Ok((_, event)) => counted.lock().add(&event),
+                    Err(_) => {}
                 }
             }
         });
-        Ok(Self { mount_dir: mount_dir.to_owned(), totals })
+        Ok(Self { host, mount_dir: mount_dir.to_owned(), totals, last_passed: Mutex::default() })
     }
 
     pub fn totals(&self) -> Totals {
@@ -149,22 +165,30 @@ impl ContainerMetrics {
     }
 
     pub async fn usage(&self) -> Usage {
-        let listed = fs::read_dir(registry_of(&self.mount_dir)).into_iter().flatten().flatten();
-        let leases = Vec::from_iter(listed.filter_map(|it| it.file_name().to_str()?.parse().ok()));
-        let ask = |lease| async move {
-            usage_of(&LeaseMount { lease, mount_dir: self.mount_dir.clone() }).await
+        let (leases, turns) = (self.host.leases(), Semaphore::new(ASKED_AT_ONCE));
+        let renew = async |lease: LeaseId| {
+            let turn = turns.acquire().await;
+            let usage = usage_of(&LeaseMount { lease, mount_dir: self.mount_dir.clone() }).await;
+            drop(turn);
+            let usage = pass_figures(&self.host, lease, usage).await.unwrap_or_default();
+            self.last_passed.lock().insert(lease, usage);
         };
-        let mut answers = futures::stream::iter(leases).map(ask).buffer_unordered(ASKED_AT_ONCE);
+        let _ = timeout(SCRAPE_TIMEOUT, join_all(leases.iter().copied().map(renew))).await;
+        let last_passed = &mut *self.last_passed.lock();
+        *last_passed = leases.iter().filter_map(|it| last_passed.remove_entry(it)).collect();
         let mut sum = Usage::default();
-        let add_all = async {
-            while let Some(usage) = answers.next().await {
-                let Usage { containers, commands, memory_bytes, .. } = usage.unwrap_or_default();
-                sum.containers += containers;
-                sum.commands += commands;
-                sum.memory_bytes += memory_bytes;
-            }
-        };
-        let _ = timeout(SCRAPE_TIMEOUT, add_all).await;
+        for Usage { containers, commands, memory_bytes, .. } in last_passed.values() {
+            sum.containers += containers;
+            sum.commands += commands;
+            sum.memory_bytes += memory_bytes;
+        }
         sum
     }
+}
+
+/// An outcome that may never leave counts as an error, which is what its caller is told.
+async fn count_end(host: Host, lease: LeaseId, outcome: ExecOutcome, totals: Arc<Mutex<Totals>>) {
+    let Ok(_room) = GATED_EVENTS.try_acquire() else { return };
+    let passed = pass_figures(&host, lease, Ungated::of(Ok(outcome))).await;
+    totals.lock().add(&Event::CommandEnded(passed));
 }

@@ -102,7 +102,7 @@ impl Relay {
         let metrics = images::serve(self.lowers.clone(), &self.mount_dir)
             .and_then(|()| overlay::serve(self.overlays.clone(), &self.mount_dir))
             .and_then(|()| frames::serve(self.host.clone(), &self.mount_dir))
-            .and_then(|()| ContainerMetrics::listen(&self.mount_dir))
+            .and_then(|()| ContainerMetrics::listen(self.host.clone(), &self.mount_dir))
             .map_err(|cause| Error::unavailable(format!("cannot listen for commands: {cause}")))?;
         Activity { host: self.host.clone(), mount_dir: self.mount_dir.clone() }.register(router);
         let relay = Arc::new(self);

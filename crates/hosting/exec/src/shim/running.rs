@@ -362,6 +362,10 @@ impl Command {
             evidence.ending = late.and(evidence.ending);
             output_open = stdout.has_writer() || stderr.has_writer();
         }
+        let has_failed = evidence.verdict().is_ok_and(|it| it.exit != Some(0));
+        if has_failed && containers.is_on_overlay() && !self.killed.is_cancelled() {
+            evidence.ending = clock.check_large_saves().await.and(evidence.ending);
+        }
         let held_traffic = clock.stop().await;
         evidence.ending = evidence.ending.and_then(|ending| held_traffic.map(|()| ending));
         // Damage is told only once, so a command that has no score anyway leaves it for the next.

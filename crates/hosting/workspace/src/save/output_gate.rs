@@ -28,6 +28,8 @@ pub enum Output {
     Piece,
     /// Network frames, or the bytes of a forwarded connection.
     Traffic,
+    /// Measurements for an operator. No program waits for those, so they are not [`Held`] and take no turn.
+    Figures,
 }
 
 /// What is waiting at the gate.
@@ -71,10 +73,16 @@ enum Turn {
 
 impl State {
     fn held(&mut self, output: Output) -> &mut usize {
-        match output {
-            Output::Buffered | Output::Piece => &mut self.held_answers,
-            Output::Traffic => &mut self.held_traffic,
+        if output == Output::Traffic { &mut self.held_traffic } else { &mut self.held_answers }
+    }
+
+    fn note_hold(&mut self, output: Output, began: Instant) {
+        if let Some((start, end)) = self.last_hold.take_if(|_| output != Output::Buffered)
+            && began - end < end - start
+        {
+            self.drain(start);
         }
+        *self.held(output) += 1;
     }
 
     fn drain(&mut self, held_since: Instant) {
@@ -137,21 +145,18 @@ impl OutputGate {
 
     /// Returns once every sync that has been answered so far is saved.
     pub async fn hold(&self, output: Output, save_now: impl FnOnce()) {
-        let began = Instant::now();
+        let (began, is_awaited) = (Instant::now(), output != Output::Figures);
         let (count, is_covered) = {
             let state = &mut *self.state.lock();
             if state.syncs == *self.saved.borrow() {
                 return;
             }
-            if let Some((start, end)) = state.last_hold.take_if(|_| output != Output::Buffered)
-                && began - end < end - start
-            {
-                state.drain(start);
+            if is_awaited {
+                state.note_hold(output, began);
             }
-            *state.held(output) += 1;
             (state.syncs, state.covered == state.syncs)
         };
-        let _waiting = Waiting { gate: self, output, began, count };
+        let _waiting = is_awaited.then(|| Waiting { gate: self, output, began, count });
         if !is_covered {
             save_now();
         }

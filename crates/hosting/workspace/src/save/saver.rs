@@ -260,6 +260,11 @@ impl Saver {
         self.has_network.load(SeqCst) && self.unsent_data_bytes() > GATED_DATA_BYTES_MAX
     }
 
+    pub fn has_outrun_network_since(&self, uploaded: u64) -> bool {
+        self.granted.given.is_on_overlay()
+            && self.uploaded_bytes().saturating_sub(uploaded) > GATED_DATA_BYTES_MAX
+    }
+
     fn unsent_data_bytes(&self) -> u64 {
         self.account.held().saturating_sub(self.metadata.lock().bytes())
     }
@@ -294,6 +299,14 @@ impl Saver {
         if let Some(gate) = &self.output_gate {
             gate.count_sync();
             self.cut_within(SAVE_INTERVAL);
+        }
+    }
+
+    /// A call is given up only as its caller dies or its mount goes, so no program takes it for a promise.
+    /// It counts all the same where it could have run ahead, but it must not hold frames for longer.
+    pub fn note_killed_sync(self: &Arc<Self>) {
+        if !self.would_hold_network_up() || self.is_closing.load(SeqCst) {
+            self.note_sync();
         }
     }
 
