@@ -16,6 +16,7 @@ Under runc, one build of twelve steps did keep a job's file. That job waited for
 | the entry | what we ran | result |
 |---|---|---|
 | A cut of up to 4 s before a host that has transfers is scored | A cut of 3.4 s in the server's link to a host, which was reading at 1 MB/s from a store with a latency of 600 ms | The cut was told, in one run. The host's own calls to its server were still quick, and the entry needs them to be slow |
+| An open container's burst into a queue of over a second may pass for a cut | Four bursts of 32 downloads, on a host's link of 2 Mbit/s with a queue of 1.5 or 2.5 s | One run of six had a stall, of 1.1 s. That is too rare for a strict test |
 
 ## Two that needed more than their entries said
 

@@ -286,7 +286,8 @@ def test_a_commands_own_reads_do_not_pass_for_an_outage(
     harm="wrong answer",
     text="If a host's link narrows to about 1 Mbit/s behind a queue of several seconds, a command's"
     " first reads can fill that before the host can know. Calls then really fail, and the command"
-    " has no score.",
+    " has no score. If all nodes share that link, the servers' retries keep it full long after, and"
+    " at 64 kbit/s the lease is lost.",
 )
 @pytest.mark.parametrize("queue", ["rate 1mbit latency 2s", "rate 64kbit latency 30s"])
 def test_own_reads_into_a_queue_of_many_seconds_are_no_outage(scene: Scene, queue: str) -> None:
