@@ -12,6 +12,7 @@ use rcgen::{
 };
 
 use crate::credentials::{CA, HOST_TOKEN, TLS, TOKEN, TOKEN_KEYS};
+use crate::private_file::lock_private;
 use crate::{Grant, tokens, write_private};
 
 const CA_KEY: &str = "ca.key";
@@ -38,7 +39,15 @@ impl Authority {
 
     pub fn open_or_create(dir: &Path) -> Result<Self> {
         let authority = Self { dir: dir.to_owned() };
+        // Credentials for many nodes may be made at once, and all must come from one authority.
+        let _only_maker = lock_private(dir)?;
         if !dir.join(CA).exists() {
+            if dir.join(CA_KEY).exists() {
+                return Err(Error::invalid(format!("{} has {CA_KEY} but no {CA}", dir.display()))
+                    .with_hint(format!(
+                        "copy {CA} back from any node's credentials, or name a new directory"
+                    )));
+            }
             let key = certificate_key().map_err(key_error)?;
             write_private(&dir.join(CA_KEY), key.serialize_pem())?;
             write_private(&dir.join(CA), ca_params().self_signed(&key).map_err(key_error)?.pem())?;

@@ -48,6 +48,8 @@ pub(crate) struct Loaded {
     pub verifier: Verifier,
     token: Option<HeaderValue>,
     host_token: Option<HeaderValue>,
+    /// It changes with the authorities that are trusted.
+    pub trust: blake3::Hash,
     pub client_tls: Option<Arc<ClientConfig>>,
     pub server_tls: Option<Arc<ServerConfig>>,
     /// When another server last took the token, and when one last denied it.
@@ -194,6 +196,7 @@ impl Loaded {
             verifier,
             token: texts.token.as_deref().map(bearer).transpose()?,
             host_token: texts.host_token.as_deref().map(bearer).transpose()?,
+            trust: blake3::hash(texts.ca.as_deref().unwrap_or_default().as_bytes()),
             client_tls: texts.ca.as_deref().map(client_tls).transpose().map_err(bad(CA))?,
             server_tls: texts.tls.as_deref().map(server_tls).transpose().map_err(bad(TLS))?,
             accepted: Mutex::default(),

@@ -64,6 +64,8 @@ pub(crate) struct Http {
     throttle: Throttle,
     connections: Arc<Connections>,
     membership_connections: Arc<Connections>,
+    /// The authorities against which those connections were checked.
+    trust: Arc<Mutex<blake3::Hash>>,
     /// `None` for a client.
     same_store: Option<SameStore>,
     /// The cluster's stalls, as the latest answer listed them, or a server's silence since.
@@ -97,6 +99,7 @@ fn connect_as(
         throttle: throttle.clone(),
         connections: Arc::default(),
         membership_connections: Arc::default(),
+        trust: Arc::new(Mutex::new(credentials.current().trust)),
         same_store,
         stalls: Arc::default(),
         referrals: Arc::default(),
@@ -284,7 +287,17 @@ impl Http {
         Err(explain_refusal(to, name, refusal.error))
     }
 
+    /// A connection would otherwise go on showing this node's token to a peer that has been withdrawn.
+    fn forget_connections_of_other_authorities(&self) {
+        let (mut checked, now) = (self.trust.lock(), self.credentials.current().trust);
+        if std::mem::replace(&mut *checked, now) != now {
+            self.connections.lock().clear();
+            self.membership_connections.lock().clear();
+        }
+    }
+
     fn connection(&self, to: &Address) -> Connection {
+        self.forget_connections_of_other_authorities();
         let is_usable = |connection: &Connection| match connection.peek() {
             Some(opened) => opened
                 .as_ref()

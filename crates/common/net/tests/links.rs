@@ -136,6 +136,22 @@ async fn a_certificate_is_checked_and_can_be_replaced() {
 }
 
 #[tokio::test]
+async fn an_open_connection_ends_with_the_trust_in_its_authority() {
+    let [node, other] = [(); 2].map(|()| Node::start(&["127.0.0.1".into()]));
+    let dir = node.dir.path().join("caller");
+    node.authority.issue(Role::Server, &[], &dir).unwrap();
+    std::fs::write(dir.join("host-token"), node.token(Caller::Client)).unwrap();
+    let net = connect(&Credentials::of_node(&dir).unwrap(), &Throttle::default());
+    let echo = async || net.call(&node.address, &Echo(String::new())).await;
+    echo().await.unwrap();
+
+    std::fs::rename(other.authority.ca_file(), dir.join("ca.pem")).unwrap();
+    let refused = || async { echo().await.err().ok_or(Error::unavailable("it is still trusted")) };
+    let refusal = retry(TIMEOUT, refused).await.unwrap();
+    assert!(refusal.message.contains("certificate"), "{refusal}");
+}
+
+#[tokio::test]
 async fn nothing_listens_in_the_clear_beyond_loopback() {
     let node = Node::start(&[]);
     let refusal = Listener::bind(&listen("0.0.0.0:0", node.dir.path().join("node"))).err().unwrap();
