@@ -26,11 +26,6 @@ def behind_proxy(scene: Scene) -> tuple[Cluster, Proxy, str]:
     return scene.up(f"--allow-registry={proxy.url}"), proxy, f"{proxy.address}/task"
 
 
-@known_issue(
-    harm="other",
-    text="A wrong region that S3 answers with `IllegalLocationConstraintException` is"
-    " `unavailable`, and not `invalid`.",
-)
 def test_a_wrong_region_is_invalid(scene: Scene) -> None:
     store, cluster = scene.store(), scene.cluster()
     proxy = scene.proxy(store.url)
@@ -62,7 +57,6 @@ def test_an_express_bucket_is_recognised_at_a_given_endpoint(scene: Scene) -> No
     promise(any("?session" in it for it in paths) == TRIGGER, paths)
 
 
-@known_issue(harm="other", text="Requests to the store are repeated sooner than its `Retry-After`.")
 def test_a_node_waits_as_long_as_the_store_asks(scene: Scene) -> None:
     cluster, proxy = scene.up_behind_proxy()
     mount, times = cluster.resume(), list[float]()
@@ -80,9 +74,6 @@ def test_a_node_waits_as_long_as_the_store_asks(scene: Scene) -> None:
     promise(times[1] - times[0] >= seconds, times)
 
 
-@known_issue(
-    harm="other", text="A pull repeats a request sooner than the registry's `Retry-After`."
-)
 def test_a_pull_waits_as_long_as_the_registry_asks(scene: Scene) -> None:
     cluster, proxy, reference = behind_proxy(scene)
     seconds, times = RETRY_AFTER_SECONDS if TRIGGER else 0, list[float]()
@@ -98,11 +89,6 @@ def test_a_pull_waits_as_long_as_the_registry_asks(scene: Scene) -> None:
     promise(times[1] - times[0] >= seconds, times)
 
 
-@known_issue(
-    harm="other",
-    text="A repeated pull gets the manifest again, which Docker Hub counts against its limit. A"
-    " `HEAD` would be free.",
-)
 def test_a_repeated_pull_gets_no_manifest(scene: Scene) -> None:
     cluster, proxy, reference = behind_proxy(scene)
     cluster.call("pull", reference)

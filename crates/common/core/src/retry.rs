@@ -1,7 +1,7 @@
 //! Repeating work that is safe to repeat.
 
 use std::mem::{replace, take};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -18,6 +18,16 @@ pub const DELETES_AT_ONCE: usize = 32;
 
 /// Longer than any process lives.
 pub const FOREVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+
+/// No service can put a request off for longer, since its caller would be gone by then.
+pub const ASKED_WAIT_MAX: Duration = Duration::from_secs(30);
+
+/// The wait that the value of a `Retry-After` header asks for.
+pub fn asked_wait(header: &[u8]) -> Option<Duration> {
+    let text = str::from_utf8(header).ok()?.trim();
+    let until = || httpdate::parse_http_date(text).ok()?.duration_since(SystemTime::now()).ok();
+    Some(text.parse().ok().map(Duration::from_secs).or_else(until)?.min(ASKED_WAIT_MAX))
+}
 
 /// Repeats `attempt` while it is `Unavailable`, for at most `patience`.
 pub async fn retry<T, F: Future<Output = Result<T>>>(
@@ -158,6 +168,16 @@ mod tests {
         });
         assert_eq!(answer.await, Ok(SECOND / 2));
         assert_eq!(started.elapsed(), SECOND * 3 / 2);
+    }
+
+    #[test]
+    fn a_wait_is_asked_for_in_seconds_or_by_a_date() {
+        assert_eq!(asked_wait(b"3"), Some(3 * SECOND));
+        assert_eq!(asked_wait(b"86400"), Some(ASKED_WAIT_MAX));
+        assert_eq!(asked_wait(b"Fri, 31 Dec 9999 23:59:59 GMT"), Some(ASKED_WAIT_MAX));
+        for useless in [&b"Fri, 31 Dec 1999 23:59:59 GMT"[..], b"-1", b"soon", b"\xff"] {
+            assert_eq!(asked_wait(useless), None);
+        }
     }
 
     #[tokio::test(start_paused = true)]

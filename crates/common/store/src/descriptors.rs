@@ -1,7 +1,7 @@
 //! Keeps a server's connections to the store within their [share](forklog_core::descriptors).
 
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use forklog_core::descriptors::{self, Place, Shares, StoreShare};
 use forklog_core::flow::Progress;
@@ -10,8 +10,14 @@ use object_store::client::{HttpError, HttpErrorKind};
 use tokio::time::timeout;
 use tower::{BoxError, Service};
 
+use crate::complaints::Complaint;
+
 /// The library goes on opening a connection whose request has found another, and nothing else ends that.
 const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
+/// TCP sends its first packet again after this long. The log then tells a bad network from a slow store.
+const RESENT_AFTER: Duration = Duration::from_secs(1);
+
+static SLOW_OPENINGS: Complaint = Complaint::new();
 
 fn share_of_this_thread() -> Option<&'static StoreShare> {
     descriptors::shares().and_then(Shares::for_store)
@@ -55,7 +61,13 @@ where
                 None => None,
             };
             std::future::poll_fn(|cx| connector.poll_ready(cx)).await?;
-            timeout(OPENING_TIMEOUT, connector.call(target)).await?
+            let began = Instant::now();
+            let opened = timeout(OPENING_TIMEOUT, connector.call(target)).await;
+            if began.elapsed() >= RESENT_AFTER && SLOW_OPENINGS.is_due() {
+                let (took, has_opened) = (began.elapsed(), matches!(opened, Ok(Ok(_))));
+                tracing::warn!(?took, has_opened, "a connection to the store was slow to open");
+            }
+            opened?
         })
     }
 }

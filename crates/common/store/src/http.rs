@@ -7,6 +7,7 @@
 use std::error::Error as StdError;
 use std::net::Ipv4Addr;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ use object_store::client::{
 };
 use url::Url;
 
+use crate::put_off::PutOff;
 use crate::{StoreArgs, descriptors};
 
 /// Under the 20 s or so after which S3 closes an idle connection.
@@ -64,6 +66,7 @@ pub struct Http {
     for_commits: Option<reqwest::Client>,
     /// Keys are fetched one at a time, and must not wait behind the requests that need them.
     is_for_bucket: bool,
+    put_off: Arc<PutOff>,
 }
 
 impl Http {
@@ -91,7 +94,7 @@ impl Http {
     pub fn for_roles(args: &StoreArgs) -> Result<Self> {
         let own = args.store_ca.as_deref().map(certificates).transpose()?;
         let client = Self::build(Self::builder(args)?.tls_certs_merge(own.unwrap_or_default()))?;
-        Ok(Self { client, for_commits: None, is_for_bucket: false })
+        Ok(Self { client, for_commits: None, is_for_bucket: false, put_off: Arc::default() })
     }
 
     pub fn new(bucket: &Url, args: &StoreArgs) -> Result<Self> {
@@ -100,6 +103,7 @@ impl Http {
             client: Self::pool_for(bucket, args, shares().map(|it| &it.store))?,
             for_commits: commit_threads::are_started().then(for_commits).transpose()?,
             is_for_bucket: true,
+            put_off: Arc::default(),
         })
     }
 
@@ -122,8 +126,13 @@ impl Http {
     }
 
     async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let target = (request.method().clone(), request.uri().clone());
+        if let Some(refusal) = self.put_off.refusal(&target) {
+            return Err(HttpError::new(HttpErrorKind::Unknown, refusal));
+        }
         let place = if self.is_for_bucket { descriptors::place_for_request().await? } else { None };
         let response = self.send_in_pieces(request).await?;
+        self.put_off.note(&target, &response);
         let Some(place) = place else { return Ok(response) };
         let keep_place = move |frame| {
             let _kept = &place;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -22,6 +22,7 @@ use object_store::{
 };
 use parking_lot::Mutex;
 
+use crate::complaints::Complaint;
 use crate::digests::{Clients, Digest};
 use crate::http::{Http, KEEPS_DAMAGE, Refusal, WOULD_EXPIRE, causes};
 use crate::identity::NoKeys;
@@ -42,13 +43,12 @@ const SLOWEST_BYTES_PER_SECOND: f64 = 50e3;
 /// The most packs that flow control has in flight at once.
 const UPLOADS_SHARING_MAX: usize = 64;
 const DELETE: &str = "delete";
-const DENIAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct S3Store {
     clients: Clients,
     digest: Mutex<Digest>,
     location: Location,
-    denial_logged: Mutex<Option<Instant>>,
+    denials: Complaint,
     /// What the uploads in flight may have in buffers.
     buffered_bytes: AtomicUsize,
     /// Deletes can wait, so they leave a limited store's allowance to commits.
@@ -81,7 +81,7 @@ impl S3Store {
             clients,
             digest: Mutex::new(digest),
             location,
-            denial_logged: Mutex::default(),
+            denials: Complaint::new(),
             buffered_bytes: 0.into(),
             deletes: Turnstile::default(),
         })
@@ -257,9 +257,10 @@ impl S3Store {
                 self.log_now_and_then(&message, "the store denied a request; check its keys");
                 Error::denied(message).with_hint("check the store's keys and their permissions")
             }
-            Some((301, _) | (_, "AuthorizationHeaderMalformed")) => {
-                Error::invalid(message).with_hint("check --store-region")
-            }
+            Some(
+                (301, _)
+                | (_, "AuthorizationHeaderMalformed" | "IllegalLocationConstraintException"),
+            ) => Error::invalid(message).with_hint("check --store-region"),
             Some((405 | 501, _)) => Error::invalid(message)
                 .with_hint("forklog needs an S3 service with conditional writes"),
             // A bucket's key is kept by KMS, which refuses too many requests with a 400.
@@ -270,15 +271,19 @@ impl S3Store {
                 }
                 Error::unavailable(message)
             }
-            _ => Error::unavailable(message),
+            _ => {
+                static FAILURES: Complaint = Complaint::new();
+                if FAILURES.is_due() {
+                    tracing::warn!(cause = message, "a request to the store failed");
+                }
+                Error::unavailable(message)
+            }
         }
     }
 
-    /// Most callers retry in silence, so expired keys would otherwise look like an outage.
+    /// Expired keys would otherwise look like an outage.
     fn log_now_and_then(&self, cause: &str, advice: &str) {
-        let mut logged = self.denial_logged.lock();
-        if logged.is_none_or(|at| at.elapsed() >= DENIAL_LOG_INTERVAL) {
-            *logged = Some(Instant::now());
+        if self.denials.is_due() {
             tracing::error!(cause, "{advice}");
         }
     }
@@ -359,7 +364,13 @@ impl Store for S3Store {
 
 /// The time starts afresh whenever the connection takes more of the request's body.
 async fn bounded<T>(limit: Duration, request: impl Future<Output = T>) -> Result<T> {
-    let silence = || Error::unavailable(format!("the store did not answer within {limit:.0?}"));
+    static SILENCES: Complaint = Complaint::new();
+    let silence = || {
+        if SILENCES.is_due() {
+            tracing::warn!(?limit, "the store left a request unanswered");
+        }
+        Error::unavailable(format!("the store did not answer within {limit:.0?}"))
+    };
     Progress::default().timeout(limit, request).await.ok_or_else(silence)
 }
 

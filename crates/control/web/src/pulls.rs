@@ -17,7 +17,7 @@ use forklog_core::{Namespace, Result};
 use forklog_disk::{Claims, Digest, GitOwner, ImportOptions, Platform, RemoteImage};
 use forklog_log::{Guard, Locks};
 use forklog_protocol::api::{BeginImport, Pull, Pulled, PulledImage};
-use forklog_registry::{Allowed, Connection, Reference, docker_login};
+use forklog_registry::{Allowed, Connection, Pool, Reference, docker_login};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -38,6 +38,7 @@ pub struct Pulls {
     under_way: Flights<(Namespace, Pull, String), PulledImage>,
     registries: HashMap<String, Arc<Registry>>,
     layers: Locks<(Namespace, Digest)>,
+    pool: Arc<Pool>,
 }
 
 /// What the pulls from one registry wait for, so that a slow one holds up no other's.
@@ -60,7 +61,15 @@ impl Pulls {
         let (waiting, under_way, layers) = Default::default();
         let new = || Registry { lookups: Semaphore::new(LOOKUPS_AT_ONCE), turn: Turns::new(1, 1) };
         let registries = allowed.iter().map(|it| (it.registry.clone(), new().into())).collect();
-        Arc::new(Self { transfers, allowed, waiting, under_way, registries, layers })
+        Arc::new(Self {
+            transfers,
+            allowed,
+            waiting,
+            under_way,
+            registries,
+            layers,
+            pool: Pool::new(),
+        })
     }
 
     /// It leaves the base unnamed. A pull goes on if its callers go away, for their retries to join.
@@ -71,13 +80,14 @@ impl Pulls {
         let call = Pull { reference: reference.to_string(), name: None, ..call };
 
         let (registry, login) = (self.registries[&allowed.registry].clone(), call.login.clone());
+        let pool = self.pool.clone();
         let resolve = async move |boarding| {
             let _lookup = registry.lookups.acquire().await.expect("it is never closed");
             let login = match login {
                 Some(login) => Some(login),
                 None => docker_login(&reference).await?,
             };
-            let connection = Connection::new(&allowed, reference, login)?;
+            let connection = Connection::new(&allowed, reference, login, pool)?;
             drop(boarding);
             let (asked_at, top) = (Instant::now(), connection.resolve().await?);
             Ok(Arc::new(Resolved { registry: registry.clone(), connection, top, asked_at }))

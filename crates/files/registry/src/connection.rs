@@ -1,5 +1,7 @@
 //! One repository of a registry, which may limit its rate, fail for a while, or hang up on a layer.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::{Error, ErrorKind, Result};
@@ -8,16 +10,17 @@ use forklog_protocol::api::Login;
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use reqwest::header::{ACCEPT, RANGE, TRANSFER_ENCODING};
-use reqwest::{Client, RequestBuilder, Response, StatusCode, Version};
+use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, Version};
 use sha2::{Digest, Sha256, Sha384, Sha512};
 use tokio::sync::Mutex;
 
-use crate::http::{self, persist, read, send, successful, unreachable};
+use crate::http::{persist, read, send, successful, unreachable};
 use crate::tokens::{self, Credential};
-use crate::{Allowed, Reference};
+use crate::{Allowed, Pool, Reference};
 
 /// A registry's own words go into messages, and may be a whole page.
 const QUOTED_CHARS_MAX: usize = 300;
+const DIGEST: &str = "docker-content-digest";
 
 pub struct Connection {
     client: Client,
@@ -26,6 +29,7 @@ pub struct Connection {
     login: Option<Login>,
     /// `None` until the registry has been asked what it wants.
     credential: Mutex<Option<Credential>>,
+    pool: Arc<Pool>,
 }
 
 /// A blob that is on its way.
@@ -41,10 +45,22 @@ struct Download {
 }
 
 impl Connection {
-    pub fn new(allowed: &Allowed, reference: Reference, login: Option<Login>) -> Result<Self> {
+    pub fn new(
+        allowed: &Allowed,
+        reference: Reference,
+        login: Option<Login>,
+        pool: Arc<Pool>,
+    ) -> Result<Self> {
         let scheme = if allowed.is_plain_http { "http" } else { "https" };
         let url = format!("{scheme}://{}", reference.0.resolve_registry());
-        Ok(Self { client: http::client()?, reference, url, login, credential: Mutex::default() })
+        Ok(Self {
+            client: pool.client()?,
+            reference,
+            url,
+            login,
+            credential: Mutex::default(),
+            pool,
+        })
     }
 
     /// The manifest or the index that the reference stands for now, and its digest.
@@ -56,9 +72,18 @@ impl Connection {
     async fn fetch_manifest(&self, wanted: Option<&str>) -> Result<(Bytes, String)> {
         let name = wanted.or(self.reference.0.tag()).unwrap_or("latest");
         let types = [INDEX_TYPES, MANIFEST_TYPES].as_flattened().join(", ");
+        let url = self.url_of("manifests", name);
+        let ask = |method| self.ask(method, &url, |it| it.header(ACCEPT, &types));
+        // The caller's own login is thus checked too. A registry need not answer a `HEAD`.
+        if let Some(known) = self.pool.manifests.get(&url)
+            && let Ok(head) = ask(Method::HEAD).await
+            && head.headers().get(DIGEST).is_some_and(|it| *it == known.1)
+        {
+            return Ok(known);
+        }
         let fetch = || async {
-            let response = self.get("manifests", name, |it| it.header(ACCEPT, &types)).await?;
-            let claimed = response.headers().get("docker-content-digest").cloned();
+            let response = ask(Method::GET).await?;
+            let claimed = response.headers().get(DIGEST).cloned();
             let bytes = read(response, DOCUMENT_BYTES_MAX).await?;
             let claimed = claimed.as_ref().and_then(|it| it.to_str().ok());
             let is_wrong = |digest: &&str| digest_like(digest, &bytes) != *digest;
@@ -68,7 +93,9 @@ impl Connection {
             let digest = digest_like(wanted.unwrap_or_default(), &bytes);
             Ok((bytes, digest))
         };
-        persist(fetch).await.map_err(|error| self.explain(&error))
+        let found = persist(fetch).await.map_err(|error| self.explain(&error))?;
+        self.pool.manifests.insert(url, found.clone());
+        Ok(found)
     }
 
     /// The next bytes of a blob. After a break it asks for the rest.
@@ -118,23 +145,26 @@ impl Connection {
             0 => request,
             _ => request.header(RANGE, format!("bytes={given}-")),
         };
-        let body = self.get("blobs", digest, rest).await?;
+        let body = self.ask(Method::GET, &self.url_of("blobs", digest), rest).await?;
         download.position = if body.status() == StatusCode::PARTIAL_CONTENT { given } else { 0 };
         download.size = body.content_length().map(|rest| download.position.saturating_add(rest));
         Ok(body)
     }
 
+    fn url_of(&self, kind: &str, name: &str) -> String {
+        format!("{}/v2/{}/{kind}/{name}", self.url, self.reference.0.repository())
+    }
+
     /// A refusal counts only if it follows a fresh login, since a token may expire at any time.
-    async fn get(
+    async fn ask(
         &self,
-        kind: &str,
-        name: &str,
+        method: Method,
+        url: &str,
         finish: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Response> {
-        let url = format!("{}/v2/{}/{kind}/{name}", self.url, self.reference.0.repository());
-        let request = finish(self.client.get(&url));
-        let origin = reqwest::Url::parse(&url).ok().map(|url| url.origin());
-        let response = send(self.credential().await?.apply(request)).await?;
+        let request = || finish(self.client.request(method.clone(), url));
+        let origin = reqwest::Url::parse(url).ok().map(|url| url.origin());
+        let response = send(self.credential().await?.apply(request())).await?;
         // A place to which the registry has redirected us must not say where the password goes.
         let is_own = Some(response.url().origin()) == origin;
         let fresh = match response.status() {
@@ -144,7 +174,7 @@ impl Connection {
             _ => return successful(response).await,
         };
         *self.credential.lock().await = Some(fresh.clone());
-        successful(send(fresh.apply(finish(self.client.get(&url)))).await?).await
+        successful(send(fresh.apply(request())).await?).await
     }
 
     async fn credential(&self) -> Result<Credential> {

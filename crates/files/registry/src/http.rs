@@ -5,29 +5,39 @@
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use forklog_core::retry::retry_while;
+use forklog_core::retry::{asked_wait, retry_while};
 use forklog_core::{Error, ErrorKind, Result};
+use reqwest::header::RETRY_AFTER;
 use reqwest::{Client, RequestBuilder, Response, StatusCode};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// For how long requests that make no progress are repeated. The caller then repeats the whole pull.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(15);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A body that is read whole is small, so one that takes this long is only trickling.
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+const IDLE_CONNECTIONS_MAX: usize = 8;
 const ERROR_BYTES_MAX: u64 = 64 << 10;
 
 pub fn client() -> Result<Client> {
     let builder = Client::builder().connect_timeout(SILENCE_TIMEOUT).read_timeout(SILENCE_TIMEOUT);
+    // HTTP/2 would put every pull's layers in one connection, and registries cap the speed of each.
+    let builder = builder.http1_only().pool_max_idle_per_host(IDLE_CONNECTIONS_MAX);
     let built = builder.user_agent(concat!("forklog/", env!("CARGO_PKG_VERSION"))).build();
     built.map_err(|cause| Error::internal(format!("cannot make a registry's client: {cause}")))
 }
 
-/// A status that may pass is an error, whatever its body says.
+/// A status that may pass is an error, whatever its body says. It comes only after the wait that the
+/// registry asks for, so that nobody repeats the request sooner.
 pub async fn send(request: RequestBuilder) -> Result<Response> {
     let response = request.send().await.map_err(unreachable)?;
     match response.status().as_u16() {
-        408 | 429 | 500.. => Err(refusal(ErrorKind::Unavailable, response).await),
+        408 | 429 | 500.. => {
+            let wait = response.headers().get(RETRY_AFTER).and_then(|it| asked_wait(it.as_bytes()));
+            let error = refusal(ErrorKind::Unavailable, response).await;
+            sleep(wait.unwrap_or_default()).await;
+            Err(error)
+        }
         _ => Ok(response),
     }
 }

@@ -7,8 +7,10 @@ mod connection;
 mod http;
 mod logins;
 mod names;
+mod pool;
 mod tokens;
 
 pub use connection::Connection;
 pub use logins::docker_login;
 pub use names::{Allowed, Reference};
+pub use pool::Pool;

@@ -1,0 +1,13 @@
+# One of S3's answers to a wrong region was `unavailable`
+
+**Found by** a review of S3's list of errors.
+
+**How it showed.** `init` tried until its timeout, and did not name the region.
+
+**Cause.** `IllegalLocationConstraintException` was not among the codes that mean so.
+
+**Fix.** It is now.
+
+**Test.** `test_a_wrong_region_is_invalid`.
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# Requests were repeated sooner than `Retry-After` allows
+
+**Found by** a review of what the clouds document.
+
+**How it showed.** A store's 503 and a registry's 429 that asked for 3 s were each repeated within a tenth of that.
+
+**Cause.** Nothing read the header.
+
+**Fix.** A pull sleeps before it reports the refusal, since nothing hedges it. A request to the store cannot, as it would pass for a silence and get a rival. So the store's client refuses a repeat of that same request by itself until the time has passed. Holding all requests back was rejected: a store may limit one key, and commits would then wait for it. Both heed at most 30 s.
+
+**Test.** `test_a_node_waits_as_long_as_the_store_asks` and `test_a_pull_waits_as_long_as_the_registry_asks`.
+
+**Cost.** One look-up in memory for each request to the store.
