@@ -39,11 +39,6 @@ def test_a_source_with_a_platforms_variable_needs_no_other_file(scene: Scene) ->
     promise(not any(log[:16] in it for it in writes))
 
 
-@known_issue(
-    harm="other",
-    text="If a caller's token is renewed during a build, a cancel leaves the step that was under"
-    " way running for up to a minute. It gives no name.",
-)
 def test_a_cancel_reaches_a_build_that_began_with_an_earlier_token(cluster: Cluster) -> None:
     cluster.image("", "--name=busybox")
     call, token = request("k", f"FROM busybox\n{GATE}"), cluster.token("--scope=client")

@@ -44,6 +44,8 @@ pub struct Builds {
 
 struct Known {
     namespace: Namespace,
+    /// It is the same for the builds that a caller has started with each of its successive tokens.
+    request: Digest,
     request_bytes: usize,
     progress: Progress,
     asked: Notify,
@@ -53,10 +55,11 @@ struct Known {
 }
 
 impl Known {
-    fn new(namespace: Namespace, request_bytes: usize) -> Arc<Self> {
+    fn new(namespace: Namespace, request: Digest, request_bytes: usize) -> Arc<Self> {
         let (asked, cancelled, forgotten) = Default::default();
         Arc::new(Self {
             namespace,
+            request,
             request_bytes,
             progress: Progress::new(),
             asked,
@@ -92,7 +95,11 @@ impl forklog_server::Builder for Builds {
     ) -> BoxFuture<'static, Result<BuildProgress>> {
         Box::pin(async move {
             let (after, cancel) = (call.after.take(), std::mem::take(&mut call.cancel));
-            let build = self.find_or_start(bases, call)?;
+            let request = digest_of(&(bases.namespace, &call));
+            let build = match cancel.then(|| self.cancel_all(request)).flatten() {
+                Some(build) => build,
+                None => self.find_or_start(bases, request, call)?,
+            };
             if cancel {
                 build.cancelled.cancel();
             }
@@ -109,7 +116,7 @@ impl forklog_server::Builder for Builds {
         // A caller that comes just now finds this, and so starts nothing under the cleaning.
         let build = match self.known.lock().entry(open.id.1) {
             Entry::Occupied(_) => return async {}.boxed(),
-            Entry::Vacant(free) => free.insert(Known::new(bases.namespace, 0)).clone(),
+            Entry::Vacant(free) => free.insert(Known::new(bases.namespace, open.id.1, 0)).clone(),
         };
         let call = Build { temporary_context: open.owns_context, ..Build::default() };
         // As a task of its own, it takes the build off the table even if the term ends.
@@ -129,14 +136,27 @@ impl Builds {
         Arc::new(Self { calls, known: Mutex::default(), turns: StepTurns::default() })
     }
 
-    fn find_or_start(self: Arc<Self>, bases: BuildBases, call: Build) -> Result<Arc<Known>> {
+    /// Gives one of those that it has cancelled, which all have the same outcome.
+    fn cancel_all(&self, request: Digest) -> Option<Arc<Known>> {
+        let known = self.known.lock();
+        let alike = Vec::from_iter(known.values().filter(|it| it.request == request));
+        alike.iter().for_each(|build| build.cancelled.cancel());
+        alike.into_iter().next().cloned()
+    }
+
+    fn find_or_start(
+        self: Arc<Self>,
+        bases: BuildBases,
+        request: Digest,
+        call: Build,
+    ) -> Result<Arc<Known>> {
         let id = digest_of(&(bases.namespace, bases.author, &call));
         let request_bytes = Build::WIRE.encode(&call).len();
         let known = &mut *self.known.lock();
         if let Some(build) = known.get(&id) {
             return Ok(build.clone());
         }
-        let build = Known::new(bases.namespace, request_bytes);
+        let build = Known::new(bases.namespace, request, request_bytes);
         while !build.fits_among(known) {
             let told = known.extract_if(|_, build| build.progress.is_told()).next();
             let full = || Error::unavailable(format!("{} builds are under way", known.len()));
