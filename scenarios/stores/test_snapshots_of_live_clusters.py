@@ -1,14 +1,9 @@
 """A snapshot that is adopted elsewhere has nothing to do with its original's hosts."""
 
 from buckets import Bucket, Node
-from harness import TRIGGER, Scene, eventually, known_issue, promise, within
+from harness import TRIGGER, Scene, eventually, promise, within
 
 
-@known_issue(
-    harm="other",
-    text="A server on an adopted snapshot of a running cluster takes the original's hosts for its"
-    " own, so the sessions that they had stay `held`.",
-)
 def test_a_snapshots_leases_lapse_beside_the_originals_hosts(scene: Scene) -> None:
     bucket = Bucket(scene)
     live = bucket.up("live")

@@ -170,10 +170,10 @@ impl SameStore {
             this.note_stranger(call.title.chars().take(TITLE_CHARS_MAX).collect());
             ready(Ok(()))
         });
+        router.on(|Greet {}| ready(Ok(())));
         if !self.0.is_host {
             let this = self.clone();
             router.on(move |ListStrangers {}| ready(Ok(this.strangers())));
-            router.on(|Greet {}| ready(Ok(())));
         }
     }
 

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::limits::{HOST_TIMEOUT_MIN, LEASE_TERM, SIGN_OF_LIFE_AFTER};
-use forklog_core::{ErrorKind, LeaseId, Result};
+use forklog_core::{ErrorCode, ErrorKind, LeaseId, Result};
 use forklog_ledger::leases::{self, Terms};
 use forklog_ledger::sessions::Session;
 use forklog_liveness::{Assessment, Lease, ProbeOutcome, Probes, Status};
 use forklog_protocol::node::{Heartbeat, HostRun};
+use forklog_protocol::same_store::Greet;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -24,6 +25,8 @@ use crate::host_calls::Finding;
 const ASSESS_INTERVAL: Duration = Duration::from_millis(100);
 /// A holder whose lease has lapsed is still given this long to answer, since it may have just woken.
 const LAST_CHANCE: Duration = Duration::from_millis(300);
+/// A proof takes three requests to the store.
+const PROOF_TIMEOUT: Duration = Duration::from_secs(3);
 /// A new leader must look up every lease of its shard, and should leave room for saves meanwhile.
 const CHECKS_AT_ONCE: usize = 128;
 
@@ -129,7 +132,9 @@ impl ShardLeader {
         let node = &self.node;
         let outcome = match node.check_host(&host.address, Duration::ZERO).await {
             Finding::Answered(beat) if beat.host == *host => {
-                heartbeats::hear(node, &node.leaders(), Heartbeat::clone(&beat));
+                if !self.is_on_another_store(host).await {
+                    heartbeats::hear(node, &node.leaders(), Heartbeat::clone(&beat));
+                }
                 ProbeOutcome::Answered
             }
             Finding::Answered(_) | Finding::Failed => ProbeOutcome::Failed,
@@ -138,6 +143,14 @@ impl ShardLeader {
             Finding::Silent => ProbeOutcome::Unanswered,
         };
         node.liveness.with(|detector, now| detector.on_probe(now, host.run, outcome));
+    }
+
+    /// A copy of a store names the original's hosts, whose leases are the original's. A probe needs no
+    /// proof, so a host that has never called is asked for one. It keeps its leases if it cannot answer.
+    async fn is_on_another_store(&self, host: &HostRun) -> bool {
+        let greet = || timeout(PROOF_TIMEOUT, self.node.net.call(&host.address, &Greet {}));
+        !self.node.hosts.has_address(&host.address)
+            && greet().await.is_ok_and(|it| it.is_err_and(|error| error.is(ErrorCode::OtherStore)))
     }
 
     async fn read_signs(&self, lease: LeaseId, host: &HostRun, timeout: Duration) -> Result<()> {
