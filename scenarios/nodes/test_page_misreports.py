@@ -6,7 +6,7 @@ import pytest
 from playwright.sync_api import Page, expect
 
 from browsers import browser_page
-from harness import TRIGGER, Cluster, Scene, eventually, known_issue, promise, within
+from harness import TRIGGER, Cluster, Scene, eventually, promise, within
 
 from .test_page_in_trouble import REFRESHES_SECONDS, find, text_of, visit
 
@@ -24,11 +24,6 @@ def status_of_server_0(cluster: Cluster) -> dict[str, list[dict[str, str]]]:
     return cluster.call(*cluster.through(cluster.address("server-0")), "cluster", "status")
 
 
-@known_issue(
-    harm="other",
-    text="A team that opens the status page in an outage of the store is told that the server does"
-    " not answer.",
-)
 def test_the_page_names_a_frozen_store_to_a_team(cluster: Cluster, page: Page) -> None:
     token = cluster.token("--scope=read-only", *["--namespace=red"] * TRIGGER)
     with cluster.frozen("store"):
@@ -37,10 +32,6 @@ def test_the_page_names_a_frozen_store_to_a_team(cluster: Cluster, page: Page) -
         promise(is_named, text_of(page, "#summary"))
 
 
-@known_issue(
-    harm="other",
-    text="A restarted server forgets the nodes that are dead, so its status says that all are up.",
-)
 def test_a_restarted_server_remembers_a_dead_one(scene: Scene) -> None:
     cluster = scene.up(servers=3, shards=3)
     eventually(lambda: len(status_of_server_0(cluster)["servers"]) == 3)
@@ -51,10 +42,6 @@ def test_a_restarted_server_remembers_a_dead_one(scene: Scene) -> None:
     promise(within(REFRESHES_SECONDS, lambda: status_of_server_0(cluster)["gone"]))
 
 
-@known_issue(
-    harm="other",
-    text="A server that dies in an outage of the store shows as up until the store is back.",
-)
 def test_a_server_that_dies_in_an_outage_does_not_show_as_up(scene: Scene, page: Page) -> None:
     cluster = scene.up(servers=2, shards=2)
     visit(page, cluster)
@@ -65,7 +52,6 @@ def test_a_server_that_dies_in_an_outage_does_not_show_as_up(scene: Scene, page:
         promise(within(20, lambda: "1 of 2 servers up" in text_of(page, "#summary")))
 
 
-@known_issue(harm="other", text="The status page counts each poll of a queued call as a failure.")
 def test_the_page_counts_no_queued_call_as_failed(scene: Scene, page: Page) -> None:
     cluster = scene.up(f"--host-arg=--capacity={1 if TRIGGER else 8}")
     cluster.resume()
@@ -78,10 +64,6 @@ def test_the_page_counts_no_queued_call_as_failed(scene: Scene, page: Page) -> N
     promise(failed.inner_text() == "0", failed.inner_text())
 
 
-@known_issue(
-    harm="other",
-    text="The status page draws a session that was found below the edge of the window.",
-)
 def test_a_found_session_is_in_view(cluster: Cluster, page: Page) -> None:
     base = cluster.base()
     sessions = [cluster.create(base) for _ in range(10)]
@@ -98,10 +80,6 @@ def test_a_found_session_is_in_view(cluster: Cluster, page: Page) -> None:
     promise(within(REFRESHES_SECONDS, lambda: graph.evaluate(is_in_view)))
 
 
-@known_issue(
-    harm="other",
-    text="The status page keeps the message of a failed search beside the next search's result.",
-)
 def test_a_search_clears_the_last_ones_message(cluster: Cluster, page: Page) -> None:
     wanted, _ = cluster.create(None, "--label=step=1"), cluster.create()
     visit(page, cluster)

@@ -480,6 +480,7 @@ class Usage(Model):
 class ServerState(Model):
     name: str
     address: str
+    silent: bool = False
 
 
 class ShardState(Model):

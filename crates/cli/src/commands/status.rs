@@ -122,6 +122,9 @@ impl Status {
         for shard in &self.shards {
             led.entry(shard.leader.as_ref()).or_default().push(shard.shard.to_string());
         }
+        for silent in self.servers.iter().filter(|it| it.silent) {
+            led.entry(Some(&silent.name)).or_default().push("(silent)".into());
+        }
         let servers = led.into_iter().map(|(server, shards)| [or_dash(server), shards.join(" ")]);
         let servers = servers.chain(self.gone.iter().map(|it| [it.name.clone(), "(gone)".into()]));
         let hosts = self.hosts.iter().map(|host| {

@@ -41,6 +41,10 @@ impl Default for Durations {
 impl Durations {
     pub fn count(&self, name: &str, failure: Option<ErrorKind>, started: Instant) {
         let outcome = failure.map_or_else(|| "ok".to_owned(), |kind| crate::report::word(&kind));
+        self.count_as(name, outcome, started);
+    }
+
+    pub fn count_as(&self, name: &str, outcome: String, started: Instant) {
         let labels = [("name", name.to_owned()), ("outcome", outcome)];
         self.0.get_or_create(&labels).observe(started.elapsed().as_secs_f64());
     }

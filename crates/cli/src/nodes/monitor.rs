@@ -8,7 +8,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use forklog_core::{Error, ErrorKind, Result};
+use forklog_core::{Error, ErrorKind, Queued, Result};
 use forklog_net::{Credentials, Refusal, Shallow, authenticate};
 use forklog_protocol::Access;
 use tokio::time::Instant;
@@ -58,7 +58,12 @@ async fn count_call(
     let response = next.run(request).await;
     let failure = response.extensions().get::<ErrorKind>().copied();
     let versioned = path.as_str().strip_prefix("/v").and_then(|rest| rest.split_once('/'));
-    metrics.calls.count(versioned.map_or(path.as_str(), |(_, name)| name), failure, started);
+    let name = versioned.map_or(path.as_str(), |(_, name)| name);
+    if response.extensions().get::<Queued>().is_some() {
+        metrics.calls.count_as(name, "queued".into(), started);
+        return response;
+    }
+    metrics.calls.count(name, failure, started);
     if response.status() == StatusCode::TOO_MANY_REQUESTS {
         metrics.rate_limited.inc();
     }

@@ -50,12 +50,13 @@ impl Refusal {
     }
 }
 
-/// The error's kind is also left as an extension, for metrics.
+/// The error's kind is also left as an extension, for metrics, and so is its place in the queue.
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
         let retry_after = self.retry_after.map(|wait| [(RETRY_AFTER, wait.as_secs() + 1)]);
         let kind = axum::Extension(self.error.kind);
+        let queued = self.error.queued.as_deref().copied().map(axum::Extension);
         let busy = self.is_busy.then_some([(crate::credits::BUSY, "1")]);
-        (self.status(), retry_after, busy, kind, axum::Json(self)).into_response()
+        (self.status(), retry_after, busy, kind, queued, axum::Json(self)).into_response()
     }
 }

@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio_util::sync::CancellationToken;
 
-use crate::api::PULL_KEY_PREFIX;
+use crate::api::{ClusterStatus, PULL_KEY_PREFIX};
 use crate::namespaces::confine;
 use crate::{
     Access, Author, Call, Caller, FamilyToken, HostAnswer, Referral, Wire, by_author, in_namespace,
@@ -133,6 +133,10 @@ impl Router {
             vet(token).await?;
         }
         let namespace = match (incoming.caller, &self.resolver) {
+            // It tells nothing of any namespace, and must be answered when the store is down.
+            (Caller::Team { .. }, Some(_)) if incoming.name == ClusterStatus::NAME => {
+                Namespace::ROOT
+            }
             (Caller::Team { namespace, .. }, Some(resolve)) => resolve(namespace).await?,
             (Caller::Team { .. }, None) => return Err(not_allowed(incoming.name)),
             _ => Namespace::ROOT,

@@ -17,9 +17,10 @@ const notShown = (error) => span("bad", `This cannot be shown: ${error.message}.
 
 function showServers({ servers, gone, shards }) {
   const ledBy = (name) => shards.filter((it) => it.leader === name).map((it) => it.shard).join(" ");
+  const state = (silent) => (silent ? span("bad", "silent") : span("good", "up"));
   const rows = [
     ...gone.map(({ name, address }) => [name, span("bad", "gone"), address, ""]),
-    ...servers.map(({ name, address }) => [name, span("good", "up"), address, ledBy(name)]),
+    ...servers.map(({ name, address, silent }) => [name, state(silent), address, ledBy(name)]),
   ];
   if (ledBy(null)) rows.push([span("bad", "no leader"), "", "", ledBy(null)]);
   show("servers", table(["Server", "State", "Address", "Shards"], rows, "No server is a member."));
@@ -33,29 +34,36 @@ function obstacle({ ready, lost_store: hasLostStore, shards }, hosts) {
   if (shards.some((it) => it.damage)) return "a shard is damaged";
   if (shards.some((it) => !it.leader)) return "a shard has no leader";
   if (!ready) return "this server is not a member";
-  if (hosts.ready === 0) return "no host takes sessions";
+  if (hosts?.ready === 0) return "no host takes sessions";
   return null;
 }
 
 function showSummary(cluster, hosts) {
-  const [members, seen] = [cluster.servers.length, cluster.servers.length + cluster.gone.length];
+  const up = cluster.servers.filter((it) => !it.silent).length;
+  const seen = cluster.servers.length + cluster.gone.length;
   const cause = obstacle(cluster, hosts);
   show(
     "summary",
     cause ? span("bad", `Not ready: ${cause}. `) : span("good", "Ready. "),
-    span(members < seen ? "bad" : "", `${members} of ${seen} servers up, `),
-    span(hosts.live < hosts.known ? "bad" : "", `${hosts.live} of ${hosts.known} hosts up. `),
+    span(up < seen ? "bad" : "", `${up} of ${seen} servers up, `),
+    hosts
+      ? span(hosts.live < hosts.known ? "bad" : "", `${hosts.live} of ${hosts.known} hosts up. `)
+      : span("bad", "and the rest is out of date. "),
     span("note", `As ${cluster.server} sees it.`),
   );
 }
 
-/** These two calls need no store and are open to teams, so only they judge the server and the token. */
+/** These two calls are open to teams, so only they judge the server and the token. */
 async function refreshCluster() {
   try {
-    const [cluster, overview] = await Promise.all([call("cluster/status"), call("cluster/overview")]);
+    const cluster = await call("cluster/status");
     showServers(cluster);
-    showOverview(overview);
-    showSummary(cluster, overview.hosts);
+    // A team's first overview needs the store.
+    const overview = await call("cluster/overview").catch((error) => {
+      if (!cluster.lost_store) throw error;
+    });
+    if (overview) showOverview(overview);
+    showSummary(cluster, overview?.hosts);
   } catch (error) {
     if (error.kind === "denied") forgetToken();
     const cause = error.kind === "unanswered" ? "this server does not answer" : error.message;
@@ -87,6 +95,13 @@ async function refreshGraph() {
     .then((page) => drawFamily(page, session))
     .catch((error) => [explain(error)]);
   if (session === location.hash.slice(1)) show("graph", ...drawn);
+}
+
+/** Only a user's choice scrolls the page, and no refresh does. */
+async function revealGraph() {
+  show("graph");
+  await refreshGraph();
+  byId("graph").scrollIntoView({ block: "nearest" });
 }
 
 function listSessions({ sessions, next }) {
@@ -132,8 +147,11 @@ onSubmit("sign-in", () => {
 onSubmit("find", () => {
   const [name, ...value] = byId("query").value.trim().split("=");
   if (name && !value.length) {
+    if (location.hash === `#${name}`) revealGraph();
     location.hash = name;
   } else {
+    history.replaceState(null, "", location.pathname + location.search);
+    show("graph");
     wanted = value.length ? { [name]: value.join("=") } : {};
     show("sessions", span("note", "Searching…"));
     refreshSessions();
@@ -143,10 +161,7 @@ byId("forget").addEventListener("click", () => {
   forgetToken();
   location.reload();
 });
-addEventListener("hashchange", () => {
-  show("graph");
-  refreshGraph();
-});
+addEventListener("hashchange", revealGraph);
 
 showParts();
 // Each part has its own loop, so that one that is refused or kept waiting holds up no other.

@@ -23,7 +23,7 @@ pub struct ClusterState {
     pub lost_store: bool,
     /// The members. A server that is dead or cut off is dropped within seconds.
     pub servers: Vec<ServerState>,
-    /// The servers that this one saw leave, or be dropped, in the last ten minutes.
+    /// The servers that have left, or been dropped, in the last ten minutes.
     #[serde(default)]
     pub gone: Vec<ServerState>,
     pub shards: Vec<ShardState>,
@@ -46,6 +46,9 @@ impl ClusterState {
 pub struct ServerState {
     pub name: String,
     pub address: Address,
+    /// It does not answer. A member stays one while the store is down.
+    #[serde(default)]
+    pub silent: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -11,6 +11,8 @@ use super::roster::Roster;
 
 const FORGET_AFTER: Duration = Duration::from_secs(600);
 
+pub type News = Vec<(String, Address, Duration)>;
+
 #[derive(Default)]
 pub struct Departures {
     gone: BTreeMap<String, (Address, Instant)>,
@@ -28,6 +30,22 @@ impl Departures {
         });
     }
 
+    /// Each server that is gone, with its address and the time since it left.
+    pub fn news(&self) -> News {
+        let recent = self.gone.iter().filter(|(_, (_, left))| left.elapsed() < FORGET_AFTER);
+        recent
+            .map(|(name, (address, left))| (name.clone(), address.clone(), left.elapsed()))
+            .collect()
+    }
+
+    /// Takes a peer's word for those that left before this server started.
+    pub fn hear(&mut self, news: &News, roster: &Roster) {
+        for (name, address, age) in news.iter().filter(|it| !roster.members.contains_key(&it.0)) {
+            let left = Instant::now().checked_sub(*age).unwrap_or_else(Instant::now);
+            self.gone.entry(name.clone()).or_insert_with(|| (address.clone(), left));
+        }
+    }
+
     /// The time since any server was seen to join, leave or restart.
     pub fn unchanged_for(&self) -> Option<Duration> {
         self.last_change.map(|it| it.elapsed())
@@ -38,6 +56,7 @@ impl Departures {
         let state = |(name, (address, _)): (&String, &(Address, _))| ServerState {
             name: name.clone(),
             address: address.clone(),
+            silent: true,
         };
         recent.map(state).collect()
     }

@@ -12,6 +12,7 @@ use forklog_protocol::Address;
 use serde::{Deserialize, Serialize};
 
 use super::balance::Load;
+use super::departures;
 use super::roster::{Member, Roster, Suspicion};
 
 pub const TICK: Duration = Duration::from_millis(250);
@@ -47,6 +48,7 @@ pub struct Report {
     /// The log's requests are failing there.
     pub doubts_log: bool,
     pub load: Load,
+    pub gone: departures::News,
 }
 
 /// A change to the roster that a verdict was reached on.
@@ -103,6 +105,18 @@ struct Peer {
 impl Peer {
     fn doubts_log(&self) -> bool {
         self.report.as_ref().is_some_and(|said| said.doubts_log)
+    }
+
+    fn trouble(&self) -> String {
+        let is_unfit = self.report.as_ref().is_some_and(|said| said.is_unfit);
+        let word = match (self.is_vacant, self.refusals, is_unfit, self.doubts_log()) {
+            (true, ..) => "nothing listens at its address",
+            (_, 1.., ..) => "pings to it fail",
+            (.., true, true) => "it has said that it cannot use the log",
+            (.., true, false) => "it has said that it has lost the store or all its peers",
+            (.., false, _) => "it leaves pings unanswered",
+        };
+        format!("{word}, and it last answered {:.2?} ago", TICK * self.link.silent)
     }
 
     fn is_useless(&self) -> bool {
@@ -180,6 +194,9 @@ impl FailureDetector {
     }
 
     pub fn heard_store(&mut self, has_probed: bool) {
+        if self.has_lost_store() {
+            tracing::info!(after = ?TICK * self.store.silent, "this server has the store again");
+        }
         self.store.heard();
         if has_probed {
             self.unprobed_for = 0;
@@ -232,6 +249,16 @@ impl FailureDetector {
         TICK * peers.fold(self.store.silent.saturating_sub(2).max(self.log_failing_for), u32::max)
     }
 
+    /// Why each of the members that a verdict drops has failed, for the log.
+    pub fn grounds(&self, verdict: &Verdict) -> BTreeMap<&String, String> {
+        let is_dropped = |name| match verdict {
+            Verdict::Drop(failed) => failed.contains(name),
+            other => *other == Verdict::ReplaceAll,
+        };
+        let dropped = self.peers.iter().filter(|(name, _)| is_dropped(name));
+        dropped.map(|(name, peer)| (name, peer.trouble())).collect()
+    }
+
     /// Whether a peer has stopped answering.
     pub fn misses(&self, name: &str) -> bool {
         self.peers.get(name).is_some_and(|peer| peer.link.silent > WORRYING)
@@ -278,6 +305,10 @@ impl FailureDetector {
                 peer.doubted_log_for.saturating_add(1) * u32::from(peer.doubts_log());
         }
         self.store.tick();
+        if self.store.silent == FAILED + 1 {
+            let is_log_failing = self.log_sound_for == 0;
+            tracing::warn!(is_log_failing, "this server has lost the store");
+        }
         self.unprobed_for = self.unprobed_for.saturating_add(1);
         self.log_failing_for =
             self.log_failing_for.saturating_add(1) * u32::from(self.log_sound_for == 0);
@@ -404,6 +435,7 @@ mod tests {
         for (name, member) in &roster.members {
             let report = Report {
                 load: Load::default(),
+                gone: Vec::new(),
                 run: member.run,
                 revision: roster.revision,
                 leads: Vec::new(),

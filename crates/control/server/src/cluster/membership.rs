@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::balance::time_worked;
+use super::departures::News;
 use super::failure_detector::{Report, TICK, Verdict};
 use super::roster::{Member, Roster};
 use super::{Cluster, STORE_TIMEOUT};
@@ -56,10 +57,17 @@ pub async fn answer_ping(node: Arc<Node>, ping: Ping) -> Result<Report> {
     let holds_renewals = node.stalled_renewals.is_failing(is_own_leader);
     let doubts_log = node.cluster.watched.is_log_failing();
     let (run, load) = (node.cluster.me.run, node.cluster.balance.lock().load());
-    Ok(Report { run, revision, leads, is_unfit, damaged, holds_renewals, doubts_log, load })
+    let gone = node.cluster.departures.lock().news();
+    Ok(Report { run, revision, leads, is_unfit, damaged, holds_renewals, doubts_log, load, gone })
 }
 
 impl Cluster {
+    /// The roster cannot change meanwhile, so no server that has just returned is noted.
+    fn hear_of_departures(&self, news: &News) {
+        let roster = self.roster.borrow();
+        self.departures.lock().hear(news, &roster);
+    }
+
     /// Refuses to take the place of a member that still runs. One at this server's own address cannot.
     pub(super) async fn require_no_namesake(&self, net: &Net) -> Result<()> {
         let (name, roster) = (&self.name, self.roster());
@@ -179,6 +187,7 @@ async fn ping_members(node: Arc<Node>) {
                 node.stalled_renewals.note_failure(Service::Leader(None));
             }
             cluster.seen_led.lock().extend(&report.leads);
+            cluster.hear_of_departures(&report.gone);
             cluster.detector.lock().heard_peer(name, report);
             cluster.catch_up(revision).await;
         }
@@ -241,7 +250,8 @@ async fn enact(node: Arc<Node>, revision: u64, verdict: Verdict) {
             Verdict::ReplaceAll => roster.members.clear(),
             Verdict::Join => {}
         }
-        tracing::info!(?verdict, "changing the cluster");
+        let detector = cluster.detector.lock();
+        tracing::info!(?verdict, grounds = ?detector.grounds(&verdict), "changing the cluster");
         roster.members.insert(cluster.name.clone(), cluster.me.clone());
     };
     if cluster.amend(change).await.is_ok() {

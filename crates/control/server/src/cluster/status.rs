@@ -66,6 +66,7 @@ impl Node {
         let servers = roster.members.iter().map(|(name, member)| ServerState {
             name: name.clone(),
             address: member.address.clone(),
+            silent: detector.misses(name),
         });
         ClusterState {
             server: self.cluster.name.clone(),
