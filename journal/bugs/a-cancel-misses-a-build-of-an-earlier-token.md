@@ -1,6 +1,6 @@
 # A cancel missed the build that an earlier token had begun
 
-**Found by** a tester of 0.7.
+**Found by** an earlier review. It was among the known issues of 0.8.
 
 **How it showed.** After the caller's token was renewed, a cancel left the running step alone for up to a minute.
 

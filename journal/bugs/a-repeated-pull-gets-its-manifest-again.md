@@ -1,6 +1,6 @@
 # A repeated pull got its manifest again
 
-**Found by** a review of what the registries document.
+**Found by** an earlier review. It was among the known issues of 0.8.
 
 **How it showed.** Each pull made a `GET` of its manifest, which Docker Hub counts against a limit.
 

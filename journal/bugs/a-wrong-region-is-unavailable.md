@@ -1,6 +1,6 @@
 # One of S3's answers to a wrong region was `unavailable`
 
-**Found by** a review of S3's list of errors.
+**Found by** an earlier review. It was among the known issues of 0.8.
 
 **How it showed.** `init` tried until its timeout, and did not name the region.
 

@@ -1,6 +1,6 @@
 # Six things that the status page told wrongly
 
-**Found by** a tester of 0.8.
+**Found by** an earlier review. They were among the known issues of 0.8.
 
 **How it showed.** (1) In an outage of the store, a team was told that the server does not answer. (2) A restarted server forgot a dead peer. (3) A server that died in an outage showed as up. (4) Each poll of a queued call counted as a failure, and in `rate_limited` too. (5) A found session was drawn out of sight. (6) A failed search's message stayed.
 

@@ -1,8 +1,8 @@
 # Requests were repeated sooner than `Retry-After` allows
 
-**Found by** a review of what the clouds document.
+**Found by** an earlier review. It was among the known issues of 0.8.
 
-**How it showed.** A store's 503 and a registry's 429 that asked for 3 s were each repeated within a tenth of that.
+**How it showed.** A store's 503 and a registry's 429 that asked for 3 s were each repeated after about 10 ms.
 
 **Cause.** Nothing read the header.
 

@@ -1,6 +1,6 @@
 # Pulls that waited for their turn each kept a connection
 
-**Found by** a reader of the server's shares of open files.
+**Found by** reading the server's shares of open files.
 
 **How it showed.** Forty pulls of different images behind a slow layer had a connection to the registry each. Nothing bounded those, and they came out of what a server keeps for its own files.
 
