@@ -51,7 +51,9 @@ The third needs to know whether a link leads straight to the ancestor. Without t
 
 **The first rule was too wide.** It went by names alone, so `app.db-shm`, an empty log, or `build.wal` beside a directory `build` lost its ancestor although it had come. A later removal of it was then dropped. The rule now takes a log as the merge itself does, with bytes and beside a file. If the link has only a wider glob for the database, the log must merge alike with both ancestors.
 
-## What is left
+## What was left
+
+[merges-that-cannot-tell](merges-that-cannot-tell.md) takes these up.
 
 - With up to two pushes before each pull, the law fails for one of 10,000 seeds, 8762, and 1,257 of 9,973 pulls conflict. A child moves a tracked file of its parent's repository in `/tmp` into an ignored place, and leaves a symlink. We had no time to find the cause.
 - A fork that has changed nothing counts as a later state than its origin. So if a session's checkpoint is merged in its place, its pull can have a false conflict.

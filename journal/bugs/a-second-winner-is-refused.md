@@ -6,8 +6,8 @@
 
 **Cause.** Each doubtful removal is recorded as a glob of its own, and a link holds only so many.
 
-**Fix.** A directory that the result lacks stands for its files. Files in directories that remain are still named one by one.
+**Fix.** At first a directory that the result lacks stood for its files, but files in directories that remain could still overflow the link. Now [it names none of them](../merges-that-cannot-tell.md).
 
-**Test.** `test_a_second_winner_merges_after_a_large_removal`.
+**Test.** `test_a_second_winner_merges_after_a_large_removal`, and `a_second_winner_merges_however_many_files_the_first_removed`.
 
 **Cost.** None.

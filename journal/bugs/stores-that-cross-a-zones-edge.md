@@ -5,9 +5,11 @@
 | story | result, with exit 0 | state |
 |---|---|---|
 | A repository keeps its objects in `/var/cache`, by a symlink or as alternates. The source commits, and the target writes anything in that place. | The refs came and the objects stayed behind, so `HEAD` named nothing. | fixed |
-| Git ignores `*.log`, and an untracked store has `MANIFEST` and `3.log`. The source writes both, and the target any ignored file. | The manifest comes without its log. | a limit |
+| Git ignores `*.log`, and an untracked store has `MANIFEST` and `3.log`. The source writes both, and the target any ignored file. | The manifest comes without its log. | [now a conflict](../merges-that-cannot-tell.md) |
 | The source moves a store into `/tmp` and makes a new one. The caller settles the conflict with `--keep-target`. | The old segments stay beside the new index. | fixed |
 | A repository's `objects` is a symlink. One side prunes a commit, and the other tags it. | The tag names nothing. | fixed |
+
+The limits that the sections below defend, which are the ignored log, the store that is moved file by file and `lfs.storage`, have since become [conflicts](../merges-that-cannot-tell.md). Their tests are in `crates/files/merge/tests/merges/stores.rs`.
 
 **Cause.** A zone is whole, but nothing tells a merge that files outside it depend on files inside. The first was new with zones,
 since scratch files that did not conflict used to merge.

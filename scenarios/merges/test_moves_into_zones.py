@@ -30,9 +30,12 @@ def test_a_move_into_a_zone_that_stays_is_the_callers_to_settle(cluster: Cluster
         globs = [f"{flag}=/{top}{name}" for name in ("data", "notes") if flag]
         return merged(cluster, top, "mv data notes log $out; echo new > log", ":", *globs)
 
-    promise(found() == {"data/a": b"conflict", "notes": b"conflict"})
+    # A directory in which git tracks nothing may be one store, so the new log goes with the moves.
+    beside = {"log": b"conflict"} if top == "srv/" else {}
+    promise(found() == {"data/a": b"conflict", "notes": b"conflict"} | beside)
     promise(found("--take-source") == {"log": b"new"})
-    promise(found("--keep-target") == {"data/a": b"old", "notes": b"old", "log": b"new"})
+    kept = {"data/a": b"old", "notes": b"old", "log": b"new"}
+    promise(found("--keep-target") == (beside or kept))
 
 
 def test_a_move_within_a_zone_goes_with_the_zone(cluster: Cluster) -> None:
@@ -205,20 +208,3 @@ def test_a_removed_directory_that_is_asked_for_goes_with_its_repository(cluster:
     for _ in range(2):
         promise(merge(cluster, source, target, CODE, "--take-source=/tmp/d")["applied"])
         promise(not (exported(cluster, target) / "tmp/d").exists())
-
-
-def test_an_untracked_stores_ignored_log_stays_behind_until_asked_for(cluster: Cluster) -> None:
-    write = "echo {} | tee work/db/MANIFEST > work/db/3.log".format
-    first = f"git init -q work; echo '*.log' > work/.gitignore; mkdir work/db; {write('old')}"
-    source, target = sides(cluster, first, write("new"), "touch work/own.log")
-
-    def store() -> list[bytes]:
-        files = files_of(cluster, target)
-        return [files[f"work/db/{name}"] for name in ("MANIFEST", "3.log")]
-
-    answer = merge(cluster, source, target, CODE)
-    promise(paths(answer, "left_behind") == ["work/db/3.log"], answer)
-    promise("work/db/3.log" in answer["notes"][0], answer)
-    promise(store() == [b"new\n", b"old\n"])
-    promise(merge(cluster, source, target, CODE, "--take-source=/work/db")["applied"])
-    promise(store() == [b"new\n", b"new\n"])

@@ -8,29 +8,19 @@ from .test_suggested_globs import sides
 from .units import below, files_of
 
 
-@known_issue(
-    harm="loss",
-    text="If one side replaces a file, as `sed -i` does, and then moves it into a zone that stays"
-    " behind, `--preset code` deletes it with exit 0.",
-)
 def test_a_replaced_file_that_is_moved_into_a_zone_is_a_conflict(cluster: Cluster) -> None:
-    edit = "sed -i s/old/new/ notes" if TRIGGER else "echo new > notes"
-    first, ours = "mkdir -p tmp; echo old > notes", "echo 1 > tmp/own"
-    source, target = sides(cluster, first, f"{edit}; mv notes tmp", ours)
+    first, theirs = "mkdir -p tmp; echo old > notes", "sed -i s/old/new/ notes; mv notes tmp"
+    source, target = sides(cluster, first, theirs, "echo 1 > tmp/own")
     answer = merge(cluster, source, target, CODE)
-    promise({"notes", "tmp/notes"} & files_of(cluster, target).keys(), answer)
+    promise(
+        paths(answer, "conflicts") == ["notes"] and "notes" in files_of(cluster, target), answer
+    )
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If one side moves a store's files into a zone one by one and writes a new index,"
-    " `--preset code` with `--keep-target` for the conflicts leaves old segments beside that"
-    " index.",
-)
 def test_a_store_that_was_moved_file_by_file_is_not_torn(cluster: Cluster) -> None:
     first = "mkdir -p tmp store; echo old | tee store/index store/segment"
-    move = "mv store/* tmp" if TRIGGER else "mv store tmp; mkdir store"
-    source, target = sides(cluster, first, f"{move}; echo new > store/index", "echo 1 > tmp/own")
+    theirs = "mv store/* tmp; echo new > store/index"
+    source, target = sides(cluster, first, theirs, "echo 1 > tmp/own")
     flags: list[str] = []
     while conflicts := paths(merge(cluster, source, target, CODE, *flags), "conflicts"):
         assert len(flags) < 9, conflicts
@@ -39,20 +29,16 @@ def test_a_store_that_was_moved_file_by_file_is_not_torn(cluster: Cluster) -> No
     promise(len(set(files.values())) == 1, files)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="`--preset code` splits a database of which git ignores only some files, such as `*.log`."
-    " Its manifest comes, and its log stays behind.",
-)
 def test_a_partly_ignored_database_is_not_split(cluster: Cluster) -> None:
-    ignored = "*.log" if TRIGGER else "build.log"
-    first = f"mkdir -p repo/db; cd repo; git init -q; echo '{ignored}' > .gitignore"
+    first = "mkdir -p repo/db; cd repo; git init -q; echo '*.log' > .gitignore"
     first += "; echo old | tee db/MANIFEST db/3.log"
     theirs, ours = "echo new | tee repo/db/{MANIFEST,3.log}", "echo 1 > repo/build.log"
     source, target = sides(cluster, first, theirs, ours)
-    merge(cluster, source, target, CODE)
+    conflicts = paths(merge(cluster, source, target, CODE), "conflicts")
+    promise(conflicts == ["repo/db/3.log", "repo/db/MANIFEST"], conflicts)
+    promise(merge(cluster, source, target, CODE, "--take-source=/repo/db")["applied"])
     files = below(files_of(cluster, target), "repo/db")
-    promise(len(set(files.values())) == 1, files)
+    promise(list(files.values()) == [b"new\n"] * 2, files)
 
 
 @known_issue(

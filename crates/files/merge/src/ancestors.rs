@@ -53,8 +53,8 @@ enum Reach {
     Whole,
     /// One did, and this point was its source, so its link says what it left.
     Straight,
-    /// A later state was the source of one. Its link cannot say what that state had done with this
-    /// point's files.
+    /// A later state was the source of one, or may have been. Its link cannot say what that state had
+    /// done with this point's files.
     Behind,
 }
 
@@ -269,14 +269,13 @@ async fn search(
             continue;
         }
         for link in links {
-            let (marks, policies): (Vec<_>, Vec<_>) =
-                link.policies.iter().partition(|it| **it == MergePolicy::default());
-            let reach = match (policies.is_empty(), marks.is_empty()) {
-                (true, _) => Reach::Whole,
-                (false, true) => Reach::Straight,
-                (false, false) => Reach::Behind,
+            let policies = link.policies.iter().filter(|it| **it != MergePolicy::default());
+            let exclusions = BTreeSet::from_iter(policies.map(Exclusion::excluded_by));
+            let reach = match link.policies.iter().all(Exclusion::is_complete) {
+                _ if exclusions.is_empty() => Reach::Whole,
+                true => Reach::Straight,
+                false => Reach::Behind,
             };
-            let exclusions = BTreeSet::from_iter(policies.into_iter().map(Exclusion::excluded_by));
             if exclusions.is_disjoint(ignored) {
                 search.add(link.to, paint.past(&exclusions, reach)).await?;
             }

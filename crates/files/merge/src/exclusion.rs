@@ -2,9 +2,10 @@
 //!
 //! A link stores one list of globs in three parts, each ended by an empty item: the caller's, those
 //! for the ignored files that the preset left behind, and the bounds of the scratch zones that it
-//! left behind. Each part covers less than it matches.
+//! left behind. Each part covers less than it matches. A last word says whether the link can vouch for
+//! [removals](crate::removals).
 //!
-//! Older links have fewer parts, and keep their meaning. In one of 0.7, the second part also names
+//! Older links have fewer parts, and keep their meaning. One of 0.8 has no last word. In one of 0.7, the second part also names
 //! scratch paths. In one of 0.6, which has no empty item after that part, a glob such as `*.o` could
 //! stand for scratch files too. One with no empty item is older still, and covers all that it
 //! matches, since its merge left all of that out.
@@ -29,6 +30,11 @@ const EXCLUDED_IN_VERSION_1: &str = "*.o *.lo *.gch *.gcda *.gcno *.o.d .*.cmd .
     **/target/.rustdoc_fingerprint.json __pycache__/ *.pyc .pytest_cache/ .mypy_cache/ \
     .ruff_cache/ .coverage **/node_modules/.cache/ *.tsbuildinfo **/.git/**/*.lock";
 
+/// The link names every file of its source that the result lacks and that nobody is known to have removed.
+const COMPLETE: &str = "complete";
+/// The result lacks files of the source that the target only seemed to have removed.
+const UNPROVEN: &str = "unproven";
+
 /// The paths that one merge left out.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct Exclusion {
@@ -37,6 +43,7 @@ pub struct Exclusion {
     /// An older link has none.
     left_behind: Option<Globs>,
     scratch: ScratchRecord<Globs>,
+    has_unproven_removals: bool,
 }
 
 /// How a link records the scratch files that stayed behind.
@@ -62,15 +69,23 @@ impl Exclusion {
             (Some(_), None) => ScratchRecord::Paths,
             (None, _) => ScratchRecord::AnyGlob,
         };
-        Self { asked, left_behind, scratch }
+        let has_unproven_removals = last_word(policy) == Some(UNPROVEN);
+        Self { asked, left_behind, scratch, has_unproven_removals }
+    }
+
+    /// Whether a stored link's policy tells all that became of its source's files. One of release 0.8
+    /// or earlier does not, since the collector of that time left no mark when it led a link on to an
+    /// earlier state.
+    pub(crate) fn is_complete(policy: &MergePolicy) -> bool {
+        last_word(policy) == Some(COMPLETE)
     }
 
     /// The policy for a new link.
     pub(crate) fn stored(asked: &[String], left_behind: &LeftBehind) -> MergePolicy {
         let (LeftBehind { globs, witnesses, scratch, .. }, end) = (left_behind, &[String::new()]);
-        let exclude =
-            [asked, &left_behind.unproven_directories, end, globs, witnesses, end, scratch, end]
-                .concat();
+        let word =
+            &[if left_behind.has_unproven_removals { UNPROVEN } else { COMPLETE }.to_owned()];
+        let exclude = [asked, end, globs, witnesses, end, scratch, end, word].concat();
         MergePolicy { exclude, ..MergePolicy::default() }
     }
 
@@ -84,7 +99,8 @@ impl Exclusion {
 
     /// Whether the preset left something behind, which the caller had not asked for.
     pub(crate) fn has_leftovers(&self) -> bool {
-        self.left_behind.as_ref().is_some_and(|it| !it.is_empty())
+        self.has_unproven_removals
+            || self.left_behind.as_ref().is_some_and(|it| !it.is_empty())
             || matches!(&self.scratch, ScratchRecord::Zones(bounds) if !bounds.is_empty())
     }
 
@@ -92,6 +108,10 @@ impl Exclusion {
     pub fn matcher(&self) -> Matcher {
         self.left_behind.as_ref().map_or(self.asked.clone(), |it| self.asked.then(it)).matcher()
     }
+}
+
+fn last_word(policy: &MergePolicy) -> Option<&str> {
+    policy.exclude.split(String::is_empty).nth(3)?.first().map(String::as_str)
 }
 
 /// Whether a link does not exist for a path.

@@ -11,11 +11,12 @@ use forklog_protocol::api::{FilePath, steers_terminal};
 use forklog_tree::Tree;
 
 use crate::file::is_dir;
-use crate::git::Git;
+use crate::git::{Git, Status};
 use crate::globs::quote;
+use crate::moves::arrival;
 use crate::path::{Path, is_within, parents, split};
 use crate::removals::Unproven;
-use crate::row::{Row, Rows};
+use crate::row::{Row, Rows, Side};
 use crate::scratch::{Scratch, is_system_directory};
 use crate::table::Table;
 use crate::zones::is_in_a_zone;
@@ -42,9 +43,9 @@ pub struct LeftBehind {
     /// The globs for paths that must keep their earlier ancestors although nothing stays behind there.
     /// Only the merge's link needs them.
     pub(crate) witnesses: Vec<String>,
-    /// The link has these among the caller's globs, since those cover even what git tracks.
-    pub(crate) unproven_directories: Vec<String>,
-    /// The files of zones that the target loses.
+    /// See [`Unproven::are_any`].
+    pub(crate) has_unproven_removals: bool,
+    /// The files that the target loses, of zones or perhaps to a move into one.
     pub lost: Vec<Path>,
     /// What a caller would type to name the shallowest of `paths`.
     suggestion: Option<String>,
@@ -59,8 +60,8 @@ impl LeftBehind {
         unproven: Unproven,
         base: &Tree,
     ) -> Result<Self> {
-        let witnesses = [witnesses, &unproven.files].concat();
-        if !table.policy.is_for_code() && witnesses.is_empty() && unproven.directories.is_empty() {
+        let has_unproven_removals = unproven.are_any;
+        if !table.policy.is_for_code() && !has_unproven_removals {
             return Ok(Self::default());
         }
         let rows = &table.rows;
@@ -69,12 +70,9 @@ impl LeftBehind {
         let scratch = table.policy.scratch().map_or(Vec::new(), |it| bounds_of_zones(rows, it));
         let listed = BTreeSet::from_iter(paths.iter().cloned());
         let witnesses = witnesses.iter().filter(|it| !is_within(&listed, it));
-        let named =
-            Vec::from_iter(paths.iter().chain(witnesses.clone()).chain(&unproven.directories));
-        let unproven_directories =
-            Vec::from_iter(unproven.directories.iter().map(|it| glob_of(it)));
+        let named = Vec::from_iter(paths.iter().chain(witnesses.clone()));
         let witnesses = Vec::from_iter(witnesses.map(|it| glob_of(it)));
-        let all = globs.iter().chain(&scratch).chain(&witnesses).chain(&unproven_directories);
+        let all = globs.iter().chain(&scratch).chain(&witnesses);
         if all.clone().count() > GLOBS_MAX || all.map(String::len).sum::<usize>() > GLOBS_BYTES_MAX
         {
             let (count, first) = (named.len(), named[0].escape_ascii());
@@ -83,6 +81,9 @@ impl LeftBehind {
             ))
             .with_hint("name them with --exclude, or bring them with --take-source"));
         }
+        let all = &listed | &unproven.left_earlier;
+        let is_outermost = |path: &&Path| !parents(path).any(|dir| all.contains(dir));
+        let paths = Vec::from_iter(all.iter().filter(is_outermost).cloned());
         let suggestion = match shallowest(&paths, 1).next() {
             Some(path) => Some(typed_globs::naming(path, base).await?),
             None => None,
@@ -92,7 +93,7 @@ impl LeftBehind {
         } else {
             Vec::new()
         };
-        Ok(Self { paths, globs, scratch, witnesses, unproven_directories, lost, suggestion })
+        Ok(Self { paths, globs, scratch, witnesses, has_unproven_removals, lost, suggestion })
     }
 
     /// The first of the lost paths, as the record names them.
@@ -208,20 +209,38 @@ fn bounds_of_zones(rows: &Rows, scratch: &Scratch) -> Vec<String> {
 }
 
 /// The outermost paths that the merge removes and git could not bring back, which are the ignored
-/// ones and the scratch ones.
+/// ones and the scratch ones. If a new file stays behind, so are all others that git does not track,
+/// since nothing shows whether the source replaced one and moved it there under another name.
 async fn lost_paths(rows: &Rows, git: &Git, policy: &Policy) -> Result<Vec<Path>> {
+    let may_hide_a_move =
+        rows.values().any(|it| it.stays_behind() && arrival(it, Side::Source).is_some());
+    let kept = rows.values().filter(|_| may_hide_a_move).filter_map(Row::result);
+    let kept = HashSet::<_>::from_iter(kept.map(|file| file.ino));
     let is_removed =
         |row: &Row| row.changes_target() && row.result().is_none() || row.drops_targets_file();
     let rows =
         Vec::from_iter(rows.iter().filter(|(_, row)| row.target.is_some() && is_removed(row)));
-    // A fast-forward has not sorted its rows into zones.
-    let found =
-        in_batches(&rows, |(path, row)| is_in_a_zone(path, row.is_dir_on_a_side(), git, policy))
-            .await?;
-    let ignored = rows.iter().zip(found).filter(|(_, is_in_a_zone)| *is_in_a_zone);
-    let ignored = BTreeSet::from_iter(ignored.map(|((path, _), _)| &path[..]));
-    let is_outermost = |path: &&&[u8]| parents(path).next().is_none_or(|it| !ignored.contains(it));
-    Ok(ignored.iter().filter(is_outermost).map(|path| path.to_vec()).collect())
+    let look = async |(path, row): &(&Path, &Row)| {
+        let is_dir = row.is_dir_on_a_side();
+        // A fast-forward has not sorted its rows into zones.
+        let is_in_a_zone = is_in_a_zone(path, is_dir, git, policy).await?;
+        let may_have_moved = may_hide_a_move
+            && row.target.as_ref().is_some_and(|it| !kept.contains(&it.ino))
+            && git.status(path, is_dir).await? > Status::Tracked
+            && !git.is_in_a_git_dir(path).await?;
+        Ok((is_in_a_zone, may_have_moved))
+    };
+    let (mut lost, mut mixed) = (BTreeSet::new(), HashSet::new());
+    for ((path, _), look) in rows.iter().zip(in_batches(&rows, look).await?).rev() {
+        let (is_in_a_zone, may_have_moved) = look;
+        if is_in_a_zone || may_have_moved && !mixed.contains(&path[..]) {
+            lost.insert(&path[..]);
+        } else {
+            mixed.extend(parents(path).next());
+        }
+    }
+    let is_outermost = |path: &&&[u8]| parents(path).next().is_none_or(|it| !lost.contains(it));
+    Ok(lost.iter().filter(is_outermost).map(|path| path.to_vec()).collect())
 }
 
 /// The last name of a path, and then each end of it that starts with a dot, longest first.

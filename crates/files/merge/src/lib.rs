@@ -3,8 +3,8 @@
 //! A merge is a table with one row for each path that may change, and passes over that table:
 //!
 //! 1. `table` finds the rows, and `verdict` decides each by itself, strictly.
-//! 2. `git` decides the insides of repositories, and `zones`, `removals`, `lines`, `resolve` and
-//!    `databases` apply the policy.
+//! 2. `git` decides the insides of repositories, and `zones`, `lines`, `moves`, `stores`, `removals`,
+//!    `resolve` and `databases` apply the policy.
 //! 3. `structure` makes sure that every path lies in a directory. A zone or a database that has been
 //!    split by then is a conflict.
 //! 4. `dates` chooses the files' times.
@@ -26,6 +26,7 @@ mod inodes;
 mod left_behind;
 mod lineage;
 mod lines;
+mod moves;
 pub mod path;
 mod policy;
 mod read_set;
@@ -34,6 +35,7 @@ mod resolve;
 mod row;
 mod scratch;
 mod stamp;
+mod stores;
 mod structure;
 mod table;
 mod typed_globs;
@@ -160,7 +162,7 @@ impl Plan {
     pub fn excludes(&self) -> bool {
         self.decided.iter().any(|decision| decision.rule == Rule::Exclude)
             || !self.left_behind.witnesses.is_empty()
-            || !self.left_behind.unproven_directories.is_empty()
+            || self.left_behind.has_unproven_removals
     }
 }
 
@@ -265,10 +267,16 @@ async fn apply_policy(
     if policy.is_for_code() {
         zones = Zones::decide(table, git).await?;
     }
-    Box::pin(removals::refuse_unproven(table, git)).await?;
+    // The passes that refuse come later, or a change of one side alone would merge by line after all.
     if policy.merges_lines() {
         lines::merge_texts(&mut table.rows, git, policy, job).await?;
     }
+    if policy.is_for_code() {
+        Box::pin(moves::refuse_lost(table, git)).await?;
+        Box::pin(stores::refuse_partly_ignored(table, git)).await?;
+    }
+    Box::pin(removals::refuse_unproven(table, git)).await?;
+    Box::pin(removals::bring_what_is_asked_for(table, git)).await?;
     resolve::prefer_sides(&mut table.rows);
     if policy.is_for_code() {
         zones::keep_directories(&mut table.rows, policy);

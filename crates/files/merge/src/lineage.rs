@@ -74,7 +74,21 @@ struct Answer {
     /// A path that one of these covers is of a further class.
     met: Vec<Further>,
     /// What [`Lineage::before_leftovers`] gives for the paths of this class, and each side.
-    before_leftovers: [OnceCell<Option<Arc<[Files]>>>; 2],
+    before_leftovers: [OnceCell<Option<Arc<BeforeLeftovers>>>; 2],
+}
+
+/// The history of a file, without the merges from which something stayed behind.
+pub struct BeforeLeftovers {
+    pub ancestors: Arc<[Files]>,
+    /// Those of the merges that were passed over.
+    covers: Vec<Arc<Cover>>,
+}
+
+impl BeforeLeftovers {
+    /// Whether a glob of one of those merges matches the file, whatever git made of it then.
+    pub fn may_have_left(&self, path: &[u8]) -> bool {
+        self.covers.iter().any(|it| it.may_cover(path, false))
+    }
 }
 
 struct Further {
@@ -200,18 +214,20 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
         path: &[u8],
         sides: &[WorkTrees; 2],
         scratch: Option<&Scratch>,
-    ) -> Result<Option<Arc<[Files]>>> {
+    ) -> Result<Option<Arc<BeforeLeftovers>>> {
         let (own, _) = self.class_of(path, false, sides, scratch).await?;
         let search = async || {
-            let mut answer = own.clone();
+            let (mut answer, mut covers) = (own.clone(), Vec::new());
             loop {
-                let met = answer.met.iter().map(|it| &it.exclusion);
-                let partial = Class::from_iter(met.filter(|it| it.has_leftovers()).cloned());
+                let met = answer.met.iter().filter(|it| it.exclusion.has_leftovers());
+                let partial = Class::from_iter(met.clone().map(|it| it.exclusion.clone()));
                 if partial.is_empty()
                     || !self.searcher.ancestry.is_behind_exclusions(side, &answer.class).await?
                 {
-                    return Ok((answer.class != own.class).then(|| answer.trees.clone()));
+                    let found = BeforeLeftovers { ancestors: answer.trees.clone(), covers };
+                    return Ok((answer.class != own.class).then(|| Arc::new(found)));
                 }
+                covers.extend(met.map(|it| it.cover.clone()));
                 answer = self.searcher.answer(&answer.class | &partial).await?;
             }
         };

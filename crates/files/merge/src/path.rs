@@ -46,6 +46,10 @@ pub fn split(path: &[u8]) -> Option<(&[u8], &[u8])> {
     }
 }
 
+pub fn last_name(path: &[u8]) -> &[u8] {
+    split(path).map_or(path, |(_, name)| name)
+}
+
 /// The directories above a path, nearest first, ending with the root.
 pub fn parents(path: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::successors(Some(path), |path| Some(split(path)?.0)).skip(1)

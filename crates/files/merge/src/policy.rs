@@ -79,6 +79,10 @@ impl Policy {
         &self.exclude
     }
 
+    pub(crate) fn takes_from_source(&self) -> bool {
+        !self.take_source.is_empty()
+    }
+
     pub(crate) fn merges_lines(&self) -> bool {
         self.as_read.lines || self.is_for_code()
     }

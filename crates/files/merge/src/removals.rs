@@ -13,18 +13,22 @@ use forklog_protocol::api::ConflictKind;
 use forklog_tree::Ino;
 
 use crate::git::{Git, Status};
+use crate::lineage::BeforeLeftovers;
 use crate::path::{Path, parents};
 use crate::row::{Outcome, Row, Side};
 use crate::table::Table;
 use crate::zones::{contest, is_in_a_zone};
 use crate::{Ancestry, File, in_batches};
 
-/// Removals of the target's that a link must not vouch for.
+/// Files of the source's that do not come because the target seems to have removed them, although it
+/// may never have had them.
 #[derive(Default)]
 pub struct Unproven {
-    pub files: Vec<Path>,
-    /// The result lacks each whole, so it stands for all that is in it.
-    pub directories: BTreeSet<Path>,
+    /// If there are any, this merge's link must not vouch for removals in a later pull.
+    pub are_any: bool,
+    /// Those that an earlier merge may have left behind under a wider glob. A directory that the result
+    /// lacks stands for all that is in it.
+    pub left_earlier: BTreeSet<Path>,
 }
 
 /// Makes a conflict of each [`unproven`] removal.
@@ -47,76 +51,103 @@ pub async fn unproven(table: &Table<'_, impl Ancestry>, git: &Git) -> Result<Vec
     let rows = Vec::from_iter(rows);
     let doubts = in_batches(&rows, |(path, row)| {
         let file = row.target.as_ref().expect("the row drops it");
-        is_unproven(table, git, Side::Source, path, file, &row.ancestor_inos)
+        doubt_of(table, git, Side::Source, path, file, &row.ancestor_inos)
     })
     .await?;
-    Ok(rows.iter().zip(doubts).filter(|it| it.1).map(|((path, _), _)| path.to_vec()).collect())
+    Ok(rows
+        .iter()
+        .zip(doubts)
+        .filter(|it| it.1.is_some())
+        .map(|((path, _), _)| path.to_vec())
+        .collect())
 }
 
-/// The source's files that do not come because the target seems to have removed them, although it may
-/// never have had them. They keep their earlier ancestors, or this merge's link would vouch for the
-/// removal in a later pull.
+/// Lets `--take-source` bring what the answer would list as [left earlier](Unproven::left_earlier).
+pub async fn bring_what_is_asked_for(
+    table: &mut Table<'_, impl Ancestry>,
+    git: &Git,
+) -> Result<()> {
+    let policy = table.policy;
+    if !policy.takes_from_source() {
+        return Ok(());
+    }
+    let found = withheld(table, git).await?.into_iter();
+    let found = found
+        .filter(|(path, was_left)| *was_left && policy.winner(path, false) == Some(Side::Source));
+    let paths = BTreeSet::from_iter(found.map(|(path, _)| path));
+    table.add(paths.clone()).await?;
+    for path in paths {
+        table.rows.get_mut(&path).expect("it was just added").award(Side::Source);
+    }
+    Ok(())
+}
+
+/// The rows must be final.
 pub async fn unproven_in_target(table: &Table<'_, impl Ancestry>, git: &Git) -> Result<Unproven> {
-    let paths = Vec::from_iter(&table.touched_earlier);
-    let is_doubted = async |&path: &&Path| {
-        let kinds =
-            [table.sides.source.resolve(path).await?, table.sides.target.resolve(path).await?];
-        let [source, target] = kinds.map(|it| it.map(|entry| entry.kind));
-        if source == target {
-            return Ok(false);
-        }
-        let Some(file) = table.sides.source.at(path).await? else { return Ok(false) };
-        let is_decided =
-            table.rows.get(path).is_some_and(|it| it.rule.is_some() || it.changes_target());
-        Ok(!file.is_dir()
-            && !is_decided
-            && !is_in_a_zone(path, false, git, table.policy).await?
-            && is_unproven(table, git, Side::Target, path, &file, &[]).await?)
-    };
-    let doubts = in_batches(&paths, is_doubted).await?;
-    let mut found = Unproven::default();
-    for (path, _) in paths.into_iter().zip(doubts).filter(|it| it.1) {
-        let mut top = None;
+    let withheld = withheld(table, git).await?;
+    let mut found = Unproven { are_any: !withheld.is_empty(), ..Unproven::default() };
+    for (path, _) in withheld.iter().filter(|(_, was_left)| *was_left) {
+        let mut top = &path[..];
         for dir in parents(path) {
             let comes = table.rows.get(dir).is_some_and(|it| it.result().is_some());
             if comes || table.sides.target.resolve(dir).await?.is_some() {
                 break;
             }
-            top = Some(dir);
+            top = dir;
         }
-        match top {
-            Some(dir) => _ = found.directories.insert(dir.to_vec()),
-            None => found.files.push(path.clone()),
-        }
+        found.left_earlier.insert(top.to_vec());
     }
     Ok(found)
 }
 
-/// Whether `remover` may never have had this file of the other side's. `inos` are its earlier inodes.
-async fn is_unproven(
+/// The files that [`Unproven`] is about, each with whether an earlier merge may have left it behind.
+async fn withheld(table: &Table<'_, impl Ancestry>, git: &Git) -> Result<Vec<(Path, bool)>> {
+    let paths = Vec::from_iter(&table.touched_earlier);
+    let look = async |&path: &&Path| {
+        let kinds =
+            [table.sides.source.resolve(path).await?, table.sides.target.resolve(path).await?];
+        let [source, target] = kinds.map(|it| it.map(|entry| entry.kind));
+        if source == target {
+            return Ok(None);
+        }
+        let Some(file) = table.sides.source.at(path).await? else { return Ok(None) };
+        let is_decided = |row: &Row| row.rule.is_some() || row.is_changed_in_source();
+        if file.is_dir()
+            || table.rows.get(path).is_some_and(is_decided)
+            || is_in_a_zone(path, false, git, table.policy).await?
+        {
+            return Ok(None);
+        }
+        let doubt = doubt_of(table, git, Side::Target, path, &file, &[]).await?;
+        Ok(doubt.map(|it| (path.clone(), it.may_have_left(path))))
+    };
+    Ok(in_batches(&paths, look).await?.into_iter().flatten().collect())
+}
+
+/// The history by which `remover` may never have had this file of the other side's, if there is one.
+/// `inos` are the file's earlier inodes.
+async fn doubt_of(
     table: &Table<'_, impl Ancestry>,
     git: &Git,
     remover: Side,
     path: &[u8],
     file: &Arc<File>,
     inos: &[Ino],
-) -> Result<bool> {
-    let Some(ancestors) = table.ancestors_before_leftovers(remover, path).await? else {
-        return Ok(false);
-    };
+) -> Result<Option<Arc<BeforeLeftovers>>> {
+    let Some(before) = table.before_leftovers(remover, path).await? else { return Ok(None) };
     if git.status(path, false).await? == Status::Internal {
-        return Ok(false);
+        return Ok(None);
     }
     // If it has the file under another name, the move has come whole.
     for ino in [&file.ino].into_iter().chain(inos) {
         if !table.sides.of(remover).paths_of(*ino).await?.is_empty() {
-            return Ok(false);
+            return Ok(None);
         }
     }
-    for ancestor in ancestors.iter() {
+    for ancestor in before.ancestors.iter() {
         if !table.sides.same(&ancestor.at(path).await?, &Some(file.clone())).await? {
-            return Ok(true);
+            return Ok(Some(before));
         }
     }
-    Ok(false)
+    Ok(None)
 }

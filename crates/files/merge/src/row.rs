@@ -8,7 +8,7 @@ use forklog_tree::Ino;
 
 use crate::file::{File, Version, is_dir};
 use crate::files::Files;
-use crate::path::{Path, split};
+use crate::path::{Path, last_name};
 
 /// With each row come the rows of the directories above it, of the other names of its files, of
 /// all that the target has below it where the source has no directory, and, if the sides differ on
@@ -101,10 +101,6 @@ impl Renames {
     pub fn agree(&self) -> bool {
         self.agree
     }
-}
-
-fn last_name(path: &[u8]) -> &[u8] {
-    split(path).map_or(path, |(_, name)| name)
 }
 
 impl Side {

@@ -12,7 +12,7 @@ use crate::changes::{all_below, changed_paths, directly_below, outermost_changes
 use crate::file::{File, Version, is_dir};
 use crate::files::Files;
 use crate::git::WorkTrees;
-use crate::lineage::Lineage;
+use crate::lineage::{BeforeLeftovers, Lineage};
 use crate::path::{Path, check_count, parents, split};
 use crate::row::{Outcome, Row, Rows, Side};
 use crate::verdict::Sides;
@@ -93,11 +93,11 @@ impl<'a, A: Ancestry> Table<'a, A> {
     }
 
     /// See [`Lineage::before_leftovers`].
-    pub async fn ancestors_before_leftovers(
+    pub async fn before_leftovers(
         &self,
         side: Side,
         path: &[u8],
-    ) -> Result<Option<Arc<[Files]>>> {
+    ) -> Result<Option<Arc<BeforeLeftovers>>> {
         self.lineage.before_leftovers(side, path, &self.work_trees, self.policy.scratch()).await
     }
 

@@ -7,28 +7,25 @@
 //! 1. A zone is the target's if the target changed it, and otherwise the source's. What the source
 //!    changed then stays behind as if the caller had excluded it, so a later merge can bring it.
 //! 2. `--take-source` copies what it matches, and repairs nothing around that.
-//! 3. No move is undone. One that would leave a file under neither name is a conflict, and so is
+//! 3. No [move](crate::moves) is undone. One that would leave a file under neither name is a conflict, and so is
 //!    anything else that would split a zone.
 //!
 //! No rule here looks at which paths conflict, so a repeat and a merge back decide alike. Each
 //! rule that repaired a special case has made new faults: see `journal/merge-zones.md`.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_core::Result;
 use forklog_protocol::api::ConflictKind;
-use forklog_tree::Ino;
 use futures::FutureExt;
 
-use crate::changes::all_below;
 use crate::files::Files;
 use crate::git::{Git, Status};
 use crate::path::{Path, is_within, parents};
-use crate::row::{Clash, Outcome, Renames, Row, Rows, Side};
+use crate::row::{Outcome, Row, Rows, Side};
 use crate::structure::{below_any, orphans};
 use crate::table::Table;
-use crate::{Ancestry, Policy, in_batches};
+use crate::{Ancestry, Policy, in_batches, moves};
 
 /// Each is named by its top.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -104,7 +101,7 @@ impl Zones {
         let TargetChanges { witnesses, undone } = TargetChanges::find(table, git, &members).await?;
         let row_count = table.rows.len();
         table.add(undone).await?;
-        add_old_names(table).await?;
+        moves::add_old_names(table).await?;
         if table.rows.len() > row_count {
             let mut all = find_members(table, git).await?;
             all.retain(|zone, _| members.contains_key(zone));
@@ -117,10 +114,6 @@ impl Zones {
                 Some(witness) => zones.keep_targets(&zone, &paths, witness, &mut table.rows),
                 None => zones.take_sources(zone, &paths, &mut table.rows),
             }
-        }
-        for mover in Side::BOTH {
-            let lost = refuse_lost_moves(&mut table.rows, mover, table.policy);
-            refuse_successors(table, mover, &lost).await?;
         }
         Ok(zones)
     }
@@ -295,95 +288,6 @@ async fn list_changes(
     table.target_changes_where(&ancestors, is_wanted).await
 }
 
-/// The file that `side` has here, if the path is a new name of it.
-fn arrival(row: &Row, side: Side) -> Option<Ino> {
-    let file = row.version(side).as_ref().filter(|it| row.differs && !it.is_dir())?;
-    (!row.ancestor_inos.contains(&file.ino)).then_some(file.ino)
-}
-
-/// Adds rows for the old names of the files that the target moved to where `--take-source` replaces
-/// them. The source may have left those paths alone, and yet they may conflict.
-async fn add_old_names(table: &mut Table<'_, impl Ancestry>) -> Result<()> {
-    let replaced = table.rows.values().filter(|row| row.is_asked_for());
-    let inos = Vec::from_iter(replaced.filter_map(|row| arrival(row, Side::Target)));
-    let mut names = BTreeSet::new();
-    // Only an ancestor has the inode, if the source has written the same file anew.
-    for tree in table.usual_ancestors().iter().chain([&table.sides.source]) {
-        names.extend(in_batches(&inos, |ino| tree.paths_of(*ino)).await?.into_iter().flatten());
-    }
-    table.add(names).await
-}
-
-/// Makes a conflict of each old name of a file that both sides have, if `mover` moved it to a place
-/// in a zone that comes from the other side. A new file of its kind under the old name is an edit
-/// that kept a backup, and no move. It returns those old names.
-fn refuse_lost_moves(rows: &mut Rows, mover: Side, policy: &Policy) -> Vec<Path> {
-    let mut new_names = HashMap::<Ino, Vec<Path>>::new();
-    for (path, row) in rows.iter().filter(|(_, row)| row.bound_to == Some(mover.other())) {
-        if let Some(ino) = arrival(row, mover) {
-            new_names.entry(ino).or_default().push(path.clone());
-        }
-    }
-    for kept in rows.values().filter_map(Row::result) {
-        new_names.remove(&kept.ino);
-    }
-    let renames = |(ino, names)| match mover {
-        Side::Source => (ino, Arc::new(Renames::new(names, Vec::new()))),
-        Side::Target => (ino, Arc::new(Renames::new(Vec::new(), names))),
-    };
-    let lost = HashMap::<Ino, _>::from_iter(new_names.into_iter().map(renames));
-
-    let mut old_names = Vec::new();
-    for (path, row) in rows.iter_mut().filter(|(_, row)| row.outcome == Outcome::Take(mover)) {
-        let Some(old) = row.version(mover.other()).as_ref().filter(|_| !row.is_excluded) else {
-            continue;
-        };
-        if row.result().is_some_and(|new| new.inode.kind == old.inode.kind) {
-            continue;
-        }
-        // The other side may have written the same file anew, so only an ancestor has the inode.
-        let moved = lost.get(&old.ino).or(row.ancestor_inos.iter().find_map(|ino| lost.get(ino)));
-        if let Some(renames) = moved.cloned() {
-            let clash = Clash { kind: ConflictKind::RenameEdit, renames: Some(renames) };
-            contest(path, row, Outcome::Conflict(clash), policy);
-            old_names.push(path.clone());
-        }
-    }
-    old_names
-}
-
-/// If `mover` moved a whole directory with such files and made a new one in its place, all that it
-/// put there conflicts too. Otherwise a glob that kept the old files would mix the two directories.
-async fn refuse_successors(
-    table: &mut Table<'_, impl Ancestry>,
-    mover: Side,
-    old_names: &[Path],
-) -> Result<()> {
-    let dir = |row: &Row, side| Some(row.version(side).as_ref().filter(|it| it.is_dir())?.ino);
-    let in_zones = table.rows.values().filter(|row| row.bound_to == Some(mover.other()));
-    let moved = HashSet::<Ino>::from_iter(in_zones.filter_map(|row| dir(row, mover)));
-    let mut successors = Vec::new();
-    for path in BTreeSet::from_iter(old_names.iter().flat_map(|it| parents(it))) {
-        let row = &table.rows[path];
-        if let (Some(new), Some(old)) = (dir(row, mover), dir(row, mover.other()))
-            && new != old
-            && moved.contains(&old)
-        {
-            successors.push((path.to_vec(), new));
-        }
-    }
-    let (files, policy) = (table.sides.of(mover), table.policy);
-    let paths = all_below(files, successors, &mut HashSet::new(), policy.exclusion()).await?;
-    table.add(paths.iter().cloned().collect()).await?;
-    for path in paths {
-        let row = row_mut(&mut table.rows, &path);
-        if row.differs && !row.is_excluded && row.outcome == Outcome::Take(mover) {
-            contest(&path, row, Outcome::conflict(ConflictKind::RenameEdit), policy);
-        }
-    }
-    Ok(())
-}
-
 /// Makes a conflict that the caller may settle either way, even inside a zone.
 pub fn contest(path: &[u8], row: &mut Row, conflict: Outcome, policy: &Policy) {
     (row.outcome, row.rule) = (conflict, None);
@@ -431,6 +335,6 @@ pub fn split(rows: &Rows) -> impl Iterator<Item = &Path> {
     rows.iter().filter(move |(_, row)| has_strayed(row)).map(|(path, _)| path)
 }
 
-fn row_mut<'a>(rows: &'a mut Rows, path: &[u8]) -> &'a mut Row {
+pub fn row_mut<'a>(rows: &'a mut Rows, path: &[u8]) -> &'a mut Row {
     rows.get_mut(path).expect("zones are made of rows")
 }

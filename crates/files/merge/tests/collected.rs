@@ -151,8 +151,12 @@ fn collection_changes_no_ancestor() {
     for seed in 0..std::env::var("FORKLOG_MERGE_SEEDS").map_or(300, |count| count.parse().unwrap())
     {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let policy =
-            |index| MergePolicy { exclude: vec![format!("{index}")], ..Default::default() };
+        // Every third is as release 0.8 stored it.
+        let policy = |index: u64| {
+            let exclude = [&index.to_string(), "", "", "", "complete"].map(str::to_owned);
+            let count = if index % 3 == 2 { 4 } else { 5 };
+            MergePolicy { exclude: exclude[..count].to_vec(), ..Default::default() }
+        };
         let policies = Vec::from_iter((0..seed % 7).map(policy));
         let mut history = History::default();
         for number in 0..=seed % 3 {

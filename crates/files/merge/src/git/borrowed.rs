@@ -2,7 +2,8 @@
 //! sides' objects does not see those, and they may lie in a zone.
 //!
 //! No link is followed, since it may lead through other links or name a mount's path. An object is
-//! known by its name instead, and any repository that borrows objects is taken to need it.
+//! known by its name instead, and any repository that borrows objects is taken to need it. Any
+//! repository at all may borrow those of LFS, by a setting that need not lie in the workspace.
 
 use std::collections::BTreeSet;
 
@@ -21,10 +22,15 @@ impl Git {
     /// The new objects that the zones would drop, if the merge changes a repository that borrows
     /// objects. They must end as conflicts.
     pub async fn dropped_objects(&self, table: &Table<'_, impl Ancestry>) -> Result<Vec<Path>> {
-        let dropped = table.rows.iter().filter(|(path, row)| is_dropped(row) && is_object(path));
-        let dropped = Vec::from_iter(dropped.map(|(path, _)| path.clone()));
-        let is_needed = !dropped.is_empty() && self.changes_a_borrower(table).await?;
-        Ok(if is_needed { dropped } else { Vec::new() })
+        let dropped = table.rows.iter().filter(|(_, row)| is_dropped(row)).map(|(path, _)| path);
+        let mut needed = Vec::from_iter(dropped.clone().filter(|it| is_object(it)).cloned());
+        if !needed.is_empty() && !self.changes_a_borrower(table).await? {
+            needed.clear();
+        }
+        if self.changed_repositories(table).next().is_some() {
+            needed.extend(dropped.filter(|it| is_lfs_object(it)).cloned());
+        }
+        Ok(needed)
     }
 
     /// The objects that one side removed while the other changed a repository that borrows objects,
@@ -59,12 +65,7 @@ impl Git {
 
     /// Whether the merge brings a change to a repository that borrows objects on either side.
     async fn changes_a_borrower(&self, table: &Table<'_, impl Ancestry>) -> Result<bool> {
-        for dir in &self.repositories {
-            let start = join(dir, b"");
-            let inside = table.rows.range(start.clone()..);
-            if !inside.take_while(|it| it.0.starts_with(&start)).any(|it| it.1.changes_target()) {
-                continue;
-            }
+        for dir in Vec::from_iter(self.changed_repositories(table)) {
             for side in Side::BOTH {
                 if borrows_objects(table.sides.of(side), dir).await? {
                     return Ok(true);
@@ -72,6 +73,17 @@ impl Git {
             }
         }
         Ok(false)
+    }
+
+    fn changed_repositories(
+        &self,
+        table: &Table<'_, impl Ancestry>,
+    ) -> impl Iterator<Item = &Path> {
+        self.repositories.iter().filter(|dir| {
+            let start = join(dir, b"");
+            let inside = table.rows.range(start.clone()..);
+            inside.take_while(|it| it.0.starts_with(&start)).any(|it| it.1.changes_target())
+        })
     }
 }
 
@@ -121,6 +133,15 @@ fn is_object(path: &[u8]) -> bool {
         None => (name, 2),
     };
     matches!(digits.len() + omitted, 40 | 64) && digits.iter().all(u8::is_ascii_hexdigit)
+}
+
+/// LFS keeps an object under its SHA-256, in two directories that repeat the first digits.
+fn is_lfs_object(path: &[u8]) -> bool {
+    let names = Vec::from_iter(path.rsplit(|&byte| byte == b'/').take(4));
+    let [hash, second, first, b"objects"] = names[..] else { return false };
+    hash.len() == 64
+        && hash.iter().all(u8::is_ascii_hexdigit)
+        && (first, second) == (&hash[..2], &hash[2..4])
 }
 
 async fn borrows_objects(files: &Files, git_dir: &[u8]) -> Result<bool> {

@@ -134,6 +134,11 @@ impl Git {
         Ok(self.internal_name(path).await?.is_some_and(is_ref))
     }
 
+    /// Whether it is one of git's own files in the target, where a bare repository counts too.
+    pub async fn is_in_a_git_dir(&self, path: &[u8]) -> Result<bool> {
+        Ok(self.target.git_dir_of(path).await?.is_some())
+    }
+
     pub fn is_index(&self, path: &[u8]) -> bool {
         split(path).is_some_and(|(dir, name)| name == layout::INDEX && self.dirs.contains(dir))
     }

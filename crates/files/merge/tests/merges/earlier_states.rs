@@ -95,6 +95,59 @@ async fn a_tracked_file_that_a_later_state_ignored_is_kept_or_conflicts() {
 }
 
 #[tokio::test]
+async fn a_tracked_file_that_a_child_left_behind_is_listed_by_each_push_until_it_is_asked_for() {
+    let base = |fs: &mut Fs| {
+        make_repository(fs, "lib");
+        fs.write("lib/.gitignore", "*.c\n");
+        fs.remove("lib/main.c");
+    };
+    let build = |fs: &mut Fs| {
+        empty_the_index(fs);
+        fs.write("lib/root.c", "r");
+    };
+    let mut world = World::diverged_from(base, |fs| fs.write("lib/main.c", "p"), build).await;
+    let child = world.fork(PARENT);
+    world.edit(child, empty_the_index).await;
+    world
+        .edit(child, |fs| (0..100).for_each(|it| fs.write(&format!("lib/{it}.c"), "output")))
+        .await;
+    world.merge_with(child, ROOT, &code()).await;
+    for _ in 0..2 {
+        assert_eq!(world.merge_with(PARENT, ROOT, &code()).await.listed, ["lib/main.c"]);
+    }
+    let policy = MergePolicy { take_source: globs(&["/lib/main.c"]), ..code() };
+    assert_eq!(world.merge_with(PARENT, ROOT, &policy).await.listed, [""; 0]);
+    assert!(has(&world, ROOT, "lib/main.c"));
+}
+
+#[tokio::test]
+async fn a_link_that_an_earlier_collector_may_have_joined_vouches_for_no_removal() {
+    let (work, test) =
+        (|fs: &mut Fs| fs.write("results", "p"), |fs: &mut Fs| fs.write("tmp/r", "r"));
+    let mut world = World::diverged_from(image, work, test).await;
+    // A child had moved the file to `/tmp`. Release 0.8 led its link on to the parent, with no mark.
+    world.record_merge(PARENT, ROOT, &["", "", "/tmp", ""], |_| {}).await;
+    assert_eq!(world.merge_with(ROOT, PARENT, &code()).await.conflicts, ["results edit/delete"]);
+}
+
+#[tokio::test]
+async fn a_second_winner_merges_however_many_files_the_first_removed() {
+    let names = || (0..2000).map(|it| format!("app/{it:0200}"));
+    let mut world = after_a_childs_merge(
+        |fs| names().for_each(|it| fs.write(&it, "p")),
+        |fs| {
+            fs.rename(&names().next().unwrap(), "tmp/moved");
+            fs.names.retain(|path, _| path.len() < 200);
+            fs.remove("none");
+        },
+    )
+    .await;
+    let answer = world.merge_with(PARENT, ROOT, &code()).await;
+    assert!(answer.conflicts.is_empty() && answer.listed.is_empty(), "{answer:?}");
+    assert_eq!(world.merge_with(ROOT, PARENT, &code()).await.conflicts.len(), 2000);
+}
+
+#[tokio::test]
 async fn a_move_that_stayed_behind_is_a_conflict_for_the_files_owner() {
     let write = |fs: &mut Fs| fs.write("app/results", "p");
     let mut world = after_a_childs_merge(write, |fs| fs.rename("app/results", "tmp/r")).await;
@@ -204,18 +257,8 @@ fn taken(old: &Fs, before: &Fs, descendant: &Fs, after: &Fs, answer: &Answer) ->
 
 #[tokio::test]
 async fn a_pull_takes_no_file_that_a_descendant_has_kept() {
-    // Longer runs found a fault with each of the last two.
-    check_pulls(seeds(500).chain([1412, 8435])).await;
-}
-
-/// This is an open bug, which `docs/known-issues.md` lists.
-#[tokio::test]
-#[should_panic(expected = "1 stories failed: [8762]")]
-async fn a_pull_still_takes_a_file_of_a_repository_in_a_scratch_place() {
-    check_pulls([8762].into_iter()).await;
-}
-
-async fn check_pulls(stories: impl Iterator<Item = u64>) {
+    // Longer runs found a fault with each of the last three.
+    let stories = seeds(500).chain([1412, 8435, 8762]);
     for_each_story(stories, async |mut world, mut rng, tally| {
         let mut line = vec![PARENT];
         for _ in 0..rng.random_range(1..=3) {

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::fs::{Body, Fs, Value, is_within};
+use crate::fs::{Body, Fs, Value, is_within, parent};
 use crate::random::seeds;
 use crate::stories::{holds_a_repository, make_image, repository, work, zone};
 use crate::world::{Answer, MAIN, SOURCE, TARGET, World, code, globs};
@@ -43,6 +43,21 @@ fn moved_into_zones<'a>(old: &'a Fs, side: &Fs, other: &Fs) -> Vec<&'a str> {
         side.names.get(*path) != Some(ino) && new_names.any(|it| zone(it, [side, other]).is_some())
     };
     old.names.iter().filter(has_moved).map(|(path, _)| &path[..]).collect()
+}
+
+/// Whether `side` has a file of this last name in a zone, where `other` has none like it.
+fn has_a_namesake(path: &str, side: &Fs, other: &Fs) -> bool {
+    let is_namesake = |it: &&String| it.rsplit('/').next() == path.rsplit('/').next();
+    let mut namesakes = side.names.keys().filter(is_namesake);
+    namesakes.any(|it| zone(it, [side, other]).is_some() && file(side, it) != file(other, it))
+}
+
+/// Whether its directory has an ignored file and another that both differ between the sides.
+fn is_partly_ignored(path: &str, sides: [&Fs; 2]) -> bool {
+    let differs =
+        |it: &&str| parent(it) == parent(path) && file(sides[0], it) != file(sides[1], it);
+    let zones = Vec::from_iter(paths(&sides).into_iter().filter(differs).map(|it| zone(it, sides)));
+    zones.contains(&None) && zones.iter().flatten().any(|it| it.starts_with("ignored"))
 }
 
 fn conflicting(answer: &Answer) -> impl Iterator<Item = &str> {
@@ -154,20 +169,33 @@ impl Merged {
     }
 
     /// Says whether it applied. The rules hold in both directions, so the target's own work refuses
-    /// a merge back in two ways: by a move into a zone that the source has changed too, and by a
-    /// file in place of a directory above such a zone.
+    /// a merge back in three ways: by a move into a zone that the source has changed too, with what
+    /// lies beside its old name, by a file in place of a directory above such a zone, and by a
+    /// directory that is partly ignored.
     async fn check_a_merge_back(&self, world: &mut World, [from, into]: [usize; 2]) -> bool {
         let Self { source, result, .. } = self;
         let copy = world.fork(from);
         let back = match Merged::new(world, [into, copy], &code()).await {
             Ok(back) => back,
             Err(answer) => {
+                let has_moved = |path: &&str| {
+                    let by_inode = |old: &Fs| moved_into_zones(old, result, source).contains(path);
+                    world.records.iter().any(|it| by_inode(&it.fs))
+                        || has_a_namesake(path, result, source)
+                };
+                let moved = Vec::from_iter(conflicting(&answer).filter(has_moved));
                 let is_explained = |path: &str| {
-                    let has_moved =
-                        |old: &Fs| moved_into_zones(old, result, source).contains(&path);
+                    let is_beside = |old: &&str| {
+                        let dir = parent(path);
+                        is_within(old, dir)
+                            || result.names.get(dir) != source.names.get(dir)
+                                && is_within(path, parent(old))
+                    };
                     let mut below = source.names.keys().filter(|it| is_within(it, path));
                     let is_above = below.any(|it| zone(it, [source, result]).is_some());
-                    world.records.iter().any(|it| has_moved(&it.fs))
+                    moved.contains(&path)
+                        || moved.iter().any(is_beside)
+                        || is_partly_ignored(path, [source, result])
                         || is_above && file(result, path).is_some() && source.is_dir(path)
                 };
                 assert!(conflicting(&answer).all(is_explained), "back: {:?}", answer.conflicts);
@@ -226,7 +254,7 @@ pub async fn work_in(world: &mut World, session: usize, rng: &mut StdRng) {
 }
 
 /// Each name that changed, with the inode that it had and has.
-fn describe_change(old: &Fs, new: &Fs) -> String {
+pub fn describe_change(old: &Fs, new: &Fs) -> String {
     let describe = |fs: &Fs, path: &str| match fs.value(path).map(|it| &it.body) {
         None => "none".to_owned(),
         Some(Body::Dir) => "directory".to_owned(),
@@ -255,7 +283,9 @@ async fn two_forks_merge_again_and_back() {
                 let moved = moved_into_zones(&old, source, target);
                 for path in conflicting(&answer).filter(|it| !moved.contains(it)) {
                     let is_dir = source.is_dir(path) || target.is_dir(path);
-                    assert!(is_dir || zone(path, [source, target]).is_none(), "{path} conflicts");
+                    let is_whole = zone(path, [source, target]).is_some()
+                        && !is_partly_ignored(path, [source, target]);
+                    assert!(is_dir || !is_whole, "{path} conflicts");
                 }
                 tally.count("refused", true);
                 tally.count(

@@ -1,6 +1,7 @@
 //! Merges of real trees, made by editing a plain file system in memory.
 
 mod borrowed;
+mod causality;
 mod conflicts;
 mod cost;
 mod earlier_states;
@@ -17,6 +18,7 @@ mod reference_links;
 mod scratch;
 mod shapes;
 mod stored;
+mod stores;
 mod stories;
 mod times;
 mod work_trees;

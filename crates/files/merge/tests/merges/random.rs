@@ -13,9 +13,11 @@ use crate::world::{World, globs};
 
 const STEPS: usize = 40;
 
-/// `FORKLOG_MERGE_SEEDS` asks for a longer run.
+/// `FORKLOG_MERGE_SEEDS` asks for a longer run, and `FORKLOG_MERGE_FIRST_SEED` for other stories.
 pub fn seeds(usual: u64) -> std::ops::Range<u64> {
-    0..std::env::var("FORKLOG_MERGE_SEEDS").map_or(usual, |count| count.parse().unwrap())
+    let number = |name| std::env::var(name).ok().map(|text| text.parse().unwrap());
+    let first = number("FORKLOG_MERGE_FIRST_SEED").unwrap_or(0);
+    first..first + number("FORKLOG_MERGE_SEEDS").unwrap_or(usual)
 }
 
 /// There are few names and few contents, so that the sides often meet.

@@ -1,0 +1,56 @@
+# Where a merge cannot tell, it refuses
+
+## The problem
+
+`--preset code` still lost or tore work in six ways. In each, a harmful story has the same paths, bytes and inodes as a harmless one, and the merge had assumed the harmless one.
+
+| harmful | looks like | now |
+|---|---|---|
+| A push follows a child's lost move. | a second winner after a removal | The link vouches for no removal. |
+| 0.8's collector joined a link. | a link that nobody joined | The same. |
+| `sed -i f; mv f /tmp` | a removal, and a new file of the same name | a conflict |
+| Git ignores a database's `*.log`. | a new input beside its log | a conflict, if git tracks nothing in that directory |
+| `mv db/segment /tmp; echo > db/index` | a move beside an unrelated edit | The same. |
+| `lfs.storage` lies in a zone. | a file that is named like an object | a conflict, if the merge changes any repository |
+
+## Links
+
+A push used to name each doubtful removal in its link. That list overflowed, and it had a hole, which was seed 8762: a name was dropped if a listed directory held it, although that directory's record did not cover it.
+
+| option | trouble |
+|---|---|
+| keep every name | It mends the seed, and still refuses a push after thousands of removals. |
+| name the directories above them | Whatever did merge there would get an older ancestor, and could come back after a removal. |
+| **one word for the whole link** | The pusher's pull doubts more removals. It already conflicts on the one that made the link doubtful. |
+
+The word is `complete` or `unproven`. Only a link with the first counts as straight, so those of 0.8, which have neither, are safe by the same rule. We could have asked the merge's record whether an old link was joined, but the collector removes records, and would then change results.
+
+## A file that was replaced and moved
+
+`sed -i f; mv f /tmp/g` gives the same tree as `rm f; echo > /tmp/g`. To refuse it, a merge would have to refuse every source that removed a file and ran a test. So the file is only listed in `lost`, and not even that if git tracks it, since git then shows the removal and can undo it.
+
+With the name kept, there is evidence. But tools repeat names: `node_modules` has every `index.js`, and cargo's registry every `mod.rs`. So a new file of the removed one's name always counts in `/tmp` and the other shared directories. In another zone it counts unless it lies in a new subdirectory of that zone, replaces a file that was there, or a new file of that name also comes, as when a moved source is built.
+
+We weighed two other signs, and built neither. A rename sets the change time, but so does every unpacking. Similar contents, as in git, cost a read of every pair, and miss a short file.
+
+## Stores
+
+[An earlier entry](bugs/stores-that-cross-a-zones-edge.md) proved that no rule can tell a store from a build's inputs, and chose to split it. We now refuse, but only among the files that lie right in one directory in which git tracks nothing, and which is not the top of its project. So a new package with a `__pycache__`, a `node_modules` or a `target` still merges. A new directory with `a.c` beside an ignored `a.o` conflicts if both sides built, until it is added to git or the merge has `--exclude '*.o'`.
+
+Our first build let the merge by lines run after these rules. It found that only one side had changed the index, and merged it after all. The older rule for a moved directory had the same hole inside repositories.
+
+## What it costs
+
+A new law, `a_merge_drops_only_what_somebody_removed_or_the_answer_lists`, lets any number of sessions fork, work and merge in any order. A merge may take a file only if somebody whom the source knows deleted it, and may withhold one only if somebody whom the target knows removed its name, unless the answer lists it. Its first form raised five false alarms, for a move onto an equal file and for a hard link that each side had halved. Of its first 3,000 seeds, one showed a real fault of the old rules. It has no databases or roll-backs.
+
+| stories | old rules | new rules |
+|---|---|---|
+| the law of pulls, seeds 10,000 to 19,999: stories that lose a file | 1 | 0 |
+| its pulls that apply | 8,612 | 8,316 |
+| its pulls that conflict | 1,148 | 1,093 |
+| its pulls that never happen, since the child's merge now conflicts | | 351 |
+| two forks, 3,000 seeds: merges that conflict | 570 | 576 |
+| their merges back that conflict | 91 | 95 |
+| the new law, seeds 20,000 to 29,999: stories that fail | not run | 0, in 82,504 merges |
+
+These stories draw from six file names, so namesakes are far commoner in them than in real work. Two agents who both ran npm, pip or cargo still merge, as `test_tools_in_homes.py` checks.
