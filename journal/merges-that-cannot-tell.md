@@ -35,7 +35,7 @@ We weighed two other signs, and built neither. A rename sets the change time, bu
 
 ## Stores
 
-[An earlier entry](bugs/stores-that-cross-a-zones-edge.md) proved that no rule can tell a store from a build's inputs, and chose to split it. We now refuse, but only among the files that lie right in one directory in which git tracks nothing, and which is not the top of its project. So a new package with a `__pycache__`, a `node_modules` or a `target` still merges. A new directory with `a.c` beside an ignored `a.o` conflicts if both sides built, until it is added to git or the merge has `--exclude '*.o'`.
+[An earlier entry](bugs/stores-that-cross-a-zones-edge.md) proved that no rule can tell a store from a build's inputs, and chose to split it. We now refuse, but only among the files that lie right in one directory in which git tracks nothing, and which is not the top of its project. So a new package with a `__pycache__`, a `node_modules` or a `target` still merges. A new directory with `a.c` beside an ignored `a.o` conflicts if both sides built, until it is added to git or the merge has `--exclude '*.o'`. Outside a repository a *new* directory comes without its ignored files, as before. We had refused that too, and a regression script of 0.6 failed, in which a fork adds a program beside its log.
 
 Our first build let the merge by lines run after these rules. It found that only one side had changed the index, and merged it after all. The older rule for a moved directory had the same hole inside repositories.
 

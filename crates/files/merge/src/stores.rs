@@ -38,7 +38,13 @@ pub async fn refuse_partly_ignored(table: &mut Table<'_, impl Ancestry>, git: &G
         dirs.entry(dir).and_modify(|parts| parts[1].push(path.clone()));
     }
     let split = Vec::from_iter(dirs.into_iter().filter(|(_, parts)| !parts[1].is_empty()));
-    let stores = in_batches(&split, |(dir, _)| may_be_a_store(dir, git)).await?;
+    // With no repository an agent cannot add its new directory, and the target has no store there to tear.
+    let is_at_risk = async |(dir, _): &(&[u8], _)| {
+        let is_new = table.rows[*dir].target.is_none();
+        Ok(may_be_a_store(dir, git).await?
+            && !(is_new && git.status(dir, true).await? == Status::Outside))
+    };
+    let stores = in_batches(&split, is_at_risk).await?;
     let split = split.into_iter().zip(stores).filter(|it| it.1);
     for path in Vec::from_iter(split.flat_map(|((_, parts), _)| parts.into_iter().flatten())) {
         let row = row_mut(&mut table.rows, &path);
