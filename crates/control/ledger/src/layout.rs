@@ -24,6 +24,7 @@ use crate::keys::{Digest, Outcome, Scope};
 use crate::leases::{GrantedTerms, Lost, Released, Terms};
 use crate::limits::Asked;
 use crate::mirrors::{Mirror, Mirrored, Proxy};
+use crate::moves::PausedForMove;
 use crate::origins::{LocalFiles, Origin, PulledName};
 use crate::pins::{Pin, Use};
 use crate::places::Placed;
@@ -99,6 +100,7 @@ pub const CALLED: u8 = 16;
 pub const PAST_STALLS: u8 = 17;
 pub const UNRENEWED: u8 = 18;
 pub const REPLACES: u8 = 19;
+pub const PAUSED_FOR_MOVE: u8 = 20;
 
 pub struct Key(Vec<u8>);
 
@@ -277,6 +279,7 @@ rows! {
     Called: |session: SessionId| Key::of_session(session).tag(CALLED);
     PastStalls: |session: SessionId| Key::of_session(session).tag(PAST_STALLS);
     Replaces: |session: SessionId| Key::of_session(session).tag(REPLACES);
+    PausedForMove: |session: SessionId| Key::of_session(session).tag(PAUSED_FOR_MOVE);
     Asked: |session: SessionId| Key::of_session(session).tag(ASKED);
     RecordedStartup: |session: SessionId| Key::of_session(session).tag(STARTUP);
     Owned: |(session, upload): (SessionId, UploadId)|

@@ -18,6 +18,7 @@ mod layout;
 pub mod leases;
 pub mod limits;
 pub mod mirrors;
+pub mod moves;
 pub mod namespaces;
 pub mod origins;
 pub mod pins;

@@ -153,6 +153,7 @@ impl Kind {
                     | layout::UNDONE
                     | layout::REPLACES
                     | layout::CALLED
+                    | layout::PAUSED_FOR_MOVE
                     | layout::PAST_STALLS
                     | layout::UNRENEWED
                     | layout::ASKED => Self::Note(session),

@@ -1,14 +1,15 @@
 //! One term of leading a shard, as handlers see it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use forklog_core::{Error, FamilyId, Result, SessionId};
 use forklog_gc::{Collector, Limits};
 use forklog_ledger::endings::{self, Cause};
-use forklog_ledger::leases;
 use forklog_ledger::leases::Holder;
 use forklog_ledger::sessions::Session;
 use forklog_ledger::uploads::{self, Purpose};
+use forklog_ledger::{Reader, leases, moves};
 use forklog_log::{Locks, Shard, Txn};
 use futures::future::try_join;
 
@@ -49,7 +50,7 @@ impl ShardLeader {
             holders: Holders::new(node.stalled_renewals.clone()),
             node,
             shard,
-            moving: MovingSessions::default(),
+            moving: MovingSessions::new(),
             waiting_forks: WaitingForks::default(),
             workers: Workers::new(),
             in_flight: InFlightCalls::default(),
@@ -110,7 +111,7 @@ impl ShardLeader {
     }
 
     /// `Held` if the session's lease is live, or is being moved.
-    pub(crate) async fn check_unheld(&self, session: &Session) -> Result<()> {
+    pub(crate) async fn check_unheld(&self, from: &impl Reader, session: &Session) -> Result<()> {
         match &session.holder {
             Some(holder)
                 if !self.has_lapsed(session.lease(), &holder.host).await
@@ -124,16 +125,23 @@ impl ShardLeader {
                 Err(Error::held(format!("session {id} is mounted on {host}"))
                     .with_hint(format!("`forklog pause {lease}` releases it")))
             }
-            None if self.moving.contains(session.id) => {
+            None if self.is_moving(from, session).await? => {
                 Err(Error::held(format!("session {} is moving to another host", session.id)))
             }
             _ => Ok(()),
         }
     }
 
+    async fn is_moving(&self, from: &impl Reader, session: &Session) -> Result<bool> {
+        let idle_seconds = self.node.env.now().seconds.saturating_sub(session.touched);
+        let idle = Duration::from_secs(idle_seconds.try_into().unwrap_or_default());
+        Ok(self.moving.has_call(session.id)
+            || self.moving.awaits_repeat(idle) && moves::is_unfinished(from, session).await?)
+    }
+
     /// Ends a lease that has lapsed. `Held` if it is live.
     pub(crate) async fn vacate(&self, txn: &mut Txn, session: &mut Session) -> Result<()> {
-        self.check_unheld(session).await?;
+        self.check_unheld(txn, session).await?;
         self.end_lease(txn, session).await
     }
 

@@ -243,6 +243,8 @@ async fn survey(client: &Client, lease: LeaseId) -> forklog_core::Result<LeftBeh
 async fn resume(client: &Client, record: &Record) -> Result<()> {
     let call = Resume {
         only_if: record.unchanged(false),
+        // Under that condition it can only take the session from a move that a pause has overtaken.
+        takeover: record.session.holder.is_none(),
         ..Client::resume_call(record.id.session, Some("any"))
     };
     unless_overtaken(client.resume_in_turn(&call, |_| true).await).map(drop)

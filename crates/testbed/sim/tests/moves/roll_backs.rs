@@ -2,7 +2,7 @@
 
 use forklog_core::{EndCause, ErrorKind};
 use forklog_protocol::api::{
-    Condition, Fork, Label, Labels, Owner, Renew, Resume, SetQuota, Show, ShowLease, Wait,
+    Condition, Delete, Fork, Label, Labels, Owner, Renew, Resume, SetQuota, Show, ShowLease, Wait,
 };
 use futures::future::{join, join_all};
 
@@ -307,5 +307,23 @@ fn no_roll_back_makes_a_session_forget_a_merges_files_and_remember_the_merge() {
         rig.client.merge(source.lease.into(), heir.session).await.unwrap();
         let merged = rig.client.resume(heir.session, Some("any")).await.unwrap();
         assert!(rig.has(merged.lease, "work").await);
+    });
+}
+
+#[test]
+fn a_move_that_nobody_finishes_holds_its_session_for_a_minute_of_each_term() {
+    with_seats(2, 1, async |rig| {
+        let (old, other) = (rig.start_on("host-0").await, rig.start_on("host-1").await);
+        let (host, wait) = (Some(other.host), Some(Wait::default()));
+        let call = RollBack { host, wait, ..roll_back(old.lease, old.lease.into(), false) };
+        assert!(rig.client.call(&call).await.unwrap_err().queued.is_some());
+        let delete = async || rig.client.call(&Delete::by_id(old.session, false)).await;
+        for _ in 0..2 {
+            sleep(40 * SECOND).await;
+            assert_eq!(delete().await.unwrap_err().kind, ErrorKind::Held);
+            rig.crash_leader_of(old.session, SECOND).await;
+        }
+        sleep(90 * SECOND).await;
+        delete().await.unwrap();
     });
 }

@@ -7,7 +7,7 @@ use forklog_core::{Error, Position, Result, UploadId};
 use forklog_ledger::endings::{self, Cause};
 use forklog_ledger::leases::{self, Terms};
 use forklog_ledger::sessions::Session;
-use forklog_ledger::{Reader, callers, finish, rotation, stalls};
+use forklog_ledger::{Reader, callers, finish, moves, rotation, stalls};
 use forklog_log::Txn;
 use forklog_protocol::node::{
     Abandon, Append, Appended, ConfirmLease, Fold, Occasion, Release, RotateUpload,
@@ -100,7 +100,10 @@ async fn stage_release(
         match occasion {
             _ if has_expired => endings::record(txn, &session, Cause::Expired),
             Occasion::Drain => endings::record_with(txn, &session, Cause::Drained, left_behind),
-            Occasion::Move => endings::record_with(txn, &session, Cause::RolledBack, left_behind),
+            Occasion::Move => {
+                endings::record_with(txn, &session, Cause::RolledBack, left_behind);
+                moves::begin(txn, lease);
+            }
             Occasion::Pause => {}
         }
     }

@@ -105,7 +105,7 @@ async fn acquire(request: &Request<'_>, txn: &mut Txn, call: &Resume) -> Result<
     if !call.takeover {
         request
             .leader
-            .check_unheld(&session)
+            .check_unheld(txn, &session)
             .await
             .map_err(|held| held.with_hint("--wait waits for it, and --takeover fences it"))?;
     }

@@ -10,7 +10,7 @@ use forklog_ledger::endings::{self, Cause};
 use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_ledger::leases::{self, Terms};
 use forklog_ledger::sessions::{self, Session};
-use forklog_ledger::{Reader, finish, roll_backs, startup};
+use forklog_ledger::{Reader, finish, moves, roll_backs, startup};
 use forklog_log::Txn;
 use forklog_protocol::Attempt;
 use forklog_protocol::api::{Limits, Point, Resumed, RollBack, RolledBack, Unnoticed, When};
@@ -67,6 +67,8 @@ async fn roll_back(
         Err(error) => {
             if error.queued.is_some() && !call.same_session && leader.node.hosts.has_full(wanted) {
                 make_room(leader, &call).await?;
+            } else if error.is_final() && call.is_move() {
+                give_up(leader, call.lease).await?;
             }
             return Err(error);
         }
@@ -299,6 +301,7 @@ async fn plan(
             roll_backs::return_to(txn, &mut session, to, now).await?;
         }
     } else {
+        moves::end(txn, lease).await?;
         session = fork_like(leader, txn, origin.model, origin.start.unwrap_or(to)).await?;
         session.written_on = source.written_on;
         roll_backs::note_heir(txn, session.id, origin.model, origin.lacks_start).await?;
@@ -339,6 +342,16 @@ async fn make_room(leader: &Arc<ShardLeader>, call: &RollBack) -> Result<()> {
     finish(txn, Ok(())).await?;
     tokio::spawn(revoke(leader.clone(), lease, host.address));
     Ok(())
+}
+
+/// A move that is refused between its two commits leaves its session paused, for anybody to take.
+async fn give_up(leader: &ShardLeader, lease: LeaseId) -> Result<()> {
+    if !moves::has_begun(&leader.shard.view(), lease).await? {
+        return Ok(());
+    }
+    let mut txn = leader.begin_on(lease.session).await?;
+    let ended = moves::end(&mut txn, lease).await;
+    finish(txn, ended).await
 }
 
 /// A fork of `start` that has the settings of `model`, and none of its parent's.

@@ -83,7 +83,7 @@ impl Attempt {
         if from.iter().any(|it| it.session == into) {
             return Err(Error::invalid(format!("session {into} cannot be merged into itself")));
         }
-        leader.check_unheld(&sessions::get(&leader.shard, into).await?).await?;
+        leader.check_unheld(&leader.shard, &sessions::get(&leader.shard, into).await?).await?;
         let (near, far): (Vec<_>, Vec<_>) =
             from.iter().copied().enumerate().partition(|(_, it)| it.session.family == into.family);
         // Another family's holder is asked by its own shard.
@@ -96,7 +96,7 @@ impl Attempt {
             forklog_ledger::lock(&mut txn, session).await?;
         }
         let session = sessions::get(&txn, into).await?;
-        leader.check_unheld(&session).await?;
+        leader.check_unheld(&txn, &session).await?;
         let work = leader.open_work(&mut txn, into.family).await?;
         let target = pins::hold(&mut txn, work.id, session.at_head()).await?;
         let mut held = BTreeMap::new();
@@ -167,7 +167,7 @@ impl Attempt {
         let (Shared { leader, work, .. }, into) = (&*self.shared, self.target.point.session);
         let mut txn = leader.begin_on(into).await?;
         let session = sessions::get(&txn, into).await?;
-        leader.check_unheld(&session).await?;
+        leader.check_unheld(&txn, &session).await?;
         if self.is_against(&session) {
             return Ok(());
         }
@@ -192,7 +192,7 @@ impl Attempt {
         if !self.is_against(&session) {
             return Ok(None);
         }
-        leader.check_unheld(&session).await?;
+        leader.check_unheld(&txn, &session).await?;
         for (prepared, Source { held: source, pinning, .. }) in merges.into_iter().zip(sources) {
             let Prepared { merged, is_new, change, exclusion, left_behind, .. } = prepared;
             if merged.applied && is_new {

@@ -119,10 +119,11 @@ async fn delete(
         if force {
             leader.end_lease(&mut txn, &mut session).await?;
             fenced.as_ref().inspect(|(lease, _)| leader.holders.places.note_forced_delete(*lease));
+        } else {
+            leader.vacate(&mut txn, &mut session).await?;
         }
-        match prepare {
-            true => leader.vacate(&mut txn, &mut session).await?,
-            false => leader.delete(&mut txn, session).await?,
+        if !prepare {
+            leader.delete_vacant(&mut txn, session).await?;
         }
         Ok(fenced)
     }
@@ -177,6 +178,10 @@ impl ShardLeader {
 
     pub(crate) async fn delete(&self, txn: &mut Txn, mut session: Session) -> Result<()> {
         self.vacate(txn, &mut session).await?;
+        self.delete_vacant(txn, session).await
+    }
+
+    async fn delete_vacant(&self, txn: &mut Txn, session: Session) -> Result<()> {
         answers::keep_create(txn, session.id, self.node.env.now()).await?;
         sessions::delete(txn, &session).await
     }
