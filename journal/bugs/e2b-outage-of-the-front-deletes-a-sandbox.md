@@ -6,6 +6,10 @@
 
 **Cause,** by reading. The respite is only as long as the front's own look was held up, and a front that was dead measures nothing.
 
-**Open.** No fix has been tried. A front that first sees a deadline when it is overdue could wait as long again, up to a minute.
+**Fix.** A front ends no sandbox until it has run without a break for as long as that one's timeout, or for a minute. A deadline that was set after its return is later than that anyway.
 
-**Test.** None yet.
+**On the way.** Waiting for as long as the deadline is overdue was dropped on paper. A front that returns just before or after the deadline would wait for nothing, although the owner's call has failed and its next is 10 s away.
+
+**Test.** `test_an_owner_gets_its_turn_once_the_front_is_back`, for a kill and a freeze.
+
+**Cost.** After a front's start or standstill, abandoned sandboxes live up to a minute longer.

@@ -30,10 +30,10 @@ def exists(front: Front, box: Sandbox) -> bool:
 def let_its_deadline_pass(front: Front, box: Sandbox) -> None:
     """Returns once a sweeper has ended another sandbox, whose deadline came later."""
     witness = front.cluster.create("base", "--sealed")
-    front.cluster.call("label", session_of(box), 'e2b.end={"at":1}')
+    front.cluster.call("label", session_of(box), 'e2b.end={"at":1,"seconds":1}')
     labels = front.session(box)["labels"] | {"e2b.pause": "null"}
     labels["e2b.info"] = '{"template":"base","started":1}'
-    labels["e2b.end"] = json.dumps({"at": int(time.time() + 9) * 1000})
+    labels["e2b.end"] = json.dumps({"at": int(time.time() + 9) * 1000, "seconds": 9})
     front.cluster.call("label", witness, *(f"{name}={it}" for name, it in labels.items()))
     eventually(lambda: front.cluster.run("show", witness).code != 0)
 
@@ -102,7 +102,7 @@ def test_a_deadline_deletes_none_that_was_to_be_paused_or_shows_as_paused(
     front.cluster.call("cluster", "drain", "host-1", "--undo")
     assert evicted.get_info().state == SandboxState.PAUSED
 
-    front.cluster.call("label", session_of(lost), 'e2b.end={"at":1}')
+    front.cluster.call("label", session_of(lost), 'e2b.end={"at":1,"seconds":1}')
     let_its_deadline_pass(front, evicted)
     assert front.cluster.cli("cat", f"{session_of(lost)}@saved", "home/user/note") == "kept"
     for box in (lost, evicted):

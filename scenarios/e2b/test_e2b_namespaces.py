@@ -85,8 +85,14 @@ def test_what_an_earlier_front_stored_opens_but_no_later_copy_of_it(scene: Scene
     assert [output(it, "echo $KEY") for it in (box, *copies)] == ["hunter2\n"] * 3
 
     plant(blue, OLD_LABELS, OLD_SETTINGS)
-    with pytest.raises(SandboxException, match="was not made by a front"):
+    with pytest.raises(SandboxException, match="forklog delete e2b/bound-since"):
         output(only_sandbox(blue), "echo $KEY")
+
+    # An earlier front that was left running makes the same, and only an operator can vouch for it.
+    environment = cluster.environment | {"FORKLOG_TOKEN": blue.key}
+    assert cluster.run("delete", "e2b/bound-since", env=environment).code != 0
+    cluster.call("delete", "e2b/bound-since")
+    assert output(only_sandbox(blue), "echo $KEY") == "hunter2\n"
 
 
 @pytest.mark.usefixtures("ahead_of_others")

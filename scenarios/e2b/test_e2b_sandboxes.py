@@ -82,7 +82,7 @@ def test_a_paused_sandbox_outlives_its_deadline(front: Front) -> None:
         box.connect()
 
     front.cluster.call("pause", front.session(box)["holder"]["lease"])
-    front.cluster.call("label", session_of(box), 'e2b.end={"at":1}')
+    front.cluster.call("label", session_of(box), 'e2b.end={"at":1,"seconds":1}')
     assert box.connect(on_resume="reboot").is_running()
 
 
@@ -109,7 +109,7 @@ def test_a_deadline_ends_only_its_own_sandbox(front: Front) -> None:
     # It has the sandbox's labels, with the deadline that is about to pass.
     killed.set_timeout(2)
     (copy,) = front.cluster.call("fork", session_of(spared))["children"]
-    front.cluster.call("label", copy, 'e2b.end={"at":1}')
+    front.cluster.call("label", copy, 'e2b.end={"at":1,"seconds":1}')
     paused.set_timeout(1)
 
     eventually(lambda: session_of(killed) not in sessions(front) and front.host(paused) is None)

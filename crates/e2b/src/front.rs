@@ -8,7 +8,7 @@ use axum::http::request::Parts;
 use forklog_client::{Client, Endpoint};
 use forklog_core::{BaseId, SessionId};
 use quick_cache::sync::Cache;
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::watch;
 
 use crate::FrontArgs;
 use crate::envd::Standstills;
@@ -37,7 +37,6 @@ pub struct Front {
     /// Each open call that could pass for a timeout has a receiver.
     pub is_stopping: watch::Sender<bool>,
     pub builds: Followers,
-    pub bound_since: OnceCell<i64>,
     endpoint: Endpoint,
     callers: Cache<String, Client>,
 }
@@ -59,7 +58,6 @@ impl Front {
             standstills: Standstills::default(),
             is_stopping: watch::Sender::default(),
             builds: Followers::default(),
-            bound_since: OnceCell::new(),
             callers: Cache::new(CALLERS_MAX),
             args,
             endpoint,

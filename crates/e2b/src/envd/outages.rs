@@ -28,25 +28,48 @@ const TICK: Duration = Duration::from_millis(200);
 /// What the front knows by itself costs no call, so it is looked at more often.
 const OWN_TICK: Duration = Duration::from_millis(50);
 
-/// When this process last woke from standing still, and for how long it had stood. To a host, that looks
-/// like a caller who reads slowly.
-#[derive(Default)]
-pub struct Standstills(Mutex<Option<(Instant, Duration)>>);
+/// Notices when this process has stood still. To a host, that looks like a caller who reads slowly.
+pub struct Standstills(Mutex<Watch>);
+
+struct Watch {
+    looked: Instant,
+    /// When it last woke, or else started, and for how long it had stood.
+    woke: (Instant, Duration),
+}
+
+impl Default for Standstills {
+    fn default() -> Self {
+        let now = Instant::now();
+        Self(Watch { looked: now, woke: (now, Duration::ZERO) }.into())
+    }
+}
 
 impl Standstills {
     pub async fn watch(&self) {
         loop {
-            let before = Instant::now();
             sleep(TICK).await;
-            let stood = before.elapsed().saturating_sub(TICK);
-            if stood >= STALL_MIN {
-                *self.0.lock() = Some((Instant::now(), stood));
-            }
+            self.latest();
         }
     }
 
+    /// It looks afresh, since any task may be the first to run after a standstill.
+    fn latest(&self) -> (Instant, Duration) {
+        let (watch, now) = (&mut *self.0.lock(), Instant::now());
+        let stood = (now - std::mem::replace(&mut watch.looked, now)).saturating_sub(TICK);
+        if stood >= STALL_MIN {
+            watch.woke = (now, stood);
+        }
+        watch.woke
+    }
+
     fn latest_since(&self, moment: Instant) -> Duration {
-        self.0.lock().filter(|(woke, _)| *woke > moment).map(|it| it.1).unwrap_or_default()
+        let (woke, stood) = self.latest();
+        if woke > moment { stood } else { Duration::ZERO }
+    }
+
+    /// For how long this process has been running without a break.
+    pub fn present_for(&self) -> Duration {
+        self.latest().0.elapsed()
     }
 }
 

@@ -55,8 +55,13 @@ impl Front {
         }
         match decrypt(SETTINGS) {
             Some(unbound) if session.created <= self.bound_since().await? => Ok(unbound),
-            _ => Err(Refusal::internal(format!(
-                "{} was not made by a front of this release, with this --secret-file",
+            Some(_) => Err(Refusal::internal(format!(
+                "{} has the settings of a front before 0.9, but is younger than the base {BOUND_SINCE}. If such \
+                a front was left running, stop it, and then run `forklog delete {BOUND_SINCE}`",
+                session.session
+            ))),
+            None => Err(Refusal::internal(format!(
+                "{} was not made by a front with this --secret-file",
                 session.session
             ))),
         }
@@ -64,7 +69,8 @@ impl Front {
 
     /// When the cluster's fronts began to bind settings, in seconds by the clock that dates its sessions.
     pub fn bound_since(&self) -> BoxFuture<'_, Result<i64>> {
-        let find = async move {
+        // An import's state is too deep to be a part of every request's.
+        Box::pin(async move {
             loop {
                 match show_base(&self.client, BOUND_SINCE).await? {
                     Some(base) => return Ok(base.created),
@@ -74,8 +80,6 @@ impl Front {
                     }
                 }
             }
-        };
-        // An import's state is too deep to be a part of every request's.
-        Box::pin(async { self.bound_since.get_or_try_init(|| find).await.copied() })
+        })
     }
 }

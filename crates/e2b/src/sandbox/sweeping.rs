@@ -5,6 +5,9 @@
 //!
 //! An outage may hold up the call that would have put a deadline off, at this front or another. So a sweeper looks
 //! at a sandbox a little before its deadline, and ends it only if the cluster has been answering for that long.
+//!
+//! While a front is away, such calls fail instead, and their owners try again only at their next turn. So a front
+//! ends no sandbox until it has itself been there for as long as that one's timeout, or for [`RESPITE_MAX`].
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -65,6 +68,14 @@ impl Schedule {
         let mut sandboxes = self.sandboxes.lock();
         let host = sandboxes.remove(&session).and_then(|it| it.host);
         sandboxes.insert(session, Entry { deadline, host, noted: Instant::now() });
+    }
+
+    fn put_off(&self, session: SessionId, from: u64, to: u64) {
+        if let Some(entry) =
+            self.sandboxes.lock().get_mut(&session).filter(|it| it.deadline == from)
+        {
+            entry.deadline = to;
+        }
     }
 
     pub fn note_host(&self, session: SessionId, host: &str) {
@@ -181,6 +192,9 @@ async fn see_to_deadline(
         };
         let (end, delay) = (sandbox.facts.end, std::mem::take(&mut delay));
         let left = Duration::from_millis(end.at.saturating_sub(front.clock.earliest()));
+        let timeout = end.seconds.map_or(RESPITE_MAX, |it| Duration::from_secs(it.into()));
+        let respite = timeout.min(RESPITE_MAX).saturating_sub(front.standstills.present_for());
+        let left = left.max(respite);
         if sandbox.facts.phase.is_at_rest()
             || watched == Some(end) && left.is_zero() && delay < LEAD
         {
@@ -190,11 +204,16 @@ async fn see_to_deadline(
                 .await
                 .map(drop);
         } else if left > LEAD {
+            front.schedule.put_off(
+                session,
+                end.at,
+                front.clock.earliest() + left.as_millis() as u64,
+            );
             return Ok(());
         }
         drop(turn);
         // No call can have come earlier than the timeout that it would change.
-        let lead = end.seconds.map_or(LEAD, |it| LEAD.min(Duration::from_secs(it.into())));
+        let lead = LEAD.min(timeout);
         let calm =
             if watched == Some(end) && delay < LEAD { TICK } else { lead + delay.min(RESPITE_MAX) };
         watched = Some(end);
