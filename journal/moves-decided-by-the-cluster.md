@@ -22,9 +22,21 @@ None of the alternatives below was built, so they have no numbers.
 | The host is asked twice | Ask only at the pause | A lease with a live shell would take a seat elsewhere at every try |
 | Only stalls outlive a lease | Killed containers too | Every pause would wait for its shim. A loss already forbids an unnoticed move |
 
+## Writers through the path
+
+A write through an open lease's path has no caller, and was at first undone with the mover's own. Only the last of these was built.
+
+| option | verdict |
+|---|---|
+| Undo only what was saved after the mover's call arrived | A write beside a running command is still lost. |
+| Look at who syncs, and not at who writes | A drain promises unsynced writes too, and `sync` and `fork` name no caller. |
+| Tell the container's mount from the path's | FUSE does not say through which mount a request came. |
+| Compare PID namespaces | That needs the right to trace the writer, and a shim without a runtime has none of its own. |
+| Follow the writer's parents up to a process with the shim's name | Chosen. It needs no state, so it survives an upgrade in place, and a writer that cannot be seen counts as an outsider. |
+
 ## What it does not see
 
-A write through an open lease's path on its host has no caller. If the mover has a call under way when the host dies, such a write is undone with it. An expected failure in `test_unnoticed_moves.py` shows that. The mount would have to find out whose process makes each change, which was not tried. One stranger's command keeps its lease from ever going back past a saved record, even if a later checkpoint has that command: the row does not say when it ran.
+One stranger's command keeps its lease from ever going back past a saved record, even if a later checkpoint has that command: the row does not say when it ran.
 
 ## Cost
 

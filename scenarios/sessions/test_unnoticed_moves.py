@@ -5,7 +5,7 @@ from typing import Any
 
 import pytest
 
-from harness import TRIGGER, Cluster, Mount, Scene, eventually, known_issue, promise
+from harness import TRIGGER, Cluster, Mount, Scene, eventually, promise
 
 
 @pytest.fixture
@@ -73,12 +73,6 @@ def test_a_stall_outlives_its_lease(pair: Cluster) -> None:
     promise(kept >= stalled - 0.01 and stalled > 0, (kept, stalled))
 
 
-@known_issue(
-    harm="loss",
-    text="If a host dies or is drained while a Python workspace with `carry_on` has a call under"
-    " way, the move that follows also undoes what another program has synced through the lease's"
-    " path since the last checkpoint.",
-)
 def test_no_move_undoes_a_write_through_the_leases_path(pair: Cluster) -> None:
     mount = pair.resume()
     own = {"series": 1, "number": 0, "oldest_awaited": 0, "caller": 1}

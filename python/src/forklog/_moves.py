@@ -425,8 +425,7 @@ class Mover:
         if reason is not None:
             self._note_refusal(f"{self.session} cannot move: {reason}")
             return
-        # A `put` would excuse any save since the checkpoint, even of a write through the path.
-        under_way = "put" if self._has(Kind.PUT) and self.carry_on else "nothing"
+        under_way = "put" if self._has(Kind.PUT) else "nothing"
         under_way = "command" if self._has(Kind.COMMAND) else under_way
         self._start(self._undertake("interrupted" if is_interrupted else under_way, self._calls))
 

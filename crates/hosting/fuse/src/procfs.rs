@@ -53,6 +53,19 @@ pub fn is_in_group(thread: u32, group: u32) -> Option<bool> {
     Some(groups.split_whitespace().any(|it| it.parse() == Ok(group)))
 }
 
+/// The name of `thread` and the id of its parent, which is its process unless it is the first thread of that.
+/// Unlike `stat`, this file does not wait for an `exec`, which may itself be waiting for the mount.
+pub fn name_and_parent(thread: u32) -> Option<(Vec<u8>, u32)> {
+    let mut status = [0; 512];
+    let len = File::open(path_of_thread(thread, "status")?).ok()?.read_at(&mut status, 0).ok()?;
+    let field = |name: &[u8]| {
+        status[..len].split(|byte| *byte == b'\n').find_map(|line| line.strip_prefix(name))
+    };
+    let id = |name: &[u8]| str::from_utf8(field(name)?).ok()?.parse().ok();
+    let parent = id(b"Tgid:\t").filter(|process| *process != thread).or(id(b"PPid:\t"))?;
+    Some((field(b"Name:\t")?.to_vec(), parent))
+}
+
 /// It changes whenever a thread has had a processor.
 #[derive(PartialEq, Eq)]
 pub enum Progress {

@@ -151,7 +151,7 @@ pub struct Append {
 }
 call!(Append => Appended, "host/append", Binary, Host, |c| [c.lease.session.family]);
 
-/// Who has sent a lease commands and puts.
+/// Who has sent a lease commands and puts, or has written through its path.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Callers {
     #[default]

@@ -126,6 +126,9 @@ macro_rules! shim_calls {
     };
 }
 
+/// The name of a shim's process, by which a mount knows the writers that remote calls have started.
+pub const SHIM_NAME: &str = "forklog-shim";
+
 shim_calls! {
     Exec(Attempted<Exec>) => into_progress,
     ReadOutput(ReadOutput) => into_progress,

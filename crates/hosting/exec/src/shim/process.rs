@@ -46,7 +46,7 @@ use crate::registry::{ACCEPT_PAUSE, address, is_listed, listen, registry_of};
 use crate::view::{HostMounts, RuntimeView, lay};
 use crate::{LeaseMount, greeting};
 
-pub const NAME: &str = "forklog-shim";
+pub const NAME: &str = forklog_protocol::node::SHIM_NAME;
 pub const SOCKET: &str = "shim";
 /// Each thread of the container can keep one pipe locked, and so hold a thread here. The container's own
 /// limit on processes bounds that, and this is above it, so that other work always gets a thread.

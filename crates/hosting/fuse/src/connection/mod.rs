@@ -12,6 +12,7 @@ mod life;
 mod lookups;
 mod notices;
 mod operations;
+mod outsiders;
 mod polling;
 mod reader;
 mod removals;
@@ -32,6 +33,7 @@ use tokio_util::sync::CancellationToken;
 use self::life::State;
 use self::notices::Notices;
 use self::operations::Operation;
+use self::outsiders::Insiders;
 use self::removals::Removals;
 use self::set_ids::SetIds;
 use self::waiting::Waiting;
@@ -79,6 +81,7 @@ pub struct Connection {
     pub evictors: Evictors,
     pub blocked_write_backs: BlockedWriteBacks,
     notices: Notices,
+    insiders: Insiders,
     pub removals: Removals,
     set_ids: SetIds,
     pub git_hook: GitHook,
@@ -131,6 +134,7 @@ impl Connection {
             hears_syncfs: AtomicBool::default(),
             takes_no_pages: CancellationToken::new(),
             notices: Notices::default(),
+            insiders: Insiders::default(),
             removals: Removals::default(),
             set_ids: SetIds::default(),
             git_hook: GitHook::default(),
@@ -182,6 +186,7 @@ impl Connection {
     pub fn serve(self: &Arc<Self>, header: InHeader, mut args: Args<'_>) {
         self.stale.note_request(header);
         self.note_arrival(header, args);
+        self.note_outsider(header, args);
         let answer = match header.opcode {
             opcode::FORGET => {
                 let node = header.node;
