@@ -1,5 +1,6 @@
 """mini-swe-agent's own loop runs on forklog, with a scripted model."""
 
+from adapters.test_waits_for_saves import SLOW_SAVE
 from harness import Cluster, promise
 from harness.labs import in_lab, with_programs
 
@@ -12,9 +13,9 @@ settings = {"image": "task", "cwd": "/repo", "env": {"WORD": "hi"}, "network": "
 named = {"environment_class": "forklog.mini_swe_agent.ForklogEnvironment"}
 environment = get_environment(settings | named)
 
-def run(*commands):
+def run(*commands, **limits):
     outputs = [make_output("", [{"command": it}], cost=0) for it in commands]
-    templates = {"system_template": "", "instance_template": "{{task}}"}
+    templates = {"system_template": "", "instance_template": "{{task}}"} | limits
     return DefaultAgent(DeterministicModel(outputs=outputs), environment, **templates).run("Go.")
 """
 
@@ -54,3 +55,15 @@ def test_a_lost_lease_is_shown_to_no_model(cluster: Cluster) -> None:
             answer = "fenced"
         """
     promise(in_lab(cluster, AGENT, program) == "fenced")
+
+
+def test_the_agents_wall_time_stands_during_a_save(cluster: Cluster) -> None:
+    cluster.image(with_programs("bash"), "--name=task")
+    cluster.environment["FORKLOG_CARRY_ON"] = "1"
+    program = """
+        slow_down(environment._session.workspace)
+        submit = "echo COMPLETE_TASK_AND_SUBMIT_FINAL_OUTPUT"
+        answer = [run("touch file", submit, wall_time_limit_seconds=10)["exit_status"]]
+        answer.append(run("sleep 2", submit, wall_time_limit_seconds=1)["exit_status"])"""
+    answer = in_lab(cluster, SLOW_SAVE, AGENT, program)
+    promise(answer == ["Submitted", "TimeExceeded"], answer)

@@ -2,7 +2,9 @@
 
 import asyncio
 import threading
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 
 import pytest
 
@@ -22,6 +24,19 @@ def pair(scene: Scene) -> Cluster:
 def mount(cluster: Cluster, client: forklog.Client, **options: object) -> forklog.Workspace:
     recorded = {it: options.pop(it) for it in ("services", "runtime") if it in options}
     return client.resume(client.create(cluster.image(), **recorded), host="host-0", **options)
+
+
+@dataclass
+class Signal:
+    """An `on_output` that keeps nothing, and so has nothing to take back before a repeat."""
+
+    give: Callable[[], object]
+
+    def __call__(self, *_: object) -> None:
+        self.give()
+
+    def rewind(self) -> None:
+        pass
 
 
 def say(workspace: forklog.Workspace, script: str, **options: object) -> str:
@@ -269,7 +284,7 @@ def test_after_a_hosts_loss_only_carry_on_repeats_a_command(pair: Cluster, fault
             workspace.write_file("/work/note", "put")
         begun = set()
         runs = [
-            pool.submit(say, it, HALVES, on_output=lambda *_, it=it: begun.add(it.session))
+            pool.submit(say, it, HALVES, on_output=Signal(lambda it=it: begun.add(it.session)))
             for it in (plain, carrying)
         ]
         eventually(lambda: len(begun) == 2)
@@ -302,7 +317,8 @@ def test_a_command_is_repeated_twice_at_most(pair: Cluster) -> None:
     with pair.client() as client, ThreadPoolExecutor() as pool:
         workspace, hosts = mount(pair, client, carry_on=True), list[str]()
         script = "echo begun; sleep 999"
-        run = pool.submit(say, workspace, script, on_output=lambda *_: hosts.append(workspace.host))
+        note_host = Signal(lambda: hosts.append(workspace.host))
+        run = pool.submit(say, workspace, script, on_output=note_host)
         for tries in range(1, 4):
             eventually(lambda tries=tries: len(hosts) == tries)
             pair.call("cluster", "drain", hosts[-1], "--deadline=0s", "--wait")

@@ -35,6 +35,7 @@ from ._queue import GIVEN_UP, trial_wait
 from ._stalls import ON_DELAY
 from ._startup import StartupOptions, start_services
 from ._task_startup import ENTRYPOINT, recordable
+from ._unsaved_places import PlacesAtStart
 from .client import AsyncClient, LimitOptions
 from .errors import (
     Fenced,
@@ -164,8 +165,7 @@ class DisposableSession:
         inherited = image.healthcheck or Healthcheck(test=[])
         self.probes = [Probe(inherited.model_copy(update=wanted.healthcheck), wanted.options)]
         """Each lease whose services start passes these before its first turn."""
-        # A fork is given its `/etc/hosts`, and an entrypoint that runs again writes its own places.
-        self._places_at_start = {HOSTS}
+        self._places_at_start = PlacesAtStart(self.exec)
         self.has_ended, self._is_over = False, asyncio.Event()
         self._is_running = False
         self._is_fork = self._is_settling = self._has_restarted = False
@@ -295,14 +295,21 @@ class DisposableSession:
 
     async def survey(self) -> tuple[list[ProcessInfo], tuple[str, ...]]:
         """Its processes, and the unsaved places that it has written to since it started."""
-        with self.watching():
-            found = await self.get(self.client._list_processes)
-        places = (it for it in found.left_behind.files if it not in self._places_at_start)
-        return found.processes, tuple(places)
+        processes, places = await self._survey_since_mount()
+        return processes, await self._places_at_start.changed_since(places)
+
+    async def processes(self) -> list[ProcessInfo]:
+        return (await self._survey_since_mount())[0]
 
     async def note_places_at_start(self) -> None:
         if self.has_entrypoint:
-            self._places_at_start.update((await self.survey())[1])
+            await self._places_at_start.note((await self._survey_since_mount())[1])
+
+    async def _survey_since_mount(self) -> tuple[list[ProcessInfo], list[str]]:
+        with self.watching():
+            found = await self.get(self.client._list_processes)
+        # A fork is given its `/etc/hosts`.
+        return found.processes, [it for it in found.left_behind.files if it != HOSTS]
 
     async def read_hosts(self) -> bytes | None:
         """Agents add names to `/etc/hosts`, which belongs to the container and so is not saved."""

@@ -64,7 +64,10 @@ class ExecOptions(StartOptions, total=False):
 
     stdin: bytes
     on_output: Callable[[Stream, bytes], object] | None
-    """Gets all output as it arrives. It runs on the client's event loop, so it must not block."""
+    """Gets all output as it arrives. It runs on the client's event loop, so it must not block.
+
+    Once it has had some, `carry_on` repeats the command only if it has a method `rewind`.
+    """
 
 
 class Printed(NamedTuple):

@@ -1,11 +1,11 @@
 """What a command printed and how it ended, whether it ran on this machine or another."""
 
 import subprocess
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import IO, Any, TypeVar
 
 from ._config import StrPath
-from .errors import Invalid, TimedOut, Usage, from_json
+from .errors import Fenced, Invalid, TimedOut, Usage, from_json
 from .models import LeftBehind, Point
 
 OUTPUT_BYTES_MAX = 16 << 20
@@ -84,6 +84,28 @@ class OutputFile:
     def rewind(self) -> None:
         self._file.seek(0)
         self._file.truncate()
+
+
+class OneTry:
+    """Sees to it that an `on_output` is left with the output of only one try of its command."""
+
+    def __init__(self, on_output: Callable[[Any, bytes], object]) -> None:
+        self._on_output, self._has_output = on_output, False
+
+    def __call__(self, stream: str, data: bytes) -> None:
+        self._has_output = True
+        self._on_output(stream, data)
+
+    def begin(self) -> None:
+        if not self._has_output:
+            return
+        if (rewind := getattr(self._on_output, "rewind", None)) is None:
+            raise Fenced(
+                "a move has undone the command, after `on_output` had got some of its output",
+                "run it again, or give `on_output` a method `rewind` that drops what it has got",
+            )
+        rewind()
+        self._has_output = False
 
 
 def check_limits(time_limit: float | None, output_limit: int) -> None:

@@ -5,14 +5,21 @@ It takes the settings of the Docker environment, and runs each command in a sess
 
 import asyncio
 import concurrent.futures
+import contextlib
+import inspect
 import io
 import os
 import re
+import time
+import traceback
+from collections.abc import Iterator
 from typing import Any
 
+from minisweagent.agents.default import DefaultAgent
 from minisweagent.environments.docker import DockerEnvironment, DockerEnvironmentConfig
 
 from . import _at_exit
+from ._clock import Clock
 from ._disposable import NO_HEALTHCHECK, CannotStart, Container, DisposableSession
 from .blocking import CLEAN_UP_WAIT, _Facade
 from .client import LimitOptions
@@ -79,7 +86,8 @@ class ForklogEnvironment(DockerEnvironment):
         )
         result: dict[str, Any] = {"exception_info": ""}
         try:
-            done = self._runner._run(running)
+            with self._giving_saves_back(self._session.disturbance.clock):
+                done = self._runner._run(running)
             result |= {"output": _text(done.stdout + done.stderr), "returncode": done.returncode}
         except Invalid as refusal:
             result |= {"output": str(refusal), "returncode": CANNOT_RUN}
@@ -89,6 +97,22 @@ class ForklogEnvironment(DockerEnvironment):
             result["extra"] = {"exception_type": "TimeoutExpired", "exception": said}
         self._check_finished(result)
         return result
+
+    @contextlib.contextmanager
+    def _giving_saves_back(self, clock: Clock) -> Iterator[None]:
+        """The agent's limit on wall time must stand whenever the trial's `clock` does.
+
+        An environment is not told of its agent, so this finds that among its callers.
+        """
+        stood = time.monotonic() - clock.read()
+        try:
+            yield
+        finally:
+            for frame, _ in traceback.walk_stack(inspect.currentframe()):
+                agent = frame.f_locals.get("self")
+                if isinstance(agent, DefaultAgent) and agent.env is self:
+                    agent._start_time += time.monotonic() - clock.read() - stood
+                    break
 
     def serialize(self) -> dict[str, Any]:
         """This goes into the run's trajectory."""

@@ -92,7 +92,7 @@ class Branch:
         async with self._door:
             while self._turns:
                 await asyncio.wait(self._turns, timeout=LOOK_INTERVAL)
-                if self._turns and _of_agent((await self.session.survey())[0]):
+                if self._turns and _of_agent(await self.session.processes()):
                     break
             while self._turns:
                 self._turns.pop().cancel()
@@ -149,7 +149,7 @@ class Branch:
         runs_entrypoint = self._decide(entrypoint)
         async with self._alone():
             if not drop_processes:
-                _refuse_to_drop(_of_agent((await self.session.survey())[0]), "a restore would end")
+                _refuse_to_drop(_of_agent(await self.session.processes()), "a restore would end")
                 _refuse_to_drop(checkpoint.agents_processes, "the checkpoint has not saved")
                 _refuse_to_lose(checkpoint.unsaved_places, "the checkpoint has not saved")
             await self._go_on_in(checkpoint, runs_entrypoint)

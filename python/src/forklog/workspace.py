@@ -18,7 +18,7 @@ from ._exec import AsyncProcess, ExecOptions, StartOptions
 from ._files import Owner, owner_field
 from ._history import Kind
 from ._moves import Key, Mover
-from ._output import OUTPUT_BYTES_MAX, CompletedCommand, OutputFile
+from ._output import OUTPUT_BYTES_MAX, CompletedCommand, OneTry
 from ._ports import AsyncForward
 from ._queue import GIVEN_UP, Wait, in_turn
 from ._servers import Series, new_series
@@ -264,10 +264,14 @@ class AsyncWorkspace(Mount, _Pausing):
         if self._terms.carry_on and self._mover.while_saving is None:
             options["sync"] = True
 
+        listener = None
+        if (on_output := options.get("on_output")) is not None:
+            options["on_output"] = listener = OneTry(on_output)
+
         async def send(lease: str) -> CompletedCommand:
             given = options | {"image": options.get("image") or self._image}
-            if isinstance(file := options.get("on_output"), OutputFile):
-                file.rewind()
+            if listener is not None:
+                listener.begin()
             done = await _exec.execute(self._client._servers, lease, words, given, key.text)
             # The first command fixes the image for a lease, and a new lease has had none.
             self._image = given["image"]
