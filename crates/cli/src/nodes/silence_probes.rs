@@ -6,7 +6,8 @@
 //! connection after a round trip that shows a long queue. Such a connection may itself be late, or be
 //! dropped. If other transfers advance meanwhile, the link is not cut, and so that shows a queue too.
 
-use std::os::fd::AsRawFd;
+use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,9 +16,10 @@ use bytes::Bytes;
 use forklog_core::flow::NarrowLink;
 use forklog_core::retry::retry;
 use forklog_core::{Condition, Env, Outages, QUEUE_MIN, Service, Store};
-use futures::future::join_all;
-use futures::{FutureExt, StreamExt, stream};
-use tokio::net::TcpStream;
+use futures::{StreamExt, stream};
+use rustix::io::Errno;
+use rustix::net::{AddressFamily, SocketFlags, SocketType, connect, socket_with};
+use tokio::net::{TcpStream, lookup_host};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -40,6 +42,8 @@ const BURST: usize = 8;
 const SEGMENTS_PER_LOSS_WHEN_FULL: u64 = 20;
 /// A full queue drops packets, and TCP then waits for several round trips before it sends them again.
 const SILENT_ROUND_TRIPS_MAX: u32 = 8;
+/// The state of a connection that has had no answer, in `include/net/tcp_states.h`.
+const SYN_SENT: u8 = 2;
 
 pub async fn probe_silences(outages: Outages, store: Arc<dyn Store>, first_hop: String) {
     tokio::join!(
@@ -139,10 +143,24 @@ async fn relieve_link(outages: &Outages, first_hop: &str) {
     }
 }
 
-/// Makes so many connections at once, and returns after [`QUEUE_MIN`].
+/// Makes so many connections at once, and returns after [`QUEUE_MIN`]. Only the kernel's word counts,
+/// since a host that is short of CPU hears of any connection late.
 async fn is_any_late(address: &str, connections: usize) -> bool {
-    let all = join_all((0..connections).map(|_| TcpStream::connect(address).map(drop)));
-    tokio::join!(timeout(QUEUE_MIN, all), sleep(QUEUE_MIN)).0.is_err()
+    let address = lookup_host(address).await.ok().and_then(|mut all| all.next());
+    let sockets = Vec::from_iter((0..connections).filter_map(|_| begin_to_connect(address?)));
+    sleep(QUEUE_MIN).await;
+    sockets.iter().filter_map(|it| tcp_info(it.as_raw_fd())).any(|info| {
+        info.tcpi_state == SYN_SENT
+            || info.tcpi_total_retrans > 0
+            || Duration::from_micros(info.tcpi_rtt.into()) > QUEUE_MIN
+    })
+}
+
+fn begin_to_connect(address: SocketAddr) -> Option<OwnedFd> {
+    let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+    let socket = socket_with(family, SocketType::STREAM, flags, None).ok()?;
+    matches!(connect(&socket, &address), Ok(()) | Err(Errno::INPROGRESS)).then_some(socket)
 }
 
 /// A full link with a short queue delays nothing, but drops packets, and so can starve one connection
@@ -198,6 +216,7 @@ async fn round_trip(address: &str, patience: Duration) -> Option<Duration> {
 mod tests {
     use forklog_core::Error;
     use forklog_core::flow::Progress;
+    use futures::FutureExt;
 
     use super::*;
 
@@ -220,6 +239,20 @@ mod tests {
             _ = async { tokio::join!(read, call(0), call(7)) } => outages.total(),
             () = probe_link(outages, || sleep(ROUND_TRIP_MAX).map(|()| None)) => unreachable!(),
         }
+    }
+
+    #[tokio::test]
+    async fn only_the_link_makes_a_connection_late() {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let listener = socket.listen(1).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        // It is not polled again until the time is up, and a name takes more than one poll.
+        let by_name = address.replace("127.0.0.1", "127.1");
+        let starve = async { std::thread::sleep(2 * QUEUE_MIN) };
+        assert!(!tokio::join!(is_any_late(&by_name, 1), starve).0);
+        // A listener whose backlog is full drops the rest.
+        assert!(is_any_late(&address, BURST).await);
     }
 
     #[test]

@@ -7,7 +7,8 @@
 //! lets the packets through that a short queue has dropped.
 //!
 //! The pieces grow while they are quick, and reads are whole again once they have shown the link to be wide.
-//! Until then the size is kept, so a later burst of reads fills no queue at all.
+//! Until then the size is kept, so a later burst of reads fills no queue at all. Reads that are smaller than
+//! a piece add to it too if they have waited for their turn, or a queue of those would never get out.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -68,6 +69,7 @@ impl NarrowLink {
         loop {
             let found = self.found.notified();
             let is_narrow = self.piece_bytes.lock().is_some();
+            let has_waited = is_narrow && self.turn.try_lock().is_err();
             let _turn = if is_narrow { Some(self.turn.lock().await) } else { None };
             let had = got.lock().len();
             let most = *self.piece_bytes.lock();
@@ -83,7 +85,7 @@ impl NarrowLink {
                 Some(most) => {
                     let end = range.end.min(start + most as u64);
                     // It is rare, and every read's future would otherwise be twice as large.
-                    (end, Box::pin(self.time_piece(get(start..end))).await?)
+                    (end, Box::pin(self.time_piece(get(start..end), has_waited)).await?)
                 }
             };
             let Some(part) = part else { return Ok(None) };
@@ -102,6 +104,7 @@ impl NarrowLink {
     async fn time_piece(
         &self,
         piece: impl Future<Output = Result<Option<Bytes>>>,
+        has_waited: bool,
     ) -> Result<Option<Bytes>> {
         let own = Progress::default();
         let piece = own.watch(piece).await;
@@ -111,12 +114,14 @@ impl NarrowLink {
         // The time to the first byte is the store's, and says nothing of the link.
         let sending = own.first().map_or(Duration::ZERO, |first| first.elapsed());
         let fits = bytes.len() as f64 * PIECE_TIME.div_duration_f64(sending);
-        // A piece that was cut short shows too little to grow by, or to shrink by unless it was slow.
-        let is_telling = |old: &f64| bytes.len() >= *old as usize || sending > PIECE_TIME;
         if let size = &mut *self.piece_bytes.lock()
-            && let Some(old) = size.filter(is_telling)
+            && let Some(old) = *size
         {
-            let new = fits.min(old * GROWTH_MAX).max(PIECE_BYTES_MIN);
+            // A piece that was cut short shows too little to shrink by, unless it was slow.
+            let is_telling = bytes.len() >= old as usize || sending > PIECE_TIME;
+            let least = if is_telling { PIECE_BYTES_MIN } else { old };
+            let counted = if is_telling || has_waited { old.min(bytes.len() as f64) } else { 0.0 };
+            let new = fits.min(old + counted * (GROWTH_MAX - 1.0)).max(least);
             *size = Some(new).filter(|it| *it < PIECE_BYTES_MAX);
         }
         sleep(sending.min(2 * PIECE_TIME)).await;
@@ -186,5 +191,16 @@ mod tests {
         rig.bytes_per_second.store(80_000_000, Relaxed);
         assert!(read_all().await.len() < 25);
         assert_eq!(read_all().await.len(), ranges.len());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn small_reads_that_queue_find_out_whether_the_link_is_narrow() {
+        for (bytes_per_second, is_narrow) in [(125_000, true), (80_000_000, false)] {
+            let rig = Rig { bytes_per_second: bytes_per_second.into(), ..Rig::default() };
+            let object = Bytes::from(vec![7; 10_000]);
+            rig.link.note_found();
+            join_all((0..100).map(|_| rig.read(&object, 0..10_000))).await;
+            assert_eq!(rig.link.piece_bytes.lock().is_some(), is_narrow);
+        }
     }
 }
