@@ -1,11 +1,13 @@
-# A forwarded connection whose caller is dead refuses every upgrade
+# A forwarded connection whose caller was dead refused every upgrade
 
-**Found by** the tester of [the fix that brought it](a-reload-resets-forwarded-connections.md).
+**Found by** a tester of 0.9.
 
-**How it showed.** A caller sent more than the program read, and was killed. Seventy seconds later an upgrade in place was still refused.
+**How it showed.** A client sent more than the container's program read, and `forward` was killed. 70 s later the host still refused an upgrade in place, and named no lease.
 
-**Cause,** by reading. The splice is blocked in its write to the container, so it never reads the end of the caller's side.
+**Cause.** Each node was waiting to pass bytes on, and so never read as far as its caller's end. Its heartbeats to that caller did fail, and nobody looked.
 
-**Open.** No fix has been tried. It could watch for a reset while it writes, and the refusal could name the lease.
+**Fix.** A heartbeat that cannot be sent ends the splice. The other stream is then dropped, since a close would queue behind the same bytes. The refusal names a lease.
 
-**Test.** None yet.
+**Left.** Heartbeats stop once the program has ended its own side.
+
+**Test.** `test_a_dead_callers_unread_bytes_refuse_no_upgrade`.

@@ -47,7 +47,7 @@ pub fn routes(
         let asked = StreamRequest::of(&mut request)?;
         let mount = LeaseMount { lease, mount_dir };
         let gate = OutputGate::of(&host, lease).await?;
-        let admission = forwards.admit().await;
+        let admission = forwards.admit(lease).await;
         let connect = |behind| async move {
             let (socket, container) = mount.connect_to_port(behind, port).await?;
             let lives = async move { mount.confirm_container(behind, &container).await };

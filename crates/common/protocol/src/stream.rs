@@ -30,6 +30,11 @@ pub trait Sender: Send {
     /// Ends this direction.
     async fn finish(&mut self) -> Result<()>;
 
+    /// Returns if the other end is found to have gone while there is nothing to send to it.
+    async fn gone(&mut self) -> Error {
+        std::future::pending().await
+    }
+
     /// Tells the other end how the whole stream went, as far as that is possible.
     async fn close(&mut self, outcome: &Result<()>);
 }
@@ -73,7 +78,12 @@ impl Stream {
         let outcome = tokio::select! {
             biased;
             failure = failure => Err(failure),
-            pumped = pumps => pumped.map(drop),
+            pumped = pumps => match pumped {
+                Ok(_) => Ok(()),
+                Err(Stop::Failed(failure)) => Err(failure),
+                // To close the other stream would wait for as long as its own end reads nothing.
+                Err(Stop::Deserted(failure)) => return Err(failure),
+            },
         };
         tokio::join!(self.close(&outcome), other.close(&outcome));
         outcome
@@ -106,14 +116,26 @@ impl Receiver for Checked {
     }
 }
 
+enum Stop {
+    Failed(Error),
+    /// One end has gone, and what it had sent is still waiting to be read.
+    Deserted(Error),
+}
+
 async fn pump(
     from: &mut dyn Receiver,
     to: &mut dyn Sender,
     done: &SetOnce<()>,
     opposite_done: &SetOnce<()>,
-) -> Result<()> {
+) -> Result<(), Stop> {
     let sent = loop {
-        let Some(data) = from.receive().await? else { break to.finish().await };
+        // The opposite pump cannot find that end gone for as long as it waits to pass its bytes on.
+        let received = tokio::select! {
+            biased;
+            received = from.receive() => received.map_err(Stop::Failed)?,
+            failure = to.gone() => return Err(Stop::Deserted(failure)),
+        };
+        let Some(data) = received else { break to.finish().await };
         if let Err(failure) = to.send(data).await {
             break Err(failure);
         }
@@ -130,12 +152,12 @@ async fn pump(
             _ = opposite_done.wait() => {}
             _ = timeout(CLOSING_TIMEOUT, discard) => {}
         }
-        return sent;
+        return sent.map_err(Stop::Failed);
     }
     // A peer that dies after its half-close would otherwise hold an idle stream open for ever.
     tokio::select! {
         biased;
         _ = opposite_done.wait() => Ok(()),
-        failure = from.failure() => Err(failure),
+        failure = from.failure() => Err(Stop::Failed(failure)),
     }
 }

@@ -177,6 +177,14 @@ impl Sender for Outgoing {
         self.sink.lock().await.send(Message::Binary(Bytes::new())).await.map_err(cut_off)
     }
 
+    /// Heartbeats end by themselves only when one cannot be sent.
+    async fn gone(&mut self) -> Error {
+        match self.heartbeats.join_next().await {
+            Some(_) => cut_off("its other end has gone"),
+            None => std::future::pending().await,
+        }
+    }
+
     async fn close(&mut self, outcome: &Result<()>) {
         self.heartbeats.shutdown().await;
         let close = async {
