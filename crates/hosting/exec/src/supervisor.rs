@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use rustix::net::{Shutdown, shutdown};
 use tokio::net::UnixStream;
 use tokio::sync::SetOnce;
-use tokio::task::spawn_blocking;
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use crate::clock::{Clock, Streams};
@@ -52,6 +52,17 @@ pub enum Ending {
     NotStarted(ExecOutcome, String),
     /// The supervisor is gone, and has said nothing.
     Unknown,
+}
+
+impl Ending {
+    /// Whether a delay could have caused it, through the command's time limit or a timeout of its own.
+    pub fn may_be_for_delay(&self) -> bool {
+        match self {
+            Self::Exited(outcome) => outcome.exit != Some(0),
+            Self::Killed(outcome) | Self::Unconfirmed(Ok(outcome)) => outcome.timed_out,
+            Self::Unconfirmed(Err(_)) | Self::NotStarted(..) | Self::Unknown => false,
+        }
+    }
 }
 
 impl Supervisor {
@@ -178,16 +189,18 @@ impl Supervisor {
     /// Returns false if none of the command's processes is in sight, as under gVisor.
     async fn kill_from_outside(&self) -> bool {
         let Some(mark) = self.request.mark() else { return false };
-        let (mut killer, mut has_found) = (Killer::default(), false);
-        while let Ok((found, used)) =
-            spawn_blocking(move || (killer.kill_marked(mark), killer)).await
-        {
-            if found != Found::Living {
+        let (killer, mut has_found) = (Arc::new(Mutex::new(Killer::default())), false);
+        loop {
+            let (shared, (tell, told)) = (killer.clone(), oneshot::channel());
+            // A search can block on a process, but with no thread to spare it must still be made.
+            let _ = std::thread::Builder::new()
+                .spawn(move || tell.send(shared.lock().kill_marked(mark)));
+            if told.await.unwrap_or_else(|_| killer.lock().kill_marked(mark)) != Found::Living {
                 return has_found;
             }
-            (killer, has_found) = (used, true);
+            has_found = true;
+            tokio::task::yield_now().await;
         }
-        false
     }
 
     /// For a command whose own supervisor has gone. Returns whether the kill is confirmed.
