@@ -1,11 +1,11 @@
-# All of a host's containers weigh as much as one thread
+# All of a host's containers weighed as much as one thread
 
-**Found by** the tester of [the cgroup that brought it](../containers-commons.md).
+**Found by** a tester of 0.9.
 
-**How it showed.** With cgroups of version 1, twelve busy containers beside three busy processes got 2.7 s of three cores, where release 0.8 gave them 7.9 s.
+**How it showed.** With cgroups of version 1, twelve busy containers got 2.7 s of three cores, and three busy processes beside their host 4.4 s. That wait counted against time limits.
 
-**Cause,** by reading. `commons::limit` leaves `cpu.shares` at its default.
+**Cause.** The cgroup that holds them all had the default weight.
 
-**Open.** No fix has been tried. The weight could follow the number of live containers, up to that of the cores.
+**Fix.** Each container's start gives it a thread's weight for each container, up to the number of cores. That is never more than they had in 0.8 under runc, and a host that keeps all its cores' threads busy still gets half. The weight falls only at the next start.
 
-**Test.** None yet.
+**Test.** `test_containers_weigh_a_thread_each_below_their_host`.

@@ -68,6 +68,74 @@ def test_containers_leave_their_host_its_memory(scene: Scene, runtime: str) -> N
     promise(Result.of(waiting).code == 0)
 
 
+@pytest.mark.parametrize("runtime", ["runc", "crun"])
+def test_a_container_that_was_once_full_is_not_scored_for_its_neighbours(
+    scene: Scene, runtime: str
+) -> None:
+    cluster = scene.up(f"--runtime={runtime}", "--host-arg=--container-processes=200")
+    (confine_host(scene, cluster, "pids") / "pids.max").write_text("600")
+    victim, *hogs = (cluster.container() for _ in range(4))
+    for _ in range(2):
+        own = cluster.exec(victim, FORKS.format(250), "--json")
+        promise(own.kind == "ok" and own.code != 0, own)
+        cluster.exec(victim, "kill -9 -1", "--json")
+        eventually(lambda: cluster.exec(victim, "pidof sleep").code == 1)
+    for hog in hogs:
+        cluster.exec(hog, FORKS.format(140)).ok()
+    done = cluster.exec(victim, FORKS.format(60), "--json")
+    promise(done.kind == "interrupted", done)
+
+
+def test_a_refusal_to_a_starting_service_is_not_scored(scene: Scene, cluster: Cluster) -> None:
+    (confine_host(scene, cluster, "pids") / "pids.max").write_text("600")
+    cluster.exec(cluster.container(), FORKS.format(350)).ok()
+    service = f"--service=server={FORKS.format(200)}; kill -9 -1; exec sleep 999"
+    done = cluster.exec(cluster.resume(cluster.create(cluster.image(), service)), "false", "--json")
+    promise(done.kind == "interrupted", done)
+
+
+def test_no_command_fails_with_a_score_while_its_host_is_out_of_memory(
+    scene: Scene, cluster: Cluster
+) -> None:
+    group = confine_host(scene, cluster, "memory")
+    memory_file(group, "memory.limit_in_bytes", "memory.max").write_text(str(1200 << 20))
+    hog, quiet = cluster.container(), cluster.container()
+    words = ["--json", "exec", quiet.lease, "--", "sh", "-c", "echo; cat; exit 3"]
+    failing = cluster.start(*words, stdin=subprocess.PIPE)
+    assert failing.stderr and failing.stderr.readline()
+    assert cluster.exec(hog, HOLD.format(950), "--json").kind == "interrupted"
+    promise(Result.of(failing).kind == "interrupted")
+    promise(cluster.exec(quiet, "exit 3").code == 3)
+
+
+def test_a_lowered_cap_on_memory_fails_no_new_container(scene: Scene, cluster: Cluster) -> None:
+    group = confine_host(scene, cluster, "memory")
+    cap = memory_file(group, "memory.limit_in_bytes", "memory.max")
+    cap.write_text(str(2000 << 20))
+    words = ["exec", cluster.container().lease, "--", "sh", "-c", HOLD.format(700)]
+    holder = cluster.start(*words, stdin=subprocess.PIPE)
+    assert holder.stdout and holder.stdout.read(1)
+    cap.write_text(str(900 << 20))
+    promise(cluster.exec(cluster.container(), "true").code == 0)
+    holder.communicate()
+    cluster.container()
+    (commons,) = group.rglob("forklog.*")
+    promise((commons / cap.name).read_text() == f"{675 << 20}\n")
+
+
+@pytest.mark.parametrize("runtime", ["runc", "crun"])
+def test_containers_weigh_a_thread_each_below_their_host(scene: Scene, runtime: str) -> None:
+    cluster = scene.up(f"--runtime={runtime}")
+    group = confine_host(scene, cluster, "cpu")
+    for _ in range(2):
+        cluster.container()
+    (commons,) = group.rglob("forklog.*")
+    if (commons / "cpu.shares").exists():
+        promise((commons / "cpu.shares").read_text() == "2048\n")
+    else:
+        promise((commons / "cpu.weight").read_text() == (group / "host/cpu.weight").read_text())
+
+
 def test_a_hosts_code_stays_in_memory(cluster: Cluster) -> None:
     regions = Path(f"/proc/{cluster.pid('host-0')}/smaps").read_text()
     flags = re.findall(r"^\S+ r-xp [^\n]*/.*?^VmFlags:([^\n]*)", regions, re.M | re.S)

@@ -5,6 +5,7 @@
 //! gone, whether that has ended or was killed. Only an empty cgroup can be removed.
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -37,6 +38,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 /// A host that stops leaves the rest to its next start.
 const LAST_SWEEP_TIMEOUT: Duration = Duration::from_secs(5);
 const REAL_ROOTS: &str = "cgroups";
+const HELPERS_SUFFIX: &str = "network";
 const DIGITS: usize = 8;
 /// Version 1 has the first three, and version 2 the others.
 const CPU_LIMITS: [&str; 5] =
@@ -171,6 +173,11 @@ fn beside(table: &str, path: impl AsRef<Path>) -> PathBuf {
     group_in(table, "").and_then(|own| Path::new(own).parent()).unwrap_or("/".as_ref()).join(path)
 }
 
+/// Whether this name in the commons is that of a container's cgroup.
+pub fn is_containers(name: &OsStr) -> bool {
+    name.to_str().is_some_and(|it| it.starts_with("forklog-") && !it.ends_with(HELPERS_SUFFIX))
+}
+
 /// Gives a network's `helper` a cgroup with the same share of cores as its `container`'s.
 ///
 /// In that one it would starve behind busy commands, and in version 2 it could be killed for their memory.
@@ -180,7 +187,7 @@ pub fn limit_helper(container: &Path, id: &str, helper: Pid) -> io::Result<()> {
     if !container.ends_with(id) {
         return Ok(());
     }
-    let own = container.with_file_name(format!("{}network", &id[..id.len() - DIGITS]));
+    let own = container.with_file_name(format!("{}{HELPERS_SUFFIX}", &id[..id.len() - DIGITS]));
     fs::create_dir_all(&own)?;
     for name in CPU_LIMITS {
         if let Ok(limit) = fs::read(container.join(name)) {

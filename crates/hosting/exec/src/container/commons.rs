@@ -11,7 +11,8 @@ use std::path::{Path, PathBuf};
 
 use rustix::param::page_size;
 
-use super::cgroups::{are_version_2, own_dir, root_of};
+use super::cgroups::{are_version_2, is_containers, own_dir, root_of};
+use super::runtime::Runtime;
 
 pub const CONTROLLERS: [&str; 3] = ["memory", "pids", "cpu"];
 /// One part in this many of the memory and of the process ids is left to the host.
@@ -80,26 +81,36 @@ fn process_ids_of(commons: &Path, machines: u64) -> u64 {
 /// and `dir_of` gives the container's cgroup for a controller.
 ///
 /// Each start does so, and so follows any change to the limits under which the host runs.
-pub fn limit(dir_of: impl Fn(&str) -> PathBuf, id: &str, process_ids: u64) -> io::Result<()> {
+pub fn limit(dir_of: impl Fn(&str) -> PathBuf, id: &str, runtime: &Runtime) -> io::Result<()> {
     // A runtime may have been told to leave its containers in the host's own cgroup.
     let commons = |controller| {
         let own = Some(dir_of(controller)).filter(|it| it.ends_with(id))?;
         own.parent().map(Path::to_owned)
     };
     if let Some(dir) = commons("memory") {
-        set(&dir.join(memory_limits_name()), memory_of(&dir))?;
+        match set(&dir.join(memory_limits_name()), memory_of(&dir)) {
+            // Version 1 refuses a limit that is below what is in use. A later start tries again.
+            Err(cause) if cause.kind() == io::ErrorKind::ResourceBusy => {}
+            done => done?,
+        }
     }
     if let Some(dir) = commons("pids") {
-        set(&dir.join("pids.max"), process_ids_of(&dir, process_ids))?;
+        set(&dir.join("pids.max"), process_ids_of(&dir, runtime.process_ids))?;
     }
-    // Beside the host's cgroup they weigh as much as that. Below it they weigh as much as one of its threads,
-    // which work for them and so come first.
-    if let Some(dir) = commons("cpu").filter(|_| are_version_2())
-        && let Some(weight) = number_in(&own_dir("cpu").join("cpu.weight"))
-    {
-        set(&dir.join("cpu.weight"), weight)?;
-    }
-    Ok(())
+    commons("cpu").map_or(Ok(()), |dir| weigh(&dir, runtime.cores))
+}
+
+/// Beside the host's cgroup the commons weigh as much as that. Below it they weigh as much as one of its
+/// threads for each container, up to one for each core, which is how many threads the host can keep busy.
+fn weigh(commons: &Path, cores: u32) -> io::Result<()> {
+    let (name, threads, most) = match are_version_2() {
+        true => ("cpu.weight", 100, 10_000),
+        false => ("cpu.shares", 1024, 1 << 18),
+    };
+    let hosts = are_version_2().then(|| number_in(&own_dir("cpu").join(name))).flatten();
+    let containers = fs::read_dir(commons)?.flatten().filter(|it| is_containers(&it.file_name()));
+    let own = || (threads * containers.take(cores as usize).count() as u64).clamp(threads, most);
+    set(&commons.join(name), hosts.unwrap_or_else(own))
 }
 
 /// The lowest of `machines` and the limits with this `name` above `commons`.
@@ -113,8 +124,10 @@ fn set(file: &Path, limit: u64) -> io::Result<()> {
     if number_in(file) == Some(limit) {
         return Ok(());
     }
-    fs::write(file, limit.to_string())
-        .map_err(|cause| io::Error::other(format!("cannot set {}: {cause}", file.display())))
+    let explain = |cause: io::Error| {
+        io::Error::new(cause.kind(), format!("cannot set {}: {cause}", file.display()))
+    };
+    fs::write(file, limit.to_string()).map_err(explain)
 }
 
 pub fn number_in(file: &Path) -> Option<u64> {

@@ -32,9 +32,9 @@ const KILL_DELAY_MAX: Duration = Duration::from_secs(2);
 
 pub struct Counters {
     pub cpu: CpuTimes,
-    /// The cgroup that limits its processes, if that is its own and they are this kernel's.
-    pub pids: Option<PathBuf>,
-    refusals: Refusals,
+    /// Whether the cgroup that limits its processes is its own, and they are this kernel's.
+    has_own_limit: bool,
+    refusals: Arc<Refusals>,
     /// Those outside its cells.
     kills: Counter,
     cells: Option<Cells>,
@@ -55,6 +55,8 @@ pub struct Counts {
     pub foreign_kills: u64,
     /// How often it has run out of its own memory. `None` if the machine does not count that.
     shortages: Option<u64>,
+    /// How often a cgroup above it has.
+    shared_shortages: u64,
     /// How many forks the machine's cgroup has refused it for its own limit.
     pub own_refusals: u64,
     /// How many were refused to it below that limit, for one that it shares with others.
@@ -70,6 +72,12 @@ impl Counts {
         self.foreign_kills > earlier.foreign_kills
             && self.shortages.is_some()
             && self.shortages == earlier.shortages
+    }
+
+    /// Whether the memory that it shares has run out since `earlier`. Each page that it then asks for can
+    /// wait for seconds, although none of its processes is killed.
+    pub fn has_shared_shortage(self, earlier: Self) -> bool {
+        self.shared_shortages > earlier.shared_shortages
     }
 
     /// Whether it may have been refused a fork since `earlier`, although it was within its limit. Between
@@ -145,17 +153,17 @@ impl Counters {
             Some(group) => locate(&real_root_of(controller), group),
             None => locate(HIERARCHY.as_ref(), find("").unwrap_or_default()),
         };
-        commons::limit(dir_of, id, runtime.process_ids)?;
+        commons::limit(dir_of, id, runtime)?;
         let group = Group { dir: dir_of("memory"), is_version_1: find("memory").is_some() };
         let [peak, current] = if group.is_version_1 { VERSION_1_FILES } else { VERSION_2_FILES };
         // A runtime may have been told to leave its containers in the host's own cgroup.
         let is_own = may_have_cells && group.dir.ends_with(id);
         Ok(Self {
             cpu: CpuTimes::of(dir_of, find("cpu").is_some()),
-            pids: Some(dir_of("pids")).filter(|it| may_have_cells && it.ends_with(id)),
+            has_own_limit: may_have_cells && dir_of("pids").ends_with(id),
             refusals: Some(dir_of("pids"))
                 .filter(|it| it.ends_with(id))
-                .map(Refusals::of)
+                .map(|it| Refusals::of(it).into())
                 .unwrap_or_default(),
             kills: group.kills(),
             cells: is_own.then(|| Cells::open(&group, init)).transpose()?,
@@ -166,8 +174,14 @@ impl Counters {
         })
     }
 
-    /// `None` only in a container that has no cells at all.
+    /// What keeps the limit on its processes, if the machine does.
+    pub fn own_limit(&self) -> Option<Arc<Refusals>> {
+        self.has_own_limit.then(|| self.refusals.clone())
+    }
+
+    /// Makes ready for a command. It is `None` only in a container that has no cells at all.
     pub fn take_cell(&self) -> io::Result<Option<Tenant>> {
+        self.own_limit().map(|it| it.lift_limit_off_peak()).transpose()?;
         self.cells.as_ref().map(Cells::take).transpose()
     }
 
@@ -175,7 +189,7 @@ impl Counters {
         // A shortage comes before the kill that it causes, so it is read after.
         let stray_kills = self.kills.read();
         let kills = stray_kills + self.cells.as_ref().map_or(0, Cells::kills);
-        let shortages = self.shortages.as_ref().map(Shortages::read);
+        let (shortages, shared_shortages) = self.shortages.as_ref().map(Shortages::read).unzip();
         let (foreign_kills, has_become_pending) =
             self.blame.lock().note(kills, shortages.unwrap_or(0));
         if has_become_pending {
@@ -188,6 +202,7 @@ impl Counters {
             init_kills,
             foreign_kills,
             shortages,
+            shared_shortages: shared_shortages.unwrap_or(0),
             own_refusals,
             foreign_refusals,
             shared_refusals,
@@ -219,9 +234,12 @@ pub fn locate(mount: &Path, group: &str) -> PathBuf {
     tails.find(|dir| dir.is_dir()).unwrap_or_else(|| mount.join(group.trim_start_matches('/')))
 }
 
-/// How often a cgroup's own limit has left it with nothing to reclaim.
+/// How often a cgroup's own limit, or one above it, has left it with nothing to reclaim.
 enum Shortages {
-    Counted(Counter),
+    Counted {
+        own: Counter,
+        above: Vec<Counter>,
+    },
     /// Version 1 only gives notices, and gives a cgroup those of its ancestors too.
     Noticed {
         own: OwnedFd,
@@ -233,8 +251,9 @@ enum Shortages {
 impl Shortages {
     fn of(group: &Group) -> Option<Self> {
         if !group.is_version_1 {
-            let counter = Counter::open(&group.dir.join(VERSION_2_EVENTS), "oom ");
-            return counter.file.is_some().then_some(Self::Counted(counter));
+            let open = |dir: &Path| Counter::open(&dir.join(VERSION_2_EVENTS), "oom ");
+            let mut all = group.dir.ancestors().map(open).take_while(|it| it.file.is_some());
+            return Some(Self::Counted { own: all.next()?, above: all.collect() });
         }
         let subscribe = |dir: &Path| {
             let notices = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
@@ -247,20 +266,21 @@ impl Shortages {
         Some(Self::Noticed { own, parents, totals: Mutex::default() })
     }
 
-    fn read(&self) -> u64 {
+    /// Its own, and those above it.
+    fn read(&self) -> (u64, u64) {
         let take = |notices: &OwnedFd| {
             let mut count = [0; 8];
             rustix::io::read(notices, &mut count).map_or(0, |_| u64::from_ne_bytes(count))
         };
         match self {
-            Self::Counted(counter) => counter.read(),
+            Self::Counted { own, above } => (own.read(), above.iter().map(Counter::read).sum()),
             Self::Noticed { own, parents, totals } => {
                 let [all, inherited, highest] = &mut *totals.lock();
                 // A parent is told first, so in this order the difference is never too high.
                 *all += take(own);
                 *inherited += take(parents);
                 *highest = all.saturating_sub(*inherited).max(*highest);
-                *highest
+                (*highest, *inherited)
             }
         }
     }
@@ -297,12 +317,12 @@ mod tests {
         let events = tempfile::NamedTempFile::new().unwrap();
         let counter = |label| Counter::open(events.path(), label);
         let counters = Arc::new(Counters {
-            pids: None,
+            has_own_limit: false,
             cpu: CpuTimes::default(),
-            refusals: Refusals::default(),
+            refusals: Arc::default(),
             kills: counter("oom_kill "),
             cells: None,
-            shortages: Some(Shortages::Counted(counter("oom "))),
+            shortages: Some(Shortages::Counted { own: counter("oom "), above: Vec::new() }),
             blame: Mutex::default(),
             peak: counter(""),
             current: PathBuf::new(),

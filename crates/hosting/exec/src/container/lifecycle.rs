@@ -454,10 +454,10 @@ impl Containers {
 
     /// Call it when one of the task's own programs becomes process 1.
     pub fn expect_zombies(&self, container: &Container) {
-        if let (Some(group), Ok(runtime)) = (container.counters.pids.clone(), self.runtime()) {
+        if let (Some(refusals), Ok(runtime)) = (container.counters.own_limit(), self.runtime()) {
             let (init, limit) = (container.process, runtime.processes as usize);
             tokio::spawn(super::zombies::make_room(
-                group,
+                refusals,
                 init,
                 limit,
                 runtime.process_ids as usize,

@@ -50,7 +50,7 @@ impl OfferArgs {
 }
 
 /// What the host's cgroup allows. The cores to which the host itself is pinned do not count.
-fn all_cpus() -> Cpus {
+pub fn all_cpus() -> Cpus {
     let unpinned = || {
         let mut all = CpuSet::new();
         (0..CpuSet::MAX_CPU).for_each(|core| all.set(core));

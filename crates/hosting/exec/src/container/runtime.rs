@@ -11,7 +11,7 @@ use forklog_protocol::node::Offer;
 use rustix::mount::mount_bind;
 use serde::{Deserialize, Serialize};
 
-use super::limits::{ContainerLimits, OfferArgs};
+use super::limits::{ContainerLimits, OfferArgs, all_cpus};
 use super::spec::{self, Plan};
 use super::{cgroups, commons};
 use crate::file_systems::Access;
@@ -23,8 +23,8 @@ const RUNC: &str = "runc";
 const CRUN: &str = "crun";
 const GVISOR: &str = "runsc";
 /// By default gVisor keeps writes to the root in an overlay, and takes the root for its own, so that
-/// its caches would hide what `put` writes.
-const GVISOR_ARGUMENTS: [&str; 2] = ["--overlay2=none", "--file-access=shared"];
+/// its caches would hide what `put` writes. It would also keep sockets' files in its own memory.
+const GVISOR_ARGUMENTS: [&str; 3] = ["--overlay2=none", "--file-access=shared", "--host-uds=all"];
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct RuntimeArgs {
@@ -56,7 +56,9 @@ pub struct Runtime {
     pub(crate) processes: u32,
     /// The machine's, as its host sees them.
     pub(crate) process_ids: u64,
-    /// How many of those all containers had together when their host started.
+    /// How many cores its containers can run on.
+    pub(crate) cores: u32,
+    /// How many of those ids all containers had together when their host started.
     shared_ids: u64,
     spares: u16,
 }
@@ -87,6 +89,7 @@ impl RuntimeArgs {
             offer,
             processes,
             process_ids: commons::machines_process_ids(),
+            cores: all_cpus().thousandths / 1000,
             shared_ids,
             spares: self.spare_containers,
         }))

@@ -376,8 +376,7 @@ impl Container {
         } else {
             return None;
         };
-        let hint = "do not score it; give the host a lower --capacity";
-        Some(Error::interrupted(message).with_hint(hint))
+        Some(for_full_host(message))
     }
 
     /// Linux keeps a container's signals from its first process. gVisor does not, and then exits with
@@ -430,6 +429,7 @@ impl Container {
         Ok(Tenancy {
             number: self.started.fetch_add(1, Relaxed),
             container: self.clone(),
+            judged: *self.judged.lock(),
             counts,
             cell,
             throttled: self.counters.cpu.throttled(),
@@ -441,6 +441,10 @@ impl Container {
         let fds = [socket.as_fd(), unused.as_fd(), unused.as_fd(), unused.as_fd()];
         greeting::send(&self.channel.0, &"Help", &fds)
     }
+}
+
+fn for_full_host(message: &str) -> Error {
+    Error::interrupted(message).with_hint("do not score it; give the host a lower --capacity")
 }
 
 /// The processes that a command may have left at its end.
@@ -478,6 +482,9 @@ impl Remains {
 pub struct Tenancy {
     number: u64,
     container: Arc<Container>,
+    /// Those up to which it had been judged by then. The command answers for the time between the two, in
+    /// which services may have started.
+    judged: Counts,
     counts: Counts,
     cell: Option<Tenant>,
     throttled: Duration,
@@ -547,8 +554,9 @@ impl Tenancy {
             has_own: self.cell.is_some_and(|cell| cell.kills() > 0),
             in_lease: now.kills - self.counts.kills,
         };
-        let surroundings = if let Some(shortage) = container.hosts_shortage(self.counts, now, true)
-        {
+        let shortage_since = |before| container.hosts_shortage(before, now, true);
+        let shortage = shortage_since(self.counts).or_else(|| shortage_since(self.judged));
+        let surroundings = if let Some(shortage) = shortage {
             Err(container.loss(shortage, lives_on.then_some(now)))
         } else if container.is_cut_off() {
             Err(container.death("under the command"))
@@ -560,7 +568,14 @@ impl Tenancy {
         } else {
             Ok(())
         };
-        let surroundings = surroundings.map_err(note);
+        let mut surroundings = surroundings.map_err(note);
+        // The container has lost nothing, so no later command need hear of this.
+        if now.has_shared_shortage(self.counts)
+            && ending.as_ref().is_ok_and(Ending::may_be_for_delay)
+        {
+            let message = "the host ran out of memory, which may have held the command up";
+            surroundings = surroundings.and(Err(for_full_host(message)));
+        }
         match lives_on {
             true => *container.judged.lock() = now,
             // An init that has failed this command would fail the next too.

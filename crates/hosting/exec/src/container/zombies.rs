@@ -5,31 +5,35 @@
 
 use std::collections::HashSet;
 use std::fs;
-use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::process::Pid;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use super::commons::number_in;
+use super::refusals::Refusals;
 use crate::process::children;
 
 const INTERVAL: Duration = Duration::from_millis(200);
 /// Each still takes one of the machine's process ids, so a container gets one part in this many of those.
 const SHARE: usize = 16;
 
-/// Returns once the container's `group` has gone.
-pub async fn make_room(group: PathBuf, init: Pid, limit: usize, process_ids: usize) -> Option<()> {
+/// Returns once the container's cgroup has gone.
+pub async fn make_room(
+    refusals: Arc<Refusals>,
+    init: Pid,
+    limit: usize,
+    process_ids: usize,
+) -> Option<()> {
     let (mut zombies, mut last) = (HashSet::new(), 0);
     loop {
         sleep(INTERVAL).await;
-        let current = number_in(&group.join("pids.current"))? as usize;
+        let current = refusals.processes()? as usize;
         // A process's death changes no count, which matters only near the limit.
         if std::mem::replace(&mut last, current) != current || current > zombies.len() + limit / 2 {
             zombies = spawn_blocking(move || find(init, &zombies)).await.ok()?;
-            let raised = limit + zombies.len().min(process_ids / SHARE);
-            fs::write(group.join("pids.max"), raised.to_string()).ok()?;
+            refusals.allow_for_zombies(zombies.len().min(process_ids / SHARE) as u64).ok()?;
         }
     }
 }

@@ -362,8 +362,8 @@ impl Command {
             evidence.ending = late.and(evidence.ending);
             output_open = stdout.has_writer() || stderr.has_writer();
         }
-        let has_failed = evidence.verdict().is_ok_and(|it| it.exit != Some(0));
-        if has_failed && containers.is_on_overlay() && !self.killed.is_cancelled() {
+        let has_failed = evidence.ending.as_ref().is_ok_and(Ending::may_be_for_delay);
+        if has_failed && evidence.verdict().is_ok() && containers.is_on_overlay() {
             evidence.ending = clock.check_large_saves().await.and(evidence.ending);
         }
         let held_traffic = clock.stop().await;
