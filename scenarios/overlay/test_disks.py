@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from harness import Scene, promise, sh, within
+from harness import PATIENCE, Scene, promise, sh, within
 from harness.processes import kill_and_await
 
 from .leases import ON_OVERLAY, Disk, out, start
@@ -63,3 +63,17 @@ def test_an_older_kernel_gets_overlays_only_where_no_write_ends_short(
     resumed = cluster.run("--json", "resume", session, "--host=host-0")
     promise(resumed.kind == ("ok" if holder == "ext4" else "invalid"), resumed)
     promise(("on ext4 or XFS" in cluster.log("host-0")) == (holder != "ext4"))
+
+
+@pytest.mark.parametrize("quota", [300, 65536])
+def test_a_deleted_file_gives_the_host_its_room_back(scene: Scene, quota: int) -> None:
+    cluster = scene.up("--runtime=runc", f"--host-arg=--quota-mib={quota}")
+    disks = cluster.directory / "nodes/host-0/disk"
+    sh("EXT2FS_PRETEND_RO_MOUNT=1 mkfs.ext4 -qFF -O ^has_journal ext4 2g", scene.directory)
+    sh(f"mount -o loop,noinit_itable ext4 {disks}", scene.directory)
+    mount = start(cluster)
+    kept = out(cluster, mount, "head -c 3000000 /dev/urandom | tee kept | md5sum; sync kept")
+    before = shutil.disk_usage(disks).used
+    out(cluster, mount, "dd if=/dev/zero of=scratch bs=1M count=150 conv=fsync; rm scratch")
+    promise(within(PATIENCE, lambda: shutil.disk_usage(disks).used < before + (64 << 20)))
+    promise(out(cluster, mount, "dd if=kept iflag=direct bs=1M | md5sum", "--sync") == kept)

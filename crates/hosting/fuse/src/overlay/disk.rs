@@ -23,6 +23,7 @@ use super::calls::Calls;
 use super::failures::DeviceFailures;
 use super::reserve;
 use super::short_writes::check_whole_writes;
+use super::trims::Trims;
 use crate::attach::{BLOCK_BYTES, DISK_FILE_PREFIX, DiskImage, LoopDevice};
 
 /// Without it, a file whose attributes fill more than a block could not be copied up.
@@ -46,6 +47,7 @@ pub struct Disk {
     /// Those of the containers that work on it.
     pub calls: Calls,
     device: LoopDevice,
+    trims: Trims,
     statistics: File,
     /// It has the numbers of the reads and the writes that are under way.
     in_flight: File,
@@ -80,6 +82,7 @@ impl Disk {
             failures,
             calls,
             device,
+            trims: Trims::new(file),
             statistics,
             in_flight,
             _claim: claim,
@@ -103,6 +106,11 @@ impl Disk {
 
     pub fn may_be_reading(&self) -> bool {
         !number_in(&self.in_flight, 0).is_ok_and(|reads| reads == 0)
+    }
+
+    /// It only saves room, so a host's file system that cannot punch holes does without. Blocks.
+    pub fn trim_if_due(&self) {
+        let _ = self.trims.trim_if_due(self.top.as_fd());
     }
 
     pub fn used_inodes(&self) -> u64 {

@@ -211,6 +211,8 @@ impl Overlay {
                 (cutter.look(), began.elapsed())
             };
             let (outlook, took) = blocking(look).await;
+            let disk = self.disk.clone();
+            blocking(move || disk.trim_if_due()).await;
             let since = busy_since.take().unwrap_or_else(Instant::now).max(*self.last_cut.lock());
             match outlook {
                 Outlook::Unchanged => {}

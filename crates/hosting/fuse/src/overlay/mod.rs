@@ -22,6 +22,7 @@
 //! | `tracer` | the BPF programs with which those two listen |
 //! | `reserve` | keeping room on the disk for the next shim |
 //! | `room` | noticing that the host's own disk is short of room |
+//! | `trims` | giving the host back the room of deleted files |
 //! | `short_writes` | refusing the places where a disk could lose a write unheard |
 //! | `lease` | one lease's overlay, from its grant to its end |
 
@@ -37,6 +38,7 @@ mod room;
 mod short_writes;
 mod syncs;
 mod tracer;
+mod trims;
 mod turns;
 
 use std::collections::HashMap;
