@@ -4,6 +4,7 @@ use std::fmt;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
@@ -57,7 +58,8 @@ impl Shell {
     pub fn try_sh(&self, script: &str) -> Output {
         let output = self.command(script).output().unwrap();
         let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
-        let code = output.status.code().unwrap_or(-1);
+        // A signal that ended it shows as its negative number.
+        let code = output.status.code().or(output.status.signal().map(|it| -it)).unwrap_or(-1);
         Output { code, stdout: text(&output.stdout), stderr: text(&output.stderr) }
     }
 
