@@ -10,4 +10,4 @@
 
 **Open.** The bomb still voids its own score. A refusal at that cap could count as the command's own.
 
-**Test.** None yet.
+**Test.** `test_a_fork_bomb_is_scored_under_gvisor` is an expected failure.
