@@ -44,9 +44,10 @@ pub fn check_fork(count: u32, labels: &Labels) -> Result<()> {
     }
     check_labels(labels)?;
     // Each label also has a row in the index.
-    if count as usize * (label_bytes(labels) + 32 * labels.len()) > FORK_LABEL_BYTES_MAX {
+    let each = label_bytes(labels) + 32 * labels.len();
+    if count as usize * each > FORK_LABEL_BYTES_MAX {
         return Err(Error::invalid(format!("these labels are too large for {count} children"))
-            .with_hint("fork in several calls"));
+            .with_hint(format!("fork at most {} in each call", FORK_LABEL_BYTES_MAX / each)));
     }
     Ok(())
 }

@@ -320,6 +320,6 @@ impl Mounted for OverlayMount {
     async fn quiesce(&self) -> Result<()> {
         let lease = self.overlay.lease;
         Err(Error::invalid(format!("{lease} is on an overlay, which cannot be handed over"))
-            .with_hint("drain the host with `forklog drain`, and then upgrade it"))
+            .with_hint("drain the host with `forklog cluster drain`, and then upgrade it"))
     }
 }
