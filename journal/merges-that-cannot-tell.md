@@ -54,3 +54,11 @@ A new law, `a_merge_drops_only_what_somebody_removed_or_the_answer_lists`, lets 
 | the new law, seeds 20,000 to 29,999: stories that fail | not run | 0, in 82,504 merges |
 
 These stories draw from six file names, so namesakes are far commoner in them than in real work. Two agents who both ran npm, pip or cargo still merge, as `test_tools_in_homes.py` checks.
+
+## False conflicts that stay
+
+Both come from the rule that doubts removals, and `--take-source` settles each. We weighed these cures, and built none.
+
+**An untouched fork was merged in its session's place.** The search could take the step from a fork's start to its origin as straight, but the collector cannot tell that link from a merge at an equal position, and would mark it. The merge could link to the origin instead. It would have to lock that session too, or the collector might be removing the origin, and a search would then silently find an older ancestor.
+
+**Another merge left the same zones behind.** The proof that the root had the file is the parent's state at its own, earlier merge. That state is an ancestor only if the later link is ignored and the earlier one is not. The collector keeps ancestors for each set of *lists*, and here the lists are equal, so that state may be gone. Giving each link a list of its own would make it keep every branching point of any family with five such merges.

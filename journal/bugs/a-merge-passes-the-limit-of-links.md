@@ -6,6 +6,8 @@
 
 **Cause,** by reading. `place` in the merge's `inodes.rs` joins both sides' names with no bound.
 
-**Open.** No fix has been tried. The merge could split a group at 65,000 names, or refuse.
+**Fix.** Such a merge is `invalid`, and names the file. Splitting it in two would have broken links that both sides have.
 
-**Test.** `test_a_merge_keeps_the_limit_of_links` is an expected failure.
+**Test.** `test_a_merge_keeps_the_limit_of_links`.
+
+**Cost.** None.

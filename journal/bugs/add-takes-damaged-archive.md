@@ -10,7 +10,7 @@
 
 **What failed.** A cut archive of a few KB was then still copied as a file, which the independent test of the fix found. Busybox's decoder fails before it writes anything, and no member looked like no archive. The decoder must now succeed either way.
 
-**What is left.** A plain archive that ends exactly between two members is taken, as Go's reader takes it.
+**A later fix.** An archive that ended exactly between two members was still taken, as Go's reader takes it. `ADD` now needs the end-of-archive block, which only a layer's digest can make up for (`test_add_refuses_an_archive_that_is_cut_between_members`). So it refuses the rare whole archive that was written without one, which Docker takes.
 
 **Test.** `test_add_refuses_a_damaged_archive_but_not_a_trailer` in `scenarios/builds/test_unfaithful_results.py`.
 

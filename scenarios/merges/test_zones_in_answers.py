@@ -3,7 +3,7 @@
 import os
 from pathlib import Path
 
-from harness import TRIGGER, Cluster, known_issue, promise, sh
+from harness import TRIGGER, Cluster, promise, sh
 
 from .test_merge_limits import work
 
@@ -21,11 +21,6 @@ def test_lost_lists_a_removed_scratch_file(cluster: Cluster) -> None:
     promise(is_listed or cluster.run("cat", target, path).code == 0, answer)
 
 
-@known_issue(
-    harm="other",
-    text="Forks that merge each other round after round with `--preset code`, and write to zones,"
-    " soon take seconds of a server's CPU for each merge of a few files.",
-)
 def test_merges_among_peers_stay_cheap(cluster: Cluster) -> None:
     stat = Path(f"/proc/{cluster.pid('server-0')}/stat")
 

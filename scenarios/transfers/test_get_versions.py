@@ -1,5 +1,6 @@
 """A file that is written anew, and longer, between the pieces of a `get`."""
 
+import contextlib
 import os
 import subprocess
 import sys
@@ -90,3 +91,31 @@ def test_a_log_can_be_read_in_the_middle_of_an_append(scene: Scene, cluster: Clu
                 refused += 1
     appender.kill()
     promise(refused == 0, refused)
+
+
+FLIPPER = """
+import mmap, os, sys
+mapping, second = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0), int(sys.argv[2])
+print(flush=True)
+while True:
+    mapping[0] = 1
+    for _ in range(20):
+        mapping[second] = 1
+    mapping[second] = 0
+    for _ in range(20):
+        mapping[0] = 0
+"""
+
+
+def test_changes_that_are_undone_give_no_mixed_version(scene: Scene, cluster: Cluster) -> None:
+    mount, second = cluster.resume(), PIECE // 2
+    (mount.path / "report").write_bytes(bytes(second + 1))
+    words = [sys.executable, "-c", FLIPPER, mount.path / "report", second]
+    flipper = scene.spawn(*words, stdout=subprocess.PIPE)
+    assert flipper.stdout and flipper.stdout.readline()
+    with cluster.client() as client:
+        for _ in range(300):
+            with contextlib.suppress(forklog.Invalid):
+                data = client.read_file(mount.lease, "report")
+                promise((data[0], data[second]) != (0, 1))
+    flipper.kill()

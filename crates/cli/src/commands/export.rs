@@ -4,15 +4,18 @@ use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
-use forklog_core::{Error, Result};
+use forklog_core::{Error, ErrorKind, Result};
 use forklog_disk::{ExportOptions, export};
 use forklog_protocol::api::{FilePath, Subject};
-use forklog_tree::Kind;
+use forklog_tree::{Kind, Tree};
 use serde_json::json;
 
 use crate::context::Context;
 use crate::progress::{progress_bar, show_progress};
 use crate::report::{Report, note};
+
+/// How often an export starts again because its files were moved in the store.
+const COMPACTIONS_MAX: usize = 8;
 
 #[derive(clap::Args)]
 pub struct ExportArgs {
@@ -31,13 +34,28 @@ impl ExportArgs {
     pub async fn run(self, cx: &Context) -> Result<Report> {
         let Self { at, dir, path, privileged } = self;
         let path = path.as_bytes();
-        let (at, tree) = cx.client()?.open_files(at).await?;
-        let top = tree.resolve(path).await?.filter(|entry| entry.kind == Kind::Directory);
-        let missing = || Error::not_found(format!("{at} has no directory {}", FilePath::new(path)));
-        let top = top.ok_or_else(missing)?.ino;
+        let (at, mut tree) = cx.client()?.open_files(at).await?;
         let bar = progress_bar("exporting {wide_bar} {bytes}/{total_bytes} {msg}");
-        let options = ExportOptions { privileged, progress: show_progress(&bar) };
-        let exported = export(&tree, top, &dir, options).await;
+        let attempt = async |tree: &Tree| {
+            let top = tree.resolve(path).await?.filter(|entry| entry.kind == Kind::Directory);
+            let missing =
+                || Error::not_found(format!("{at} has no directory {}", FilePath::new(path)));
+            let options = ExportOptions { privileged, progress: show_progress(&bar) };
+            export(tree, top.ok_or_else(missing)?.ino, &dir, options).await
+        };
+        let mut exported = attempt(&tree).await;
+        // Nothing holds the files, so the collector may store the same position anew meanwhile.
+        for _ in 0..COMPACTIONS_MAX {
+            if exported.as_ref().is_err_and(|error| error.kind == ErrorKind::Unavailable)
+                && let Ok((_, now)) = cx.client()?.open_files(at.clone()).await
+                && now.raw().map().root() != tree.raw().map().root()
+            {
+                tree = now;
+                exported = attempt(&tree).await;
+            } else {
+                break;
+            }
+        }
         bar.finish_and_clear();
         let exported = exported?;
 

@@ -1,6 +1,8 @@
 //! Writes a tree out as a directory.
 
+use std::ffi::OsStr;
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::Path;
 use std::sync::Arc;
@@ -14,7 +16,7 @@ use rustix::io::Errno;
 
 use super::root::{Place, Root};
 use super::walk::{Name, Walk};
-use super::{Attributes, OnProgress, Progress, batches, in_parallel};
+use super::{Attributes, OnProgress, Progress, batches, in_parallel, remove_tree};
 use forklog_tree::{ACCESS_ACL, DEFAULT_ACL, Extent, Ino, Inode, Kind, Tree, is_acl};
 
 /// With the size of a batch, this bounds the file data in memory.
@@ -75,7 +77,12 @@ pub async fn export(tree: &Tree, top: Ino, dir: &Path, options: ExportOptions) -
         let root = root.clone();
         in_parallel(batches, move |names| create_all(&root, &names)).try_collect::<()>().await?;
     }
-    write_data(tree, &root, &files, options.progress).await?;
+    if let Err(error) = write_data(tree, &root, &files, options.progress).await {
+        // Files of full length that hold zeros would pass for the real ones, and bar a repeat.
+        let (dir, made) = (dir.to_owned(), [dirs, files, links].concat());
+        compute(move || remove_all(&dir, &made)).await;
+        return Err(error);
+    }
     // From the bottom up, since a directory's own mode may shut us out of it.
     dirs.reverse();
     for batches in [in_batches(&files), vec![dirs]] {
@@ -86,6 +93,19 @@ pub async fn export(tree: &Tree, top: Ino, dir: &Path, options: ExportOptions) -
     exported.restricted.sort();
     exported.restricted.dedup();
     Ok(exported)
+}
+
+/// Removes what it can of the names that this export has made in `dir`, and nothing else there.
+fn remove_all(dir: &Path, made: &[Arc<Planned>]) {
+    for Planned { name, .. } in
+        made.iter().map(Arc::as_ref).filter(|it| it.name.location.depth() == 1)
+    {
+        let path = dir.join(OsStr::from_bytes(&name.location.path()));
+        _ = match name.attributes.inode.kind {
+            Kind::Directory => remove_tree(&path),
+            _ => std::fs::remove_file(&path),
+        };
+    }
 }
 
 /// Whatever is made in `dir` would inherit them, as `dir` may have.

@@ -63,8 +63,8 @@ type Class = BTreeSet<Exclusion>;
 
 /// Each list of exclusions adds about one class, but doubles them if it leads to one of several
 /// newest ancestors. Past this many, a class is searched only when a path falls into it.
-const CLASSES_AHEAD_MAX: usize = 4096;
-const CLASSES_MAX: usize = 4 * CLASSES_AHEAD_MAX;
+const CLASSES_AHEAD_MAX: usize = 64;
+const CLASSES_MAX: usize = 16 << 10;
 
 struct Answer {
     class: Class,

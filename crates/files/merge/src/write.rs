@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::{Edits, Error, Result, Snapshot, Timestamp, compute};
-use forklog_tree::{Entry, Ino, Inode, Key, Kind, Numbering, Tree};
+use forklog_tree::{Entry, Ino, Inode, Key, Kind, LINKS_MAX, Numbering, Tree};
 
 use crate::dates::{Date, Dates};
 use crate::file::File;
@@ -28,6 +28,16 @@ pub struct Rewrite {
     ancestor: Snapshot,
 }
 
+/// Each side may have given a file names up to the limit. One that was imported with more may keep them.
+fn check_links(Placed { file, paths, .. }: &Placed) -> Result<()> {
+    if paths.len() <= LINKS_MAX.max(file.inode.nlink) as usize {
+        return Ok(());
+    }
+    let (first, count) = (paths[0].escape_ascii(), paths.len());
+    Err(Error::invalid(format!("{first} would have {count} hard links, of at most {LINKS_MAX}"))
+        .with_hint("leave some of the source's names out with --exclude"))
+}
+
 /// Keys with their values, as one tree has them.
 type Items = Vec<(Bytes, Bytes)>;
 type Edit = (Bytes, Option<Bytes>);
@@ -40,6 +50,7 @@ impl Rewrite {
         ancestor: Snapshot,
     ) -> Result<Self> {
         let (mut placed, rows) = compute(move || (place(&rows), rows)).await;
+        placed.iter().try_for_each(check_links)?;
         // A file's names may have parted into many inodes, and each gets its own keys.
         let written = placed.iter().filter(|it| it.is_changed || it.ino != Some(it.file.ino));
         target.job().charge(written.map(|it| 2 * it.file.weight()).sum()).await?;

@@ -66,7 +66,7 @@ pub async fn list_archive(
     let options = ImportOptions::default();
     let mut shared = Shared::new(&options, writer.chunks(), job).await?;
     let (mut members, _) =
-        Lister::new(Reader::of_layer(input, job), job).list(&mut shared, writer).await?;
+        Lister::new(Reader::like_layer(input, job), job).list(&mut shared, writer).await?;
     for member in &mut members {
         if let Body::Inode(it) = &mut member.body {
             it.xattrs.retain(|xattr| can_hold(it.inode.kind, xattr));

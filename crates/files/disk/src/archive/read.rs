@@ -54,6 +54,8 @@ pub struct Reader<'a, R> {
     job: &'a Reservation,
     /// Whether to read it as Go's library does, which unpacks layers in every container runtime.
     is_layer: bool,
+    /// Without its end-of-archive block, only a digest can show that no member is missing.
+    needs_end: bool,
     /// Hashes the members and their data, but not the headers that describe them.
     files: Option<&'a mut FilesDigest>,
 }
@@ -63,7 +65,7 @@ type SparseMap = Vec<u64>;
 
 impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
     pub fn new(input: R, job: &'a Reservation) -> Self {
-        Self { input, position: 0, job, is_layer: false, files: None }
+        Self { input, position: 0, job, is_layer: false, needs_end: true, files: None }
     }
 
     pub(crate) fn digesting(input: R, job: &'a Reservation, files: &'a mut FilesDigest) -> Self {
@@ -72,6 +74,11 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
 
     /// A layer's digest shows that it is whole, so its end may be left off or followed by anything.
     pub fn of_layer(input: R, job: &'a Reservation) -> Self {
+        Self { needs_end: false, ..Self::like_layer(input, job) }
+    }
+
+    /// For an archive that Docker would read as it reads a layer, but that has no digest.
+    pub fn like_layer(input: R, job: &'a Reservation) -> Self {
         Self { is_layer: true, ..Self::new(input, job) }
     }
 
@@ -111,7 +118,7 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
                 .await
                 .map_err(unreadable)?;
             if block.len() < padding + BLOCK_BYTES {
-                let has_ended = self.is_layer && records.is_empty() && is_zeros(&block);
+                let has_ended = !self.needs_end && records.is_empty() && is_zeros(&block);
                 return if has_ended { Ok(None) } else { Err(unreadable(UnexpectedEof.into())) };
             }
             let block = block.split_off(padding);

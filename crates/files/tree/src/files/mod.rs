@@ -12,4 +12,4 @@ pub use key::{Ino, Key, is_name, name_hash};
 pub use numbers::{NumberFaults, Numbering};
 pub use reached::Reached;
 pub use tree::{DirEntry, Link, Tree};
-pub use values::{EXTENT_BYTES_MAX, Entry, Extent, INLINE_BYTES_MAX, Inode, Kind};
+pub use values::{EXTENT_BYTES_MAX, Entry, Extent, INLINE_BYTES_MAX, Inode, Kind, LINKS_MAX};

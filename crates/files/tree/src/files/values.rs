@@ -12,6 +12,8 @@ use crate::Chunks;
 
 /// No extent is longer, so a read knows how far back the first one that it needs can start.
 pub const EXTENT_BYTES_MAX: usize = 256 << 10;
+/// The most names that a file can be given, as on ext4.
+pub const LINKS_MAX: u32 = 65_000;
 /// Folding moves longer data to chunks, to keep the map small.
 pub const INLINE_BYTES_MAX: usize = 200;
 

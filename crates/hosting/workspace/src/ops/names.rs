@@ -1,7 +1,7 @@
 //! Making, linking, removing and renaming.
 
 use bytes::Bytes;
-use forklog_tree::{Entry, Ino, Inode, Key, Kind};
+use forklog_tree::{Entry, Ino, Inode, Key, Kind, LINKS_MAX};
 use rustix::fs::FileType;
 
 use super::NAME_BYTES_MAX;
@@ -13,7 +13,6 @@ use crate::txn::Txn;
 use crate::view::Step;
 use crate::{Attr, Errno, FsResult, NewFile, RenameMode, Workspace};
 
-const LINKS_MAX: u32 = 65_000;
 const TARGET_BYTES_MAX: usize = 4095;
 
 impl Workspace {

@@ -102,6 +102,7 @@ impl Reading {
         if self.followed == Some(status()?) {
             return Ok(());
         }
+        let mut edition = self.edition;
         for _ in 0..ATTEMPTS_MAX {
             let before = status()?;
             for (index, given) in self.given.iter().enumerate() {
@@ -110,13 +111,16 @@ impl Reading {
                 }
             }
             let after = status()?;
-            if after == before && after.0 == self.size {
+            let is_still = after == before && after.0 == self.size;
+            if is_still && edition.is_none() {
                 return Ok(());
             }
             take_in_stores(&paths.workspace)?;
-            let is_same = match (self.edition, edition_and_size(file)?.0) {
-                (Some(first), now) => now == Some(first),
-                (None, _) => self.followed.is_some() && after.0 > self.size,
+            // Equal readings show nothing if the file was changed and changed back in step with them.
+            let earlier = std::mem::replace(&mut edition, edition_and_size(file)?.0);
+            let is_same = match self.edition {
+                Some(_) => edition == self.edition || is_still && edition == earlier,
+                None => self.followed.is_some() && after.0 > self.size,
             };
             if is_same {
                 return Ok(());
