@@ -44,11 +44,11 @@ The store could hold about 28 GB, so larger stages had data that compresses more
 
 | | each child writes | share that is random | live | faults | first, p99 s | what gave |
 |---|---|---|---|---|---|---|
-| a | 50 MB | 1/3 | 255 | signals, drains | 9 | nothing |
+| a | 50 MB | 1/3 | 255 | signals, drains | 7 | nothing |
 | b | 50 MB | 1/6 | 1,060 | those, and 8 cuts | 15 | nothing |
 | c | 50 MB | 1/26 | 3,060 | none | 5 | hosts were 60 to 94% busy |
 | d | 50 MB | 1/64 | 7,240 | signals, drains, 4 cuts | 163 | hosts' cores, and then single hosts' reads |
-| e | 50 MB, with 512 parents forking at once | 1/64 | 8,030 | none | 148 | the same |
+| e | 50 MB, with 512 parents forking at once | 1/64 | 8,030 | none | 181 | the same |
 | f | 50 MB, with hardly a rest | 1/3 | 460 | the store's link cut down to 1,000 and then 200 Mbit/s | 58 | that link, which had carried 570 MB/s. It recovered within a minute |
 | g | 1 MB, in 40 steps | 4/5 | 8,180 | signals, drains, 2 cuts | 46 | servers, at 90% busy. One gave two shards away |
 | h | 50 MB, with 5,000 small files | 1/21 | 2,580 | signals, drains | 61 | hosts' cores |
@@ -73,7 +73,7 @@ Each of the 4,312 leases that ended unasked was on a host that had been struck o
 
 ## What was wrong
 
-**A host stays narrow.** In stage e, with no fault, busy hosts took their links for narrow ones 20 times. In stage d one did so 0.3 s after a freeze. It then made one GET at a time, 1.5 MB a second at best, with up to 427 reads queued, and read nothing from its peers. First commands took up to 195 s, and up to 163 s as the cluster fell idle. They reported no outage. The mode ends only through reads that fill a piece of 160 KB, and these packs were smaller. On one machine, a second of a narrow link made 38 MB of small packs take 20 s in place of 0.9, in three runs of three. The entry through busy cores did not repeat there.
+**A host stays narrow.** In stage e, with no fault, busy hosts took their links for narrow ones 20 times. In stage d one did so 0.3 s after a freeze. It then made one GET at a time, 1.5 MB a second at best, with up to 427 reads queued, and read nothing from its peers. In stage d first commands took up to 195 s, and up to 163 s as the cluster fell idle. They reported no outage. The mode ends only through reads that fill a piece of 160 KB, and these packs were smaller. On one machine, a second of a narrow link made 38 MB of small packs take 20 s in place of 0.9, in three runs of three. The entry through busy cores did not repeat there.
 
 **A fork of a dead host's lease is `held`.** It should be `fenced`. It happened twice, and repeats on one machine whenever the fork is the first call to meet the lapsed lease.
 
