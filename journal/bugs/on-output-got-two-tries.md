@@ -8,7 +8,7 @@
 
 **Fix.** Once `on_output` has had a piece, the command runs again only if the callback has a method `rewind`, which is called first. Otherwise the workspace still moves, and the call raises `Fenced` and says why.
 
-**On the way.** Holding the output back until the outcome would end streaming. Skipping as many bytes in the second try would splice two outputs, which differ as soon as they print a time. Neither was built.
+**On the way.** Holding the output back until the outcome would end streaming. Skipping as many bytes in the second try would splice two outputs, which differ as soon as they print a time. Neither was built. The first version refused from inside the second try, which counted as a failed command, and a tester found that the workspace then forgot its checkpoint.
 
 **Test.** `test_output_is_taken_back_before_a_repeat`.
 

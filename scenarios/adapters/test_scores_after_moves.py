@@ -181,3 +181,16 @@ def test_a_stall_that_no_command_has_met_is_not_forgotten(pair: Cluster, step: s
         run(work)"""
     (error,) = in_lab(pair, INSPECT, HELPERS, CLUSTER, program)
     promise("outages kept it waiting" in str(error), error)
+
+
+def test_a_limit_that_ends_on_a_dead_host_starts_again_with_its_command(pair: Cluster) -> None:
+    steps = [
+        'script = "case $FORKLOG_LEASE in *-1) sleep 999; esac; touch /tmp/done"',
+        "running = faults.asyncio.create_task(environment.exec(script, timeout_sec=5))",
+        "await faults.has_begun(environment.workspace)",
+        'await faults.cluster("kill", environment.workspace.host)',
+        "await running",
+    ]
+    body = "\n".join(steps)
+    trial = harbor_with_carry_on(pair, TASK, body, "test -e /tmp/done")
+    promise(reward_of(trial) == 1 and not trial["exception_info"], trial["exception_info"])

@@ -36,3 +36,19 @@ def test_output_is_taken_back_before_a_repeat(scene: Scene, kind: type[Lines]) -
                 running.result(PATIENCE)
             assert workspace.exec("ls").stdout == b"go\n"
         assert lines == [b"begun\n"]
+
+
+def test_a_workspace_that_has_refused_a_repeat_still_carries_on(scene: Scene) -> None:
+    cluster, lines = scene.up("--runtime=runc", hosts=2), Lines()
+    with ThreadPoolExecutor() as pool, cluster.client() as client:
+        workspace = client.resume(cluster.create(cluster.image()), host="host-0", carry_on=True)
+        workspace.exec("touch", "first")
+        running = pool.submit(workspace.exec, "sh", "-c", "echo; sleep 999", on_output=lines)
+        eventually(lambda: lines)
+        for _ in range(2):
+            host = workspace.host
+            cluster.call("cluster", "kill", host)
+            cluster.call("cluster", "restart", host)
+            assert "on_output" in str(running.exception(PATIENCE))
+        assert workspace.exec("ls").stdout == b"first\n"
+        assert (len(workspace.moves), workspace.moves[0].repeated_commands) == (2, 0)

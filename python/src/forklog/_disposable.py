@@ -397,8 +397,7 @@ class DisposableSession:
             running = asyncio.create_task(self._exec(words, options))
             held_up = self.disturbance.held_up
             try:
-                async with self._patient_for(patience):
-                    await asyncio.wait([running])
+                await self._await_within(patience, running)
             except asyncio.CancelledError:
                 with anyio.CancelScope(shield=True):
                     await self._cut_short(running, key, ending_signal)
@@ -409,6 +408,27 @@ class DisposableSession:
                 if running.cancelled() or running.result().signal == SIGKILL:
                     raise TimedOut(f"the command was killed after {patience} s") from None
             return running.result()
+
+    async def _await_within(
+        self, patience: float | None, running: asyncio.Task[CompletedCommand]
+    ) -> None:
+        """Time that has run out on a dead host does not count, if the command then runs again."""
+
+        def ask_host(lease: str) -> Awaitable[object]:
+            # No save of the agent's can hold this question up.
+            return self.client._call("exec/list", {"lease": lease, "pid": 0})
+
+        while not running.done():
+            try:
+                async with self._patient_for(patience):
+                    await asyncio.wait([running])
+            except TimeoutError:
+                lease = self.workspace.lease
+                if self.workspace._mover.carry_on:
+                    with contextlib.suppress(ForklogError):
+                        await self.get(ask_host)
+                if self.workspace.lease == lease:
+                    raise
 
     @contextlib.asynccontextmanager
     async def _patient_for(self, seconds: float | None) -> AsyncIterator[None]:

@@ -23,6 +23,7 @@ from ._config import key_or_fresh
 from ._exec import AsyncProcess
 from ._history import History, Kind, Known, Send
 from ._notices import Notice
+from ._output import OneTry
 from ._queue import GIVEN_UP
 from ._servers import Silence
 from ._stalls import ON_DELAY, Delay, Stalls
@@ -67,6 +68,7 @@ class Key:
 class _Call:
     kind: Kind
     key: Key | None
+    listener: OneTry | None
     repeats: int = 0
     is_abandoned: bool = False
     """A move has replaced its lease, so whatever it returns is void."""
@@ -191,13 +193,18 @@ class Mover:
             self._looking = self._in_background(self._look())
 
     async def call(
-        self, kind: Kind, send: Callable[[str], Awaitable[T]], *, key: Key | None = None
+        self,
+        kind: Kind,
+        send: Callable[[str], Awaitable[T]],
+        *,
+        key: Key | None = None,
+        listener: OneTry | None = None,
     ) -> T:
         """Gives `send` the lease to use, and again if a move has voided its first try."""
         if _SETTLING.get():
             return await send(self._workspace.lease)
         try:
-            result = await self._send_until_it_counts(_Call(kind, key), send)
+            result = await self._send_until_it_counts(_Call(kind, key, listener), send)
         except (Invalid, TimedOut):
             await self._finish_turn(kind)
             raise
@@ -220,6 +227,9 @@ class Mover:
         tries = 0
         while True:
             await self._await_turn(call)
+            # A refusal here has sent nothing, so all that is known of the new lease stays good.
+            if call.listener is not None:
+                call.listener.begin()
             tries += 1
             with self._entering(call), self._excusing_delays(call):
                 try:
@@ -520,7 +530,7 @@ class Mover:
             to_host=workspace.host,
             lease=workspace.lease,
             checkpoint=Point(session=workspace.session, position=workspace.position),
-            repeated_commands=len(cut),
+            repeated_commands=sum(it.listener is None or it.listener.can_begin for it in cut),
             restarted_services=moved.left_behind.services,
             seconds=round(time.monotonic() - began, 3),
         )

@@ -91,20 +91,25 @@ class OneTry:
 
     def __init__(self, on_output: Callable[[Any, bytes], object]) -> None:
         self._on_output, self._has_output = on_output, False
+        self._rewind: Callable[[], object] | None = getattr(on_output, "rewind", None)
 
     def __call__(self, stream: str, data: bytes) -> None:
         self._has_output = True
         self._on_output(stream, data)
 
+    @property
+    def can_begin(self) -> bool:
+        return not self._has_output or self._rewind is not None
+
     def begin(self) -> None:
         if not self._has_output:
             return
-        if (rewind := getattr(self._on_output, "rewind", None)) is None:
+        if self._rewind is None:
             raise Fenced(
                 "a move has undone the command, after `on_output` had got some of its output",
                 "run it again, or give `on_output` a method `rewind` that drops what it has got",
             )
-        rewind()
+        self._rewind()
         self._has_output = False
 
 

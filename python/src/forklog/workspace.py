@@ -270,14 +270,12 @@ class AsyncWorkspace(Mount, _Pausing):
 
         async def send(lease: str) -> CompletedCommand:
             given = options | {"image": options.get("image") or self._image}
-            if listener is not None:
-                listener.begin()
             done = await _exec.execute(self._client._servers, lease, words, given, key.text)
             # The first command fixes the image for a lease, and a new lease has had none.
             self._image = given["image"]
             return done
 
-        return await self._mover.call(Kind.COMMAND, send, key=key)
+        return await self._mover.call(Kind.COMMAND, send, key=key, listener=listener)
 
     async def start(self, *words: StrPath, **options: Unpack[StartOptions]) -> AsyncProcess:
         """As `exec`, but returns a handle at once, for input and output as they come."""
