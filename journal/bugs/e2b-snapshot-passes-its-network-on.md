@@ -6,6 +6,8 @@
 
 **Cause,** by reading. The front leaves the network unset, which in a spawn means the parent's.
 
-**Open.** No fix has been tried. The front would have to name the default, but no call tells it what that is, and a spawn cannot unset a limit.
+**Fix.** `show` gives a session's `default_network`, and the front names that in the spawn. It is the default that the family recorded when it was made, so siblings never differ.
 
-**Test.** `test_a_snapshots_sandbox_gets_the_default_network` is an expected failure.
+**Test.** `test_a_snapshots_sandbox_gets_the_default_network`.
+
+**Cost.** None.

@@ -1,7 +1,7 @@
 """What a template or a sandbox takes over from the one that it was made of."""
 
 from e2b import Template
-from harness import TRIGGER, Scene, known_issue, promise
+from harness import TRIGGER, Scene, promise
 from harness.fronts import Front, output
 
 
@@ -16,11 +16,6 @@ def test_an_inherited_start_command_keeps_its_user_and_directory(front: Front) -
     promise((said := output(front.create("task"), "cat /dev/shm/started")) == "0 /srv\n", said)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="An E2B sandbox that is made of a snapshot gets its source's network, and not the"
-    " cluster's default.",
-)
 def test_a_snapshots_sandbox_gets_the_default_network(scene: Scene) -> None:
     front = Front.of(scene.up("--runtime=runc", "--e2b", "--container-network"))
     source = front.create(allow_internet_access=False if TRIGGER else None)

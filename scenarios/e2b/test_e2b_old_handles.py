@@ -1,14 +1,9 @@
 """A handle names one process for ever."""
 
-from harness import TRIGGER, known_issue, promise
+from harness import TRIGGER, promise
 from harness.fronts import Front
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Through E2B, process ids start again after a pause or a move, so an older handle can name"
-    " another process.",
-)
 def test_an_old_handle_names_no_later_process(front: Front) -> None:
     box, old = front.create(), set[int]()
     for _ in range(15):

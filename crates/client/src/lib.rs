@@ -157,6 +157,7 @@ impl Client {
             spares_daemons: false,
             no_grace: false,
             ends_with_caller: false,
+            keeps_asking: false,
             kills_daemons: false,
             no_services: false,
             sync: false,

@@ -13,6 +13,7 @@ use forklog_protocol::Call;
 use forklog_protocol::api::ForwardPort;
 use forklog_protocol::stream::{CLOSING_TIMEOUT, STREAM_PIECE_BYTES_MAX, Stream};
 use futures::{StreamExt, TryStreamExt, stream};
+use http_body_util::BodyExt;
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
@@ -92,20 +93,33 @@ pub async fn carry(
         (Err(_), Some(error)) => return Err(sandbox.explain(error.clone()).await),
         (Err(cause), None) => return Err(closed(&cause)),
     };
+    // From now on a failure can only break the connection, as a service's crash does, so the next call is told.
+    // The end of the lease is told to that anyway.
+    let note_break = move || {
+        if failure.get().is_some_and(|it| it.kind != ErrorKind::Fenced) {
+            sandbox.note_untold_failure(&front.client);
+        }
+    };
+    let note_break_of_body = note_break.clone();
     if response.status() == StatusCode::SWITCHING_PROTOCOLS {
         let services_side = hyper::upgrade::on(&mut response);
         tokio::spawn(async move {
             if let Ok((one, other)) = tokio::try_join!(callers_side, services_side) {
-                let _ =
-                    tokio::io::copy_bidirectional(&mut TokioIo::new(one), &mut TokioIo::new(other))
-                        .await;
+                let (mut one, mut other) = (TokioIo::new(one), TokioIo::new(other));
+                if tokio::io::copy_bidirectional(&mut one, &mut other).await.is_err() {
+                    note_break();
+                }
             }
         });
     } else {
         remove_hop_headers(response.headers_mut());
     }
     *response.version_mut() = Version::HTTP_11;
-    Ok(response.map(Body::new))
+    let on_failure = move |error| {
+        note_break_of_body();
+        error
+    };
+    Ok(response.map(|body| Body::new(BodyExt::map_err(body, on_failure))))
 }
 
 fn as_http1(request: Request) -> Result<Request> {

@@ -13,11 +13,13 @@ pub type Result<T, E = Refusal> = std::result::Result<T, E>;
 pub struct Refusal {
     pub status: StatusCode,
     pub message: String,
+    /// Whether the sandbox left its lease before any command of this request had begun there.
+    pub is_before_start: bool,
 }
 
 impl Refusal {
     pub fn new(status: StatusCode, message: impl Display) -> Self {
-        Self { status, message: message.to_string() }
+        Self { status, message: message.to_string(), is_before_start: false }
     }
 
     pub fn invalid(message: impl Display) -> Self {

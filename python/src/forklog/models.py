@@ -248,6 +248,7 @@ class SessionInfo(Model):
     holder: HolderInfo | None
     labels: dict[str, str]
     limits: Limits = Limits()
+    default_network: str | None = None
     startup: Startup | None = None
     """How its commands start, if it adds anything to its image. Only `show` gives it."""
     created: int

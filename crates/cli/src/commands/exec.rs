@@ -101,6 +101,7 @@ impl ExecArgs {
                 spares_daemons: false,
                 no_grace: false,
                 ends_with_caller: false,
+                keeps_asking: false,
                 kills_daemons: false,
                 no_services,
                 sync,

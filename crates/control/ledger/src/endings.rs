@@ -19,6 +19,8 @@ pub enum Cause {
     /// Nobody was given its mount, so a repeat of its key may acquire another.
     NeverMounted,
     RolledBack,
+    /// Only a pause that has made a survey has a row.
+    Paused,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +105,7 @@ pub async fn as_recorded(from: &impl Reader, lease: LeaseId) -> Result<Option<(E
 impl From<Cause> for EndCause {
     fn from(cause: Cause) -> Self {
         match cause {
+            Cause::Paused => Self::Paused,
             Cause::Expired => Self::Expired,
             Cause::Drained => Self::Drained,
             Cause::TakenOver => Self::TakenOver,

@@ -29,6 +29,7 @@ use crate::origins::{LocalFiles, Origin, PulledName};
 use crate::pins::{Pin, Use};
 use crate::places::Placed;
 use crate::private::{Event, Owned, Pending, Private};
+use crate::process_ids::LastPid;
 use crate::quotas::QuotaRow;
 use crate::repair::Repaired;
 use crate::roll_backs::{Replaces, Undone};
@@ -101,6 +102,7 @@ pub const PAST_STALLS: u8 = 17;
 pub const UNRENEWED: u8 = 18;
 pub const REPLACES: u8 = 19;
 pub const PAUSED_FOR_MOVE: u8 = 20;
+pub const LAST_PID: u8 = 21;
 
 pub struct Key(Vec<u8>);
 
@@ -280,6 +282,7 @@ rows! {
     PastStalls: |session: SessionId| Key::of_session(session).tag(PAST_STALLS);
     Replaces: |session: SessionId| Key::of_session(session).tag(REPLACES);
     PausedForMove: |session: SessionId| Key::of_session(session).tag(PAUSED_FOR_MOVE);
+    LastPid: |session: SessionId| Key::of_session(session).tag(LAST_PID);
     Asked: |session: SessionId| Key::of_session(session).tag(ASKED);
     RecordedStartup: |session: SessionId| Key::of_session(session).tag(STARTUP);
     Owned: |(session, upload): (SessionId, UploadId)|

@@ -24,6 +24,7 @@ pub mod origins;
 pub mod pins;
 pub mod places;
 pub mod private;
+pub mod process_ids;
 pub mod quotas;
 pub mod repair;
 pub mod roll_backs;

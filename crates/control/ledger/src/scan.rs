@@ -153,6 +153,7 @@ impl Kind {
                     | layout::UNDONE
                     | layout::REPLACES
                     | layout::CALLED
+                    | layout::LAST_PID
                     | layout::PAUSED_FOR_MOVE
                     | layout::PAST_STALLS
                     | layout::UNRENEWED

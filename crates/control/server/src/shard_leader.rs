@@ -133,10 +133,12 @@ impl ShardLeader {
     }
 
     async fn is_moving(&self, from: &impl Reader, session: &Session) -> Result<bool> {
-        let idle_seconds = self.node.env.now().seconds.saturating_sub(session.touched);
-        let idle = Duration::from_secs(idle_seconds.try_into().unwrap_or_default());
+        let is_awaited = |since: i64| {
+            let seconds = self.node.env.now().seconds.saturating_sub(since);
+            self.moving.awaits_repeat(Duration::from_secs(seconds.try_into().unwrap_or_default()))
+        };
         Ok(self.moving.has_call(session.id)
-            || self.moving.awaits_repeat(idle) && moves::is_unfinished(from, session).await?)
+            || moves::unfinished_since(from, session).await?.is_some_and(is_awaited))
     }
 
     /// Ends a lease that has lapsed. `Held` if it is live.

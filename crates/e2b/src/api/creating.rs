@@ -288,6 +288,8 @@ pub async fn create<const SECONDS: u32>(
                 .await
         }
         Source::Snapshot(session) => {
+            // A fork would otherwise get the network that was asked for the snapshot's source.
+            limits.network = limits.network.or(session.default_network);
             let spawn = Spawn { labels, limits, startup, key, ..plain_spawn(session.session, 1) };
             batch.spawn(&caller, spawn).await?.swap_remove(0)
         }

@@ -17,8 +17,8 @@ use serde_json::{Value, json};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::Visit;
 use super::outages::OutageWatch;
+use super::{Visit, across_moves};
 use crate::http::{Json, header, parse, read_whole};
 use crate::refusal::{Refusal, Result};
 
@@ -125,18 +125,19 @@ fn check(headers: &HeaderMap, kind: &str) -> Result<Option<Duration>> {
 pub async fn answer_unary<F: Future<Output = Result<Value>>>(
     visit: Result<Visit>,
     request: Request,
-    work: impl FnOnce(Visit, Bytes) -> F,
+    work: impl Fn(Visit, Bytes) -> F,
 ) -> Response {
     let answer = async {
         let (visit, limit) = (visit?, check(request.headers(), "application/json")?);
         let watch = OutageWatch::begin(&visit);
         let body = read_whole(request.into_body(), MESSAGE_BYTES_MAX).await?;
+        let work = across_moves(|| work(visit.clone(), body.clone()));
         if limit.is_none() {
             // The SDK for JavaScript has a timeout, but does not send it.
-            return watch.guard_closely(work(visit, body)).await;
+            return watch.guard_closely(work).await;
         }
         tokio::select! {
-            answer = work(visit, body) => answer,
+            answer = work => answer,
             refusal = watch.deadline(limit) => Err(refusal),
         }
     };

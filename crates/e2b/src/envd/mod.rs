@@ -35,6 +35,8 @@ use crate::secret::are_equal;
 
 /// After a broken call an SDK asks for the sandbox's health, and raises a kind of timeout if that takes 5 s.
 const HEALTH_TIME_MAX: Duration = Duration::from_secs(4);
+/// Each of them must fall into the moment between a request's two calls.
+const MOVES_MAX: usize = 2;
 
 pub fn access_token(front: &Front, id: SandboxId) -> String {
     front.secret.sign("access", &id.to_string())
@@ -90,6 +92,17 @@ impl Visit {
         let sandbox = self.enter().await?;
         sandbox.tell_of_stalls(&self.front.client).await.map(|()| sandbox)
     }
+}
+
+/// Enters again if another front has moved the sandbox before `work` could start anything.
+async fn across_moves<T, F: Future<Output = Result<T>>>(work: impl Fn() -> F) -> Result<T> {
+    for _ in 0..MOVES_MAX {
+        match work().await {
+            Err(refusal) if refusal.is_before_start => {}
+            done => return done,
+        }
+    }
+    work().await
 }
 
 pub async fn serve(front: Arc<Front>, id: SandboxId, request: Request) -> Response {

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::Visit;
 use crate::front::Front;
 use crate::refusal::{Refusal, Result};
-use crate::sandbox::{DISTURBED, Entered};
+use crate::sandbox::{DISTURBED, Entered, RESPITE_MAX};
 
 /// How long before a deadline the search for outages begins, and how long before it a host must have answered.
 const PROBE_LEAD: Duration = Duration::from_secs(2);
@@ -29,18 +29,25 @@ const TICK: Duration = Duration::from_millis(200);
 const OWN_TICK: Duration = Duration::from_millis(50);
 
 /// Notices when this process has stood still. To a host, that looks like a caller who reads slowly.
-pub struct Standstills(Mutex<Watch>);
+pub struct Standstills {
+    pub started: Instant,
+    watch: Mutex<Watch>,
+}
 
+#[derive(Clone, Copy)]
 struct Watch {
     looked: Instant,
-    /// When it last woke, or else started, and for how long it had stood.
+    /// When it last woke, and for how long it had stood.
     woke: (Instant, Duration),
+    /// By then it has run for as long again after each standstill, or for [`RESPITE_MAX`].
+    made_up: Instant,
 }
 
 impl Default for Standstills {
     fn default() -> Self {
         let now = Instant::now();
-        Self(Watch { looked: now, woke: (now, Duration::ZERO) }.into())
+        let watch = Watch { looked: now, woke: (now, Duration::ZERO), made_up: now };
+        Self { started: now, watch: watch.into() }
     }
 }
 
@@ -48,28 +55,28 @@ impl Standstills {
     pub async fn watch(&self) {
         loop {
             sleep(TICK).await;
-            self.latest();
+            self.look();
         }
     }
 
-    /// It looks afresh, since any task may be the first to run after a standstill.
-    fn latest(&self) -> (Instant, Duration) {
-        let (watch, now) = (&mut *self.0.lock(), Instant::now());
+    /// Every question looks afresh, since any task may be the first to run after a standstill.
+    fn look(&self) -> Watch {
+        let (watch, now) = (&mut *self.watch.lock(), Instant::now());
         let stood = (now - std::mem::replace(&mut watch.looked, now)).saturating_sub(TICK);
         if stood >= STALL_MIN {
             watch.woke = (now, stood);
+            watch.made_up = watch.made_up.max(now + stood.min(RESPITE_MAX));
         }
-        watch.woke
+        *watch
     }
 
     fn latest_since(&self, moment: Instant) -> Duration {
-        let (woke, stood) = self.latest();
+        let (woke, stood) = self.look().woke;
         if woke > moment { stood } else { Duration::ZERO }
     }
 
-    /// For how long this process has been running without a break.
-    pub fn present_for(&self) -> Duration {
-        self.latest().0.elapsed()
+    pub fn left_to_make_up(&self) -> Duration {
+        self.look().made_up.saturating_duration_since(Instant::now())
     }
 }
 

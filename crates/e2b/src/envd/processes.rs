@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use super::connect::{Replies, Streams};
 use super::outages::{self, timed_out};
-use super::{Visit, unknown_call};
+use super::{Visit, across_moves, unknown_call};
 use crate::http::parse;
 use crate::refusal::{Refusal, Result};
 use crate::sandbox::Entered;
@@ -31,7 +31,7 @@ const REMINDER_INTERVAL: Duration = Duration::from_secs(1);
 /// The SDK for JavaScript refuses larger messages by default.
 const DATA_BYTES_MAX: usize = 256 << 10;
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Start {
     process: Config,
@@ -40,7 +40,7 @@ struct Start {
     stdin: Option<bool>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Config {
     cmd: String,
@@ -103,8 +103,17 @@ enum InputEvent {
 }
 
 pub async fn start(visit: Visit, Streams { mut requests, replies, limit }: Streams) -> Result<()> {
-    let Start { process: Config { cmd, args, envs, cwd }, pty, tag, stdin } =
-        requests.only().await?;
+    let start: Start = requests.only().await?;
+    across_moves(|| run(&visit, start.clone(), &replies, limit)).await
+}
+
+async fn run(
+    visit: &Visit,
+    start: Start,
+    replies: &Replies,
+    limit: Option<Duration>,
+) -> Result<()> {
+    let Start { process: Config { cmd, args, envs, cwd }, pty, tag, stdin } = start;
     // A caller that has given up must not be the one to hear of a stall, and its command must not start late.
     let sandbox = tokio::select! {
         biased;
@@ -125,6 +134,7 @@ pub async fn start(visit: Visit, Streams { mut requests, replies, limit }: Strea
         time_limit: limit.map(|it| it.as_secs_f64()),
         spares_daemons: true,
         no_grace: true,
+        keeps_asking: true,
         stdin_open: pty.is_some() || stdin.unwrap_or(true),
         terminal: pty.map(Into::into),
         background: true,
@@ -133,7 +143,7 @@ pub async fn start(visit: Visit, Streams { mut requests, replies, limit }: Strea
     // Nothing shows whether the caller reads its stream, which for a command in the background it may never.
     let mut command = sandbox.attempt(sandbox.client.start(&exec)).await?.peeking();
     let pid = command.pid().unwrap_or_default();
-    relay(&sandbox, pid, &exec, &mut command, &replies, false).await
+    relay(&sandbox, pid, &exec, &mut command, replies, false).await
 }
 
 pub async fn connect(visit: Visit, Streams { mut requests, replies, .. }: Streams) -> Result<()> {

@@ -4,6 +4,8 @@
 //! came would have been emptied, perhaps long after a later write was confirmed.
 
 use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -11,10 +13,10 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tokio::fs::File;
-use tokio::io::{AsyncSeekExt, AsyncWriteExt, BufWriter};
-use tokio::sync::Semaphore;
+use tokio::io::{AsyncWriteExt, BufWriter};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
-use tokio_util::io::ReaderStream;
 
 use crate::refusal::{Refusal, Result};
 
@@ -26,7 +28,33 @@ const SILENCE_MAX: Duration = Duration::from_secs(300);
 
 pub type Pieces = BoxStream<'static, io::Result<Bytes>>;
 
-pub async fn stage(body: Body) -> Result<Pieces> {
+pub enum Staged {
+    InMemory(Bytes),
+    InFile { file: Arc<std::fs::File>, _room: SemaphorePermit<'static> },
+}
+
+impl Staged {
+    /// Each call starts from the beginning.
+    pub fn pieces(&self) -> Pieces {
+        let file = match self {
+            Self::InMemory(all) => return stream::iter([Ok(all.clone())]).boxed(),
+            Self::InFile { file, .. } => file.clone(),
+        };
+        let read_from = move |offset: u64| {
+            let file = file.clone();
+            let read = move || {
+                let mut piece = vec![0; PIECE_BYTES];
+                let len = file.read_at(&mut piece, offset)?;
+                piece.truncate(len);
+                Ok((len > 0).then(|| (piece.into(), offset + len as u64)))
+            };
+            async { spawn_blocking(read).await? }
+        };
+        stream::try_unfold(0, read_from).boxed()
+    }
+}
+
+pub async fn stage(body: Body) -> Result<Staged> {
     static ROOM: Semaphore = Semaphore::const_new(PIECES_MAX);
     let mut body = body.into_data_stream().fuse();
     let mut next = async || {
@@ -39,7 +67,7 @@ pub async fn stage(body: Body) -> Result<Pieces> {
     while start.len() <= PIECE_BYTES {
         match next().await? {
             Some(piece) => start.extend_from_slice(&piece),
-            None => return Ok(stream::iter([Ok(start.into())]).boxed()),
+            None => return Ok(Staged::InMemory(start.into())),
         }
     }
     let file = File::from_std(tempfile::tempfile().map_err(no_room)?);
@@ -55,9 +83,7 @@ pub async fn stage(body: Body) -> Result<Pieces> {
         last = next().await?;
     }
     file.flush().await.map_err(no_room)?;
-    file.rewind().await.map_err(no_room)?;
-    let pieces = ReaderStream::with_capacity(file.into_inner(), PIECE_BYTES);
-    Ok(pieces.inspect(move |_| _ = room.num_permits()).boxed())
+    Ok(Staged::InFile { file: file.into_inner().into_std().await.into(), _room: room })
 }
 
 fn no_room(cause: impl std::fmt::Display) -> Refusal {

@@ -28,7 +28,7 @@ use super::forms::Form;
 use super::helper::{self, Helper};
 use super::outages::{OutageWatch, front_stops};
 use super::staging::{Pieces, stage};
-use super::{Visit, access_token};
+use super::{Visit, access_token, across_moves};
 use crate::front::Front;
 use crate::http::{Json, Query, header, now_ms};
 use crate::refusal::{Refusal, Result};
@@ -80,10 +80,15 @@ fn authorize(
 }
 
 pub async fn download(front: Arc<Front>, id: SandboxId, request: Request) -> Result<Response> {
-    let (visit, path) = authorize(front.clone(), id, &request, "read")?;
-    let watch = OutageWatch::begin(&visit);
+    let (visit, path) = authorize(front, id, &request, "read")?;
+    let path = path.unwrap_or_default();
+    across_moves(|| read(&visit, &path)).await
+}
+
+async fn read(visit: &Visit, path: &str) -> Result<Response> {
+    let (front, id, watch) = (visit.front.clone(), visit.id, OutageWatch::begin(visit));
     let sandbox = watch.enter().await?;
-    let exec = helper::call(&visit, &sandbox, "read", &path.unwrap_or_default(), &[]);
+    let exec = helper::call(visit, &sandbox, "read", path, &[]);
     let ((sender, mut pieces), (tell_end, end)) = (mpsc::channel(2), oneshot::channel());
     tokio::spawn(async move {
         let pass_all = async {
@@ -143,13 +148,13 @@ pub async fn upload(
         staged = stage(body) => staged?,
         refusal = front_stops(&visit.front) => return Err(refusal),
     };
-    let (mut body, watch) =
-        (if is_gzip { inflated(staged) } else { staged }, OutageWatch::begin(&visit));
-    let sandbox = watch.enter().await?;
-    watch
-        .guard(write_all(&visit, &sandbox, path, &head.headers, &attributes, &mut body))
-        .await
-        .map(Json)
+    let watch = OutageWatch::begin(&visit);
+    let write = || async {
+        let mut body = if is_gzip { inflated(staged.pieces()) } else { staged.pieces() };
+        let (sandbox, path) = (watch.enter().await?, path.clone());
+        watch.guard(write_all(&visit, &sandbox, path, &head.headers, &attributes, &mut body)).await
+    };
+    across_moves(write).await.map(Json)
 }
 
 async fn write_all(

@@ -1,7 +1,8 @@
 //! Finds the lease for a request that works inside a sandbox, and moves the sandbox if its host is draining.
 //!
-//! A command is sent to one lease only. Had it been refused there, nothing could tell whether it had begun.
-//! So a cached lease is first tried with a call that changes nothing and does not wait for the store.
+//! A refusal does not say whether its command had begun. So a lease is first tried with a call that changes nothing
+//! and does not wait for the store. That also counts the lease's commands. If a move comes next, and its survey has
+//! the same count, the request has done nothing and may go to the next lease.
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use forklog_client::{Client, fresh_key};
 use forklog_core::{EndCause, Error, ErrorCode, ErrorKind, LeaseId};
 use forklog_protocol::api::{
-    BackgroundCommand, Exec, ListBackground, RollBack, RolledBack, Show, Unnoticed,
+    BackgroundCommand, Exec, ListBackground, RollBack, RolledBack, Show, ShowLease, Unnoticed,
 };
 use parking_lot::Mutex;
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
@@ -39,15 +40,26 @@ pub struct Live {
     pub info: Info,
     pub stalls: Mutex<Stalls>,
     host: String,
-    refused_move: Mutex<Option<Instant>>,
+    /// When a move was last refused, before a request and in the background.
+    refused_moves: Mutex<[Option<Instant>; 2]>,
     /// Each request shares it, and a move takes it alone.
     turn: Arc<RwLock<()>>,
+}
+
+/// Who asks for a move. Each waits only after its own refusal, since a sweeper is refused for every command that
+/// runs through another front, and the next command must still try first.
+#[derive(Clone, Copy)]
+pub(super) enum Mover {
+    Request,
+    Sweeper,
 }
 
 /// While it exists, this front does not move the sandbox.
 pub struct Entered {
     pub client: Client,
     live: Arc<Live>,
+    /// How many commands the lease had been given before this request.
+    commands: Option<u64>,
     _turn: OwnedRwLockReadGuard<()>,
 }
 
@@ -93,7 +105,7 @@ impl Front {
 
     async fn find_lease(&self, id: SandboxId, client: &Client, waits: &Waits) -> Result<Entered> {
         let is_settled = |it: &Arc<Live>| {
-            it.id == id && (it.must_stay() || !self.schedule.should_leave(&it.host))
+            it.id == id && (it.must_stay(Mover::Request) || !self.schedule.should_leave(&it.host))
         };
         let mut live = self.live.get(&id.session).filter(is_settled);
         for _ in 0..LEASES_MAX {
@@ -113,7 +125,7 @@ impl Front {
                     self.live.remove(&id.session);
                 }
                 // The caller's own call will meet any other refusal too, and explain it.
-                _ => return Ok(entered),
+                answer => return Ok(Entered { commands: answer.ok().flatten(), ..entered }),
             }
         }
         Err(Refusal::internal(format!("sandbox {id} keeps losing its lease. Do not score it")))
@@ -147,13 +159,13 @@ impl Front {
 
     /// Asks for a move that the sandbox could not tell of, and returns whether it may have changed. The host judges
     /// that as it pauses, but cannot see a request of this front's that has yet to send its command.
-    pub(super) async fn relocate(&self, record: &Record) -> Result<bool> {
+    pub(super) async fn relocate(&self, record: &Record, mover: Mover) -> Result<bool> {
         let live = match record.session.holder {
             Some(_) => Some(self.remember(record).await?),
             None => None,
         };
         let _alone = match &live {
-            Some(live) if live.must_stay() => return Ok(false),
+            Some(live) if live.must_stay(mover) => return Ok(false),
             Some(live) => match live.turn.try_write() {
                 Ok(alone) => Some(alone),
                 Err(_) => return Ok(false),
@@ -169,7 +181,7 @@ impl Front {
             (Err(error), Some(live))
                 if error.is(ErrorCode::Obstacle) || error.is(ErrorCode::NoRoom) =>
             {
-                *live.refused_move.lock() = Some(Instant::now());
+                live.refused_moves.lock()[mover as usize] = Some(Instant::now());
                 Ok(false)
             }
             // Another front has moved it.
@@ -221,17 +233,18 @@ impl Live {
         settings: Settings,
         info: Info,
     ) -> Arc<Self> {
-        let (stalls, refused_move, turn) = Default::default();
-        Arc::new(Self { id, lease, settings, info, stalls, host, refused_move, turn })
+        let (stalls, refused_moves, turn) = Default::default();
+        Arc::new(Self { id, lease, settings, info, stalls, host, refused_moves, turn })
     }
 
-    fn must_stay(&self) -> bool {
-        self.refused_move.lock().is_some_and(|it| it.elapsed() < MOVE_PAUSE)
+    fn must_stay(&self, mover: Mover) -> bool {
+        self.refused_moves.lock()[mover as usize].is_some_and(|it| it.elapsed() < MOVE_PAUSE)
     }
 }
 
 async fn share(live: Arc<Live>, client: &Client) -> Entered {
-    Entered { client: client.clone(), _turn: live.turn.clone().read_owned().await, live }
+    let _turn = live.turn.clone().read_owned().await;
+    Entered { client: client.clone(), live, commands: None, _turn }
 }
 
 impl Entered {
@@ -291,11 +304,20 @@ impl Entered {
             true => Refusal::not_running(
                 "it was killed, was paused or timed out, and ended before the stream completed",
             ),
-            false => Refusal::internal(format!(
-                "forklog has failed sandbox {}: {error}. Do not score it",
-                self.id
-            )),
+            false => Refusal {
+                is_before_start: error.kind == ErrorKind::Fenced && self.has_left_untouched().await,
+                ..Refusal::internal(format!(
+                    "forklog has failed sandbox {}: {error}. Do not score it",
+                    self.id
+                ))
+            },
         }
+    }
+
+    async fn has_left_untouched(&self) -> bool {
+        let shown = self.client.call(&ShowLease { lease: self.lease }).await;
+        let left = shown.ok().and_then(|it| it.left_behind);
+        left.is_some_and(|it| Some(it.commands) == self.commands && it.obstacle(false).is_none())
     }
 
     /// Passes on what a call on the lease gives, with any failure [explained](Self::explain).

@@ -11,7 +11,7 @@ use quick_cache::sync::Cache;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
-use super::entering::Waits;
+use super::entering::{Mover, Waits};
 use super::machine::{Denial, GRACE_MS, Losses, Progress, Request, State, Step, Write, step};
 use super::reading::Sandbox;
 use super::record::{DROP_PROCESSES, Record, SandboxId};
@@ -131,7 +131,9 @@ impl Front {
                 }
                 Step::Move => {
                     facts.is_leaving = false;
-                    !waits.for_lease.during(self.relocate(record)).await?
+                    let mover =
+                        if request == Request::Move { Mover::Sweeper } else { Mover::Request };
+                    !waits.for_lease.during(self.relocate(record, mover)).await?
                 }
                 Step::AwaitReady => {
                     let ready = self.await_ready(client, record);

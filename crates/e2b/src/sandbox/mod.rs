@@ -18,4 +18,4 @@ pub use reading::Sandbox;
 pub use record::{END, INFO, Info, KIND, MORE, Record, SEED, SandboxId};
 pub use settings::Settings;
 pub use stalls::DISTURBED;
-pub use sweeping::{Schedule, sweep};
+pub use sweeping::{RESPITE_MAX, Schedule, sweep};

@@ -98,7 +98,9 @@ impl Front {
         let Some(LeaseEnd { cause }) = shown.ended else { return Ok(Some(Lease::Mounting)) };
         Ok(Some(match (cause, &shown.left_behind) {
             (Some(EndCause::Deleted), _) => return Ok(None),
-            (Some(EndCause::Paused), _) => Lease::Paused,
+            (Some(EndCause::Paused), left) => {
+                Lease::Paused { lost: left.as_ref().and_then(|it| Losses::of(it).any()) }
+            }
             // A roll-back has a survey only if it is a move that has yet to be finished.
             (Some(EndCause::Drained | EndCause::RolledBack), Some(left)) => {
                 Lease::Drained { lost: Losses::of(left).any(), obstacle: obstacle(left) }

@@ -29,7 +29,7 @@ pub const MORE: &str = "e2b.more";
 /// its downloads.
 const HARM: &str = "e2b.harm";
 const TOLD: &str = "told ";
-/// Fronts before 0.9 wrote this instead, while a stall of an ended lease was untold.
+/// It stands there instead while a failure that no host has counted is untold.
 const STALLED: &str = "stalled";
 const OWN_LABELS: [&str; 7] = [KIND, SEED, INFO, END, PHASE, MORE, HARM];
 /// An SDK asks why a download broke off as soon as it has read that far.
@@ -235,6 +235,10 @@ impl Record {
 
     pub fn told_labels(told: Duration) -> Labels {
         Labels::from([(HARM.into(), format!("{TOLD}{}", told.as_millis()))])
+    }
+
+    pub fn untold_labels() -> Labels {
+        Labels::from([(HARM.into(), STALLED.into())])
     }
 
     pub fn break_labels() -> Labels {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use forklog_client::{Client, fresh_key};
 use forklog_core::{ErrorKind, STALL_MIN};
-use forklog_protocol::api::{Label, ListBackground};
+use forklog_protocol::api::{Label, Labels, ListBackground};
 use tokio::time::timeout;
 
 use super::entering::Live;
@@ -56,20 +56,28 @@ impl Stalls {
 }
 
 impl Live {
-    /// The question changes nothing, passes no output gate, and does not wait for the store.
-    pub async fn ask_for_stalls(&self, client: &Client) -> forklog_core::Result<()> {
+    /// The question changes nothing, passes no output gate, and does not wait for the store. It gives how many
+    /// commands the lease has had.
+    pub async fn ask_for_stalls(&self, client: &Client) -> forklog_core::Result<Option<u64>> {
         let call = ListBackground { lease: self.lease, pid: Some(0), outages: true };
         let answer = client.call_long(&call).await?;
         self.stalls.lock().note(answer.lease_outage_seconds);
-        Ok(())
+        Ok(answer.given)
+    }
+
+    /// For a failure of forklog's that can no longer be told to the call that it has met. Other fronts hear of it
+    /// once they next read the sandbox.
+    pub fn note_untold_failure(&self, client: &Client) {
+        self.stalls.lock().told = None;
+        tokio::spawn(relabel(client.clone(), self.id, Record::untold_labels()));
     }
 
     /// Refuses a call if the host's last answer had a stall that nobody has been told of.
     pub async fn tell_of_stalls(&self, client: &Client) -> Result<()> {
         let Some(total) = self.stalls.lock().take_untold() else { return Ok(()) };
         // The store may still be out, and the caller must not wait for it.
-        let _ =
-            timeout(STALL_MIN, tokio::spawn(record_as_told(client.clone(), self.id, total))).await;
+        let recording = relabel(client.clone(), self.id, Record::told_labels(total));
+        let _ = timeout(STALL_MIN, tokio::spawn(recording)).await;
         Err(held_up(self.id))
     }
 }
@@ -85,7 +93,7 @@ impl Front {
                 _ => self.recall(record).await?,
             };
             match live.ask_for_stalls(client).await {
-                Ok(()) => return live.tell_of_stalls(client).await,
+                Ok(_) => return live.tell_of_stalls(client).await,
                 Err(error) if error.kind != ErrorKind::Fenced => return Err(error.into()),
                 Err(_) => ended = self.show(client, record.id.session).await?,
             }
@@ -93,13 +101,16 @@ impl Front {
         let Some(total) = Stalls::of(ended.as_ref().unwrap_or(record)).take_untold() else {
             return Ok(());
         };
-        record_as_told(client.clone(), record.id, total).await?;
+        relabel(client.clone(), record.id, Record::told_labels(total)).await?;
         Err(held_up(record.id))
     }
 }
 
-async fn record_as_told(client: Client, id: SandboxId, total: Duration) -> Result<()> {
-    let (session, labels) = (id.session, Record::told_labels(total));
+async fn relabel(
+    client: Client,
+    SandboxId { session, .. }: SandboxId,
+    labels: Labels,
+) -> Result<()> {
     client
         .call(&Label { session, labels, remove: Vec::new(), key: fresh_key(), only_if: None })
         .await?;

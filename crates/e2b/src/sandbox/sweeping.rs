@@ -6,8 +6,9 @@
 //! An outage may hold up the call that would have put a deadline off, at this front or another. So a sweeper looks
 //! at a sandbox a little before its deadline, and ends it only if the cluster has been answering for that long.
 //!
-//! While a front is away, such calls fail instead, and their owners try again only at their next turn. So a front
-//! ends no sandbox until it has itself been there for as long as that one's timeout, or for [`RESPITE_MAX`].
+//! While a front is away, such calls fail instead, and their owners try again only at their next turn. So a
+//! standstill buys as much time again too. A new front cannot know for how long there was none, so it ends no sandbox
+//! until it has run for that one's whole timeout, or for [`RESPITE_MAX`].
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -37,7 +38,7 @@ const STEPS_AT_ONCE: usize = 256;
 /// A call that an outage has held up is repeated well within this time of the outage's end.
 const LEAD: Duration = Duration::from_secs(2);
 /// An outage that meets a deadline buys as much time again, up to this, for an owner whose calls have failed.
-const RESPITE_MAX: Duration = Duration::from_secs(60);
+pub const RESPITE_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Schedule {
@@ -193,8 +194,8 @@ async fn see_to_deadline(
         let (end, delay) = (sandbox.facts.end, std::mem::take(&mut delay));
         let left = Duration::from_millis(end.at.saturating_sub(front.clock.earliest()));
         let timeout = end.seconds.map_or(RESPITE_MAX, |it| Duration::from_secs(it.into()));
-        let respite = timeout.min(RESPITE_MAX).saturating_sub(front.standstills.present_for());
-        let left = left.max(respite);
+        let respite = timeout.min(RESPITE_MAX).saturating_sub(front.standstills.started.elapsed());
+        let left = left.max(respite).max(front.standstills.left_to_make_up());
         if sandbox.facts.phase.is_at_rest()
             || watched == Some(end) && left.is_zero() && delay < LEAD
         {

@@ -276,6 +276,13 @@ impl Host {
         Ok(call.is_turn().then_some(under_way))
     }
 
+    /// Call it before the lease is found to be still live, and the command's start is confirmed.
+    pub fn note_background_command(&self, id: LeaseId, pid: u32) {
+        if let Some(lease) = self.0.table.get(id) {
+            lease.note_background_command(pid);
+        }
+    }
+
     /// `counter` says for how long a lease has been stalled in all, which its release then reports.
     pub fn count_stalls_with<F>(&self, counter: impl Fn(LeaseId) -> F + Send + Sync + 'static)
     where

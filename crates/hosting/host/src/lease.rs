@@ -4,9 +4,10 @@
 //! for, and only then is it saved. The mark comes first so that no command takes what follows for a
 //! failure of its own. The wait comes before the save so that no process outlives what is saved.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use forklog_core::retry::{FOREVER, retry_while};
@@ -37,6 +38,9 @@ const KILL_TIMEOUT: Duration = Duration::from_secs(3);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The lease's calls wait for the survey of a move.
 const MOVE_SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
+/// The answers of commands that start together overtake each other by fewer ids than this. An id that is
+/// further back has come round again.
+const PIDS_OUT_OF_ORDER_MAX: u32 = 4096;
 
 pub struct Lease {
     pub id: LeaseId,
@@ -53,6 +57,8 @@ pub struct Lease {
     is_end_committed: AtomicBool,
     /// Cancelled once its last save has succeeded.
     all_saved: CancellationToken,
+    /// The id of its latest background command, or 0.
+    last_pid: AtomicU32,
 }
 
 /// A lease only ever moves down this list. Calls move it to `Pausing` or `Lost`, and its own task
@@ -123,6 +129,7 @@ impl Lease {
             flushes,
             is_end_committed,
             all_saved,
+            last_pid: AtomicU32::default(),
         });
         host.tenures.spawn(lease.clone().tenure(host.clone(), inherited));
         lease
@@ -152,6 +159,11 @@ impl Lease {
 
     pub fn waits(&self) -> Waits {
         self.open().map(|open| open.mount.health().waits).unwrap_or_default()
+    }
+
+    pub fn note_background_command(&self, pid: u32) {
+        let is_later = |last: u32| !(1..PIDS_OUT_OF_ORDER_MAX).contains(&last.saturating_sub(pid));
+        let _ = self.last_pid.fetch_update(SeqCst, SeqCst, |last| is_later(last).then_some(pid));
     }
 
     pub fn is_flushing(&self) -> bool {
@@ -490,15 +502,21 @@ impl Lease {
             Life::Pausing(_, purpose) => Some(purpose.clone()),
             _ => None,
         };
+        // No start is confirmed once the lease is ending, so this has every command that a caller knows of.
+        let last_pid = NonZeroU32::new(self.last_pid.load(SeqCst));
         let (occasion, left_behind) = match purpose {
             Some(Purpose::Move(found)) => (Occasion::Move, found),
             Some(Purpose::Pause) if host.is_past_notice() => {
                 (Occasion::Drain, self.last_survey(host).await)
             }
+            // Such a command may have been started since whoever pauses the lease last looked.
+            Some(Purpose::Pause) if last_pid.is_some() => {
+                (Occasion::Pause, self.last_survey(host).await)
+            }
             Some(Purpose::Pause) | None => (Occasion::Pause, None),
         };
         let stalled = host.stalled(self.id).await;
-        Release { occasion, left_behind, stalled, ..Release::new(self.id) }
+        Release { occasion, left_behind, stalled, last_pid, ..Release::new(self.id) }
     }
 
     /// A session goes on elsewhere by itself only if the pause is known to have ended nothing.

@@ -4,7 +4,7 @@ use forklog_core::{BaseId, EndCause, Epoch, LeaseId, Position, SessionId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{CommandInfo, Labels, Limits, MergePolicy, Point, Startup};
+use super::{CommandInfo, Labels, Limits, MergePolicy, Network, Point, Startup};
 use crate::{Address, call};
 
 /// A page of the sessions that have all of `labels`.
@@ -51,6 +51,9 @@ pub struct SessionInfo {
     /// A default is absent until the cluster has had a host with a runtime.
     #[serde(default)]
     pub limits: Limits,
+    /// The network that it would have if nobody had asked for one. Only `show` gives it.
+    #[schema(value_type = Option<String>)]
+    pub default_network: Option<Network>,
     /// How its commands start, if it adds anything to its image. Only `show` gives it.
     pub startup: Option<Startup>,
     /// Seconds since the Unix epoch.
@@ -96,7 +99,8 @@ pub struct LeaseInfo {
     pub draining: bool,
     pub ended: Option<LeaseEnd>,
     /// What a draining host found as it paused the lease, once no more commands could start. A lease
-    /// that was `rolled_back` has it only if an `unnoticed` move paused it.
+    /// that was `rolled_back` has it only if an `unnoticed` move paused it, and one that was `paused` only
+    /// if it had run a `background` command.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub left_behind: Option<super::LeftBehind>,
     /// Those that are running and the last 32 that have ended, oldest first. It is null if the lease

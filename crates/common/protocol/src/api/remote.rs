@@ -51,6 +51,10 @@ pub struct Exec {
     /// Whether it is killed once nobody has asked about it for 30 s.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ends_with_caller: bool,
+    /// Whether its readers ask every second, if only with a `notice`. A `background` command whose full
+    /// output waits for one that has stopped then stalls its lease.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_asking: bool,
     /// Whether the command's other processes are killed when its first exits, as a build's are.
     /// Except under gVisor, that one is then process 1, and sees no other command.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -320,6 +324,9 @@ pub struct BackgroundList {
     /// For how long the lease has been stalled since it began.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lease_outage_seconds: Option<f64>,
+    /// How many commands of any kind the lease has been given, as a survey counts them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub given: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -27,6 +27,9 @@ pub struct SessionStart {
     pub startup: Startup,
     /// Whether its files are still its base's, so that no agent can have broken a service.
     pub is_first: bool,
+    /// The id of the latest background command of its earlier leases.
+    #[serde(default)]
+    pub last_pid: Option<std::num::NonZeroU32>,
 }
 
 /// A startup leaves some fields out when they are empty, which only an encoding with names can bear.

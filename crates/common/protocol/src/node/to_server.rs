@@ -243,10 +243,13 @@ call!(Abandon => (), "host/abandon", Binary, Host, |c| [c.lease.session.family])
 pub struct Release {
     pub lease: LeaseId,
     pub occasion: Occasion,
-    /// It is recorded with the lease's end. Only a draining host makes a survey.
+    /// It is recorded with the lease's end. A drain makes a survey, and so does any pause of a lease
+    /// that has a `last_pid`.
     pub left_behind: Option<crate::api::LeftBehind>,
     /// For how long the lease has been stalled in all.
     pub stalled: Duration,
+    /// The id of its latest background command, if it has had any.
+    pub last_pid: Option<std::num::NonZeroU32>,
     /// As in [`ConfirmLease`].
     pub saved: Position,
 }
@@ -255,7 +258,7 @@ call!(Release => Position, "host/release", Binary, Host, |c| [c.lease.session.fa
 impl Release {
     pub fn new(lease: LeaseId) -> Self {
         let (stalled, saved) = (Duration::ZERO, Position(0));
-        Self { lease, occasion: Occasion::Pause, left_behind: None, stalled, saved }
+        Self { lease, occasion: Occasion::Pause, left_behind: None, stalled, last_pid: None, saved }
     }
 }
 

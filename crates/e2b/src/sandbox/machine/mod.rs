@@ -92,7 +92,10 @@ pub enum Lease {
     None,
     Mounting,
     Held,
-    Paused,
+    /// `lost` is what its host found at the last moment, which may have been started since a front looked.
+    Paused {
+        lost: Option<String>,
+    },
     /// It has left a draining host with all its files. `lost` is what a pause would have been refused for, and
     /// `obstacle` is anything by which the sandbox could tell that it has moved.
     Drained {
@@ -171,14 +174,16 @@ impl Facts {
             (Phase::Waking(_) | Phase::Unwoken, _) => State::Paused { lost: None },
             (_, Lease::Lost(why)) => State::Lost(why),
             (Phase::Paused { full, lost }, lease) => {
-                let found =
-                    if let Lease::Drained { lost, .. } = lease { lost.clone() } else { None };
+                let found = match lease {
+                    Lease::Drained { lost, .. } | Lease::Paused { lost } => lost.clone(),
+                    _ => None,
+                };
                 State::Paused { lost: lost.clone().or(found).filter(|_| *full && !self.is_waived) }
             }
             (_, Lease::Drained { obstacle: Some(lost), .. }) => State::Evicted(lost.clone()),
             // Somebody has paused the lease from outside, and nothing tells what it had.
-            (_, Lease::Paused) if !self.is_waived => State::Evicted(UNKNOWN_LOSSES.into()),
-            (Phase::Kept, _) | (_, Lease::Paused) => State::Paused { lost: None },
+            (_, Lease::Paused { .. }) if !self.is_waived => State::Evicted(UNKNOWN_LOSSES.into()),
+            (Phase::Kept, _) | (_, Lease::Paused { .. }) => State::Paused { lost: None },
             (_, Lease::Drained { .. }) => State::Moving,
             (Phase::Running, Lease::Held) => State::Running,
             (Phase::Starting | Phase::Running, _) => State::Starting,
@@ -192,7 +197,7 @@ impl Facts {
                 self.phase = phase.clone().unwrap_or(self.phase.clone());
                 self.end = end.unwrap_or(self.end);
             }
-            Step::EndLease => self.lease = Lease::Paused,
+            Step::EndLease => self.lease = Lease::Paused { lost: None },
             Step::AwaitReady => self.is_ready = true,
             _ => {}
         }

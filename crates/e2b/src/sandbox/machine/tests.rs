@@ -324,7 +324,7 @@ fn explore_all(
     let sandbox = Facts {
         end: End { seconds: Some(HOUR), ..End::after(0, 10) },
         epoch: Epoch(1),
-        lease: if phase.is_at_rest() { Lease::Paused } else { Lease::Held },
+        lease: if phase.is_at_rest() { Lease::Paused { lost: None } } else { Lease::Held },
         on_timeout,
         is_waived: false,
         is_leaving: phase == Phase::Running,

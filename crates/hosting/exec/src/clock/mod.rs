@@ -48,6 +48,9 @@ pub struct Streams {
     pub is_output_full: bool,
     /// Whether its input is open, and the shim has none to give it.
     pub is_input_awaited: bool,
+    /// For how long its full output has waited for a reader that was to keep asking, and has not.
+    #[serde(default)]
+    pub deserted_for: Duration,
 }
 
 /// A lease's counts.

@@ -41,6 +41,8 @@ const NEIGHBOUR_DOUBTED_AFTER: Duration = LOOK_INTERVAL.saturating_mul(3);
 const NEIGHBOURS_INTERVAL: Duration = Duration::from_millis(400);
 /// It keeps the search of many leases' processes to a small part of a core.
 const REST_PER_SEARCH: u32 = 20;
+/// A reader that is still there asks every second.
+const DESERTED_AFTER: Duration = Duration::from_secs(2);
 /// It takes the counts through an upgrade.
 const HAND_OVER_FILE: &str = "stalls";
 
@@ -100,6 +102,9 @@ struct LeaseCounts {
     counted_until: Duration,
     /// Until when a command's full output is taken to be waiting for the servers.
     output_waits_until: Duration,
+    /// When the gate was last seen to hold an answer, for which a reader may have been waiting.
+    #[serde(skip)]
+    answer_held_at: Duration,
 }
 
 fn now() -> Duration {
@@ -374,7 +379,29 @@ impl StallWatch {
         }
     }
 
+    /// Counts the time that a command's output has waited for a reader that has died, as an E2B front may. The
+    /// lease's other programs may be waiting for that command.
+    fn note_deserted(&self, lease: LeaseId, deserted_for: Duration) {
+        let workspace = self.host.live_workspace(lease).now_or_never().and_then(Result::ok);
+        let (is_held, at) = (workspace.is_none_or(|it| it.held().answers), now());
+        let is_readers_fault =
+            self.was_cut_off(&(Duration::ZERO..deserted_for.min(DESERTED_AFTER)));
+        let counts = &mut *self.counts.lock();
+        let counts = counts.leases.entry(lease).or_default();
+        if is_held {
+            counts.answer_held_at = at;
+        }
+        let since = at.saturating_sub(deserted_for).max(counts.answer_held_at);
+        if is_readers_fault && at.saturating_sub(since) >= DESERTED_AFTER {
+            counts.all.total += at.saturating_sub(since.max(counts.counted_until));
+            counts.counted_until = counts.counted_until.max(at);
+        }
+    }
+
     fn read(&self, &Question { lease, streams }: &Question) -> Reading {
+        if !streams.deserted_for.is_zero() {
+            self.note_deserted(lease, streams.deserted_for);
+        }
         // A lease that saves nothing would never show that its servers are silent.
         if streams.is_output_full || streams.is_input_awaited {
             self.probe_leader(lease);

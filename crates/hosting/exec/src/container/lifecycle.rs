@@ -465,7 +465,7 @@ impl Containers {
         }
     }
 
-    fn runtime(&self) -> Result<&Runtime> {
+    pub fn runtime(&self) -> Result<&Runtime> {
         self.settings.runtime.as_ref().ok_or_else(no_runtime)
     }
 

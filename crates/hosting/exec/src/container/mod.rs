@@ -18,6 +18,7 @@ mod mount_points;
 mod mounts;
 mod outer_files;
 pub(crate) mod overlay;
+pub(crate) mod process_ids;
 pub(crate) mod processes;
 mod refusals;
 pub(crate) mod rooted;

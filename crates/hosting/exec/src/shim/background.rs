@@ -1,6 +1,6 @@
 //! Commands that may outlive their callers, and that another caller can find by their process ids.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -24,8 +24,14 @@ const ENDED_MAX: usize = 64;
 pub struct Attention {
     asked: Mutex<Instant>,
     readers: Mutex<BTreeMap<u32, Reader>>,
+    /// The latest readers to leave. A question of theirs may still be waiting, or on its way.
+    gone: Mutex<VecDeque<u32>>,
     /// Whether one has been sent its outcome, or all have said that they do not want it.
     pub is_answered: AtomicBool,
+    /// Whether its readers have promised to keep asking.
+    expects_questions: bool,
+    /// Since when each stream has been full, if it is.
+    full_since: Mutex<[Option<Instant>; 2]>,
 }
 
 struct Reader {
@@ -39,7 +45,10 @@ impl Default for Attention {
         Self {
             asked: Instant::now().into(),
             readers: Mutex::new([(0, starter)].into()),
+            gone: Mutex::default(),
             is_answered: false.into(),
+            expects_questions: false,
+            full_since: Mutex::default(),
         }
     }
 }
@@ -57,7 +66,9 @@ impl Attention {
     /// Gives the offsets before which every reader has all.
     pub fn note(&self, id: u32, offsets: [u64; 2]) -> [u64; 2] {
         let (heard, readers) = (Instant::now(), &mut *self.readers.lock());
-        if readers.is_empty() {
+        if self.gone.lock().contains(&id) {
+            return [0; 2];
+        } else if readers.is_empty() {
             self.is_answered.store(false, Ordering::Relaxed);
         }
         let reader = readers.entry(id).or_insert(Reader { taken: offsets, heard });
@@ -73,6 +84,9 @@ impl Attention {
     pub fn forget(&self, id: u32) {
         let readers = &mut *self.readers.lock();
         readers.remove(&id);
+        let gone = &mut *self.gone.lock();
+        gone.truncate(READERS_MAX - 1);
+        gone.push_front(id);
         self.is_answered.fetch_or(readers.is_empty(), Ordering::Relaxed);
     }
 
@@ -85,6 +99,23 @@ impl Attention {
                 < if it.taken[stream] < furthest { LAGGARDS_SPAN } else { ATTENTION_SPAN }
         });
         readers.values().map(|it| it.taken[stream]).min().unwrap_or(u64::MAX)
+    }
+
+    pub fn note_room(&self, stream: usize, has_room: bool) {
+        let since = &mut self.full_since.lock()[stream];
+        *since = (!has_room).then(|| since.unwrap_or_else(Instant::now));
+    }
+
+    /// For how long a full stream has waited for nothing but readers that have stopped asking.
+    pub fn deserted_for(&self) -> Duration {
+        let (full_since, readers) = (*self.full_since.lock(), self.readers.lock());
+        let of_stream = |(stream, since): (usize, Option<Instant>)| {
+            let slowest = readers.values().map(|it| it.taken[stream]).min()?;
+            let awaited = readers.values().filter(|it| it.taken[stream] == slowest);
+            Some(awaited.map(|it| it.heard).max()?.max(since?).elapsed())
+        };
+        let longest = full_since.into_iter().enumerate().filter_map(of_stream).max();
+        longest.filter(|_| self.expects_questions).unwrap_or_default()
     }
 
     /// Returns once nobody has asked for a while.
@@ -106,7 +137,8 @@ pub struct Background(Vec<(Exec, Arc<Command>)>);
 
 impl Background {
     pub fn add(&mut self, call: &Exec, command: Arc<Command>) {
-        command.attention.get_or_init(Attention::default);
+        let expects_questions = call.keeps_asking;
+        command.attention.get_or_init(|| Attention { expects_questions, ..Attention::default() });
         self.0.push((Exec { stdin_base64: None, ..call.clone() }, command));
         self.prune();
     }

@@ -23,7 +23,7 @@ use forklog_protocol::node::{ListCommands, Refusal, RefuseExec};
 use forklog_protocol::{Attempt, Attempted, Call, Router, while_wanted};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedRwLockReadGuard, RwLock};
+use tokio::sync::{OnceCell, OwnedRwLockReadGuard, RwLock};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -38,6 +38,7 @@ use super::{WAIT_MAX, to_the_end};
 use crate::clock::{Limits, Streams, seconds};
 use crate::container::bundle::WORKSPACE;
 use crate::container::lifecycle::{Containers, DropImage, StartContainer, UseImage};
+use crate::container::process_ids;
 use crate::container::tenancy::{Container, Remains};
 use crate::mount::take_in_stores;
 
@@ -66,6 +67,8 @@ pub struct Commands {
     table: Mutex<Table>,
     /// A command reads it until it is in the table, so that its image is not dropped meanwhile.
     image_turn: Arc<RwLock<()>>,
+    /// It is set once the container has been told where its process ids are to start.
+    first_pid: Arc<OnceCell<()>>,
 }
 
 #[derive(Default)]
@@ -85,7 +88,8 @@ struct Table {
 
 impl Commands {
     pub fn new(containers: Arc<Containers>, services: Arc<Services>) -> Self {
-        Self { containers, services, table: Mutex::default(), image_turn: Arc::default() }
+        let (table, image_turn, first_pid) = Default::default();
+        Self { containers, services, table, image_turn, first_pid }
     }
 
     pub fn register(self, router: &mut Router) -> Arc<Self> {
@@ -158,10 +162,12 @@ impl Commands {
     ) -> Result<(Arc<Container>, Request)> {
         let (containers, call) = (self.containers.clone(), call.clone());
         let services = (!call.no_services).then(|| self.services.clone());
+        let first_pid = self.first_pid.clone();
         // A container's start must not be dropped halfway.
         let preparing = tokio::spawn(async move {
             let _turn = turn;
             let prepared = containers.prepare(&call).await?;
+            first_pid.get_or_try_init(|| go_on_with_pids(&containers, &prepared.0)).await?;
             if let Some(services) = services {
                 services.prepare().await?;
             }
@@ -253,6 +259,7 @@ impl Commands {
         Ok(BackgroundList {
             commands: self.table.lock().background.list(call.pid),
             lease_outage_seconds,
+            given: Some(self.containers.commands.load(Ordering::SeqCst)),
         })
     }
 
@@ -472,6 +479,19 @@ impl Table {
             });
         }
     }
+}
+
+/// gVisor's kernel has no such setting.
+async fn go_on_with_pids(containers: &Containers, container: &Container) -> Result<()> {
+    let is_gvisor = containers.runtime()?.is_gvisor();
+    let Some(last) = containers.session_start().last_pid.filter(|_| !is_gvisor) else {
+        return Ok(());
+    };
+    let init = container.process;
+    let done = spawn_blocking(move || process_ids::go_on_after(last, init)).await;
+    done.unwrap_or_else(|panic| Err(panic.into())).map_err(|cause| {
+        Error::unavailable(format!("cannot set the container's process ids: {cause}"))
+    })
 }
 
 /// Returns the limits of a call that is well formed.

@@ -177,6 +177,11 @@ impl Relay {
         });
         let mut reply = reply.await?;
         if let ShimReply::Progress(progress) = &mut reply {
+            if let (ShimCall::Exec(exec), Some(pid)) = (&call, progress.pid)
+                && exec.decode()?.call.background
+            {
+                self.host.note_background_command(lease, pid);
+            }
             progress.draining = self.host.is_draining();
             if let Some(outcome) = &mut progress.outcome {
                 outcome.draining = progress.draining;

@@ -323,6 +323,7 @@ impl Command {
             let streams = || Streams {
                 is_output_full: self.state.borrow().is_backed_up(),
                 is_input_awaited: self.input.borrow().is_awaited(),
+                deserted_for: self.attention.get().map(Attention::deserted_for).unwrap_or_default(),
             };
             let killed = self.killed.cancelled();
             let waiting = supervisor.wait(&mut clock, streams, killed, tenancy.helper());
@@ -456,10 +457,12 @@ impl Command {
                 None => self.until(has_room).await,
                 Some(attention) => {
                     while !has_room(&self.state.borrow()) {
+                        attention.note_room(stream, false);
                         let unwanted = attention.unwanted_before(stream);
                         self.state.send_modify(|state| state.outputs[stream].note_taken(unwanted));
                         let _ = timeout(READERS_LOOK, self.until(has_room)).await;
                     }
+                    attention.note_room(stream, true);
                 }
             }
             let room = self.state.borrow().outputs[stream].room();

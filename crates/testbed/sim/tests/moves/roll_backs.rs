@@ -324,6 +324,7 @@ fn a_move_that_nobody_finishes_holds_its_session_for_a_minute_of_each_term() {
             rig.crash_leader_of(old.session, SECOND).await;
         }
         sleep(90 * SECOND).await;
+        assert_eq!(fork_has_work(rig, old.lease).await, Ok(false));
         delete().await.unwrap();
     });
 }

@@ -7,7 +7,7 @@ use forklog_core::{Error, Position, Result, UploadId};
 use forklog_ledger::endings::{self, Cause};
 use forklog_ledger::leases::{self, Terms};
 use forklog_ledger::sessions::Session;
-use forklog_ledger::{Reader, callers, finish, moves, rotation, stalls};
+use forklog_ledger::{Reader, callers, finish, moves, process_ids, rotation, stalls};
 use forklog_log::Txn;
 use forklog_protocol::node::{
     Abandon, Append, Appended, ConfirmLease, Fold, Occasion, Release, RotateUpload,
@@ -90,19 +90,25 @@ async fn release(leader: Arc<ShardLeader>, call: Release) -> Result<Position> {
 async fn stage_release(
     leader: &ShardLeader,
     txn: &mut Txn,
-    Release { lease, occasion, left_behind, stalled, saved }: Release,
+    Release { lease, occasion, left_behind, stalled, last_pid, saved }: Release,
 ) -> Result<Position> {
     let is_current = |it: &Session| it.lease() == lease && it.holder.is_some();
     if let Some(session) = txn.row::<Session>(lease.session).await?.filter(is_current) {
         session.check_has(saved)?;
         stalls::add(txn, lease, stalled).await?;
+        if let Some(last) = last_pid {
+            process_ids::record(txn, lease.session, last);
+        }
         let has_expired = leases::terms(txn, lease.session).await?.ttl_ms == Terms::EXPIRED;
         match occasion {
             _ if has_expired => endings::record(txn, &session, Cause::Expired),
             Occasion::Drain => endings::record_with(txn, &session, Cause::Drained, left_behind),
             Occasion::Move => {
                 endings::record_with(txn, &session, Cause::RolledBack, left_behind);
-                moves::begin(txn, lease);
+                moves::begin(txn, &session, leader.node.env.now());
+            }
+            Occasion::Pause if left_behind.is_some() => {
+                endings::record_with(txn, &session, Cause::Paused, left_behind);
             }
             Occasion::Pause => {}
         }

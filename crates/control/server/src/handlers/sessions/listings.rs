@@ -81,7 +81,13 @@ async fn show(leader: Arc<ShardLeader>, call: Show) -> Result<SessionInfo> {
     let read = async {
         let info = describe(&leader, &view, sessions::get(&view, call.session).await?).await?;
         let startup = forklog_ledger::startup::of(&view, call.session).await?;
-        Ok(SessionInfo { startup: Some(startup).filter(|it| !it.is_empty()), ..info })
+        let default_network =
+            forklog_ledger::limits::of(&view, info.session).await?.defaults.network;
+        Ok(SessionInfo {
+            default_network,
+            startup: Some(startup).filter(|it| !it.is_empty()),
+            ..info
+        })
     };
     leader.confirmed(read.await).await
 }
@@ -191,6 +197,7 @@ async fn describe(leader: &ShardLeader, view: &View, session: Session) -> Result
         holder: holder.map(|holder| HolderInfo { host: holder.host.name, lease, live }),
         labels: session.labels,
         limits: forklog_ledger::limits::of(view, session.id).await?.in_force(),
+        default_network: None,
         startup: None,
         created: session.created,
         touched: session.touched,

@@ -2,7 +2,7 @@
 
 use forklog_core::{Error, Position, Result, SessionId};
 use forklog_ledger::sessions::Session;
-use forklog_ledger::{Reader, startup};
+use forklog_ledger::{Reader, process_ids, startup};
 use forklog_protocol::api::Startup;
 use forklog_protocol::node::SessionStart;
 
@@ -27,5 +27,5 @@ pub async fn for_host(from: &impl Reader, session: SessionId) -> Result<SessionS
     let startup = startup::of(from, session).await?;
     let is_first = !startup.services.is_empty()
         && from.row::<Session>(session).await?.is_some_and(|it| it.head == Position(0));
-    Ok(SessionStart { startup, is_first })
+    Ok(SessionStart { startup, is_first, last_pid: process_ids::last(from, session).await? })
 }
