@@ -27,21 +27,36 @@ The word is `complete` or `unproven`. Only a link with the first counts as strai
 
 ## A file that was replaced and moved
 
-`sed -i f; mv f /tmp/g` gives the same tree as `rm f; echo > /tmp/g`. To refuse it, a merge would have to refuse every source that removed a file and ran a test. So the file is only listed in `lost`, and not even that if git tracks it, since git then shows the removal and can undo it.
+`sed -i f; mv f /tmp/g` gives the same tree as `rm f; echo > /tmp/g`. To refuse it, a merge would have to refuse every source that removed a file and ran a test. So the file is only listed in `lost`, and not even that if the target's index has its very bytes.
 
-With the name kept, there is evidence. But tools repeat names: `node_modules` has every `index.js`, and cargo's registry every `mod.rs`. So a new file of the removed one's name always counts in `/tmp` and the other shared directories. In another zone it counts unless it lies in a new subdirectory of that zone, replaces a file that was there, or a new file of that name also comes, as when a moved source is built.
+With the name kept, there is evidence. But tools repeat names: `node_modules` has every `index.js`, and cargo's registry every `mod.rs`. So a new file of the removed one's name does not count inside a new tree of directories that has other names too, unless it lies right in a new entry of `/tmp` or at the top of its zone. Outside the shared directories it does not count either if it replaces a file that was there, or a new file of that name also comes, as when a moved source is built.
 
 We weighed two other signs, and built neither. A rename sets the change time, but so does every unpacking. Similar contents, as in git, cost a read of every pair, and miss a short file.
 
 ## Stores
 
-[An earlier entry](bugs/stores-that-cross-a-zones-edge.md) proved that no rule can tell a store from a build's inputs, and chose to split it. We now refuse, but only among the files that lie right in one directory in which git tracks nothing, and which is not the top of its project. So a new package with a `__pycache__`, a `node_modules` or a `target` still merges. A new directory with `a.c` beside an ignored `a.o` conflicts if both sides built, until it is added to git or the merge has `--exclude '*.o'`. Outside a repository a *new* directory comes without its ignored files, as before. We had refused that too, and a regression script of 0.6 failed, in which a fork adds a program beside its log.
+[An earlier entry](bugs/stores-that-cross-a-zones-edge.md) proved that no rule can tell a store from a build's inputs, and chose to split it. We now refuse if git tracks only dotfiles in the directory, the source changed ignored files there, and it also replaced or removed a file that the target has. Directories that git ignores whole, such as `node_modules`, play no part. The store then ends as one side has it, with the target's own changes taken into account, or all that differs in it conflicts.
+
+Our first rule looked only at the files right in one directory, counted new files too, and needed no repository. A tester of 0.9 showed that it was both too narrow and too wide:
+
+| story | first rule | now |
+|---|---|---|
+| a tracked `.gitkeep`, or a log in `db/wal` | split | a conflict |
+| `--take-source` for a store that both sides ran | lacked what only the target had removed | whole |
+| two builds in a project with no `.git` | a conflict | merges |
+| a new script beside its log, or `cargo new` with an ignored lock file | a conflict, and `--keep-target '*'` dropped the script | merges |
+| `git rm` of a package beside a venv in `/tmp` | a conflict, since every name below `/tmp` counted | merges |
+| a tracked file with uncommitted edits, replaced and moved under another name | not listed | in `lost` |
+
+The third and fourth rows have a price. A new store, or one outside any repository, still comes without its ignored files, which the answer lists. So does one that shares its directory with tracked files. No rule can give those another answer than it gives the ordinary work of those rows.
 
 Our first build let the merge by lines run after these rules. It found that only one side had changed the index, and merged it after all. The older rule for a moved directory had the same hole inside repositories.
 
 ## What it costs
 
-A new law, `a_merge_drops_only_what_somebody_removed_or_the_answer_lists`, lets any number of sessions fork, work and merge in any order. A merge may take a file only if somebody whom the source knows deleted it, and may withhold one only if somebody whom the target knows removed its name, unless the answer lists it. Its first form raised five false alarms, for a move onto an equal file and for a hard link that each side had halved. Of its first 3,000 seeds, one showed a real fault of the old rules. It has no databases or roll-backs.
+A new law, `a_merge_drops_only_what_somebody_removed_or_the_answer_lists`, lets any number of sessions fork, work and merge in any order. A merge may take a file only if somebody whom the source knows deleted it, and may withhold one only if somebody whom the target knows removed its name, unless the answer lists it. It also changes ignore rules, and forks earlier positions. Its first forms raised six false alarms, for a move onto an equal file and for a hard link that each side had halved. Of its first 3,000 seeds, one failed with the old rules and not with the new. It has no databases or roll-backs.
+
+These figures are for the first rule on stores, and the law before it changed ignore rules.
 
 | stories | old rules | new rules |
 |---|---|---|

@@ -6,7 +6,7 @@
 
 **Cause.** A move was known only by its inode, and `sed -i` makes a new one.
 
-**Fix.** A removed file conflicts if a new file of its last name stays behind. Where even the name changed, `lost` lists the file unless git tracks it. [The design](../merges-that-cannot-tell.md) says why no rule can refuse that too.
+**Fix.** A removed file conflicts if a new file of its last name stays behind. Where even the name changed, `lost` lists the file unless git can bring it back. [The design](../merges-that-cannot-tell.md) says why no rule can refuse that too.
 
 **Test.** `test_a_replaced_file_that_is_moved_into_a_zone_is_a_conflict`, and the first three of `crates/files/merge/tests/merges/stores.rs`.
 

@@ -52,3 +52,20 @@ def test_merging_a_checkpoint_is_like_merging_its_session(cluster: Cluster) -> N
     assert merge(cluster, source, root, CODE)["applied"]
     work(cluster, root, "rm new")
     promise((answer := merge(cluster, root, own, CODE))["applied"], answer)
+
+
+def test_a_hidden_file_that_git_tracks_does_not_hide_a_database(cluster: Cluster) -> None:
+    first = "mkdir -p repo/db/wal; cd repo; git init -q; echo '*.log' > .gitignore"
+    first += "; touch db/.gitkeep; git add .; echo old | tee db/MANIFEST db/wal/3.log"
+    theirs, ours = "echo new | tee repo/db/{MANIFEST,wal/3.log}", "echo 1 > repo/build.log"
+    source, target = sides(cluster, first, theirs, ours)
+    conflicts = paths(merge(cluster, source, target, CODE), "conflicts")
+    promise(conflicts == ["repo/db/MANIFEST", "repo/db/wal/3.log"], conflicts)
+
+
+def test_lost_lists_only_the_tracked_files_that_git_cannot_bring_back(cluster: Cluster) -> None:
+    first = "mkdir -p tmp repo; cd repo; git init -q; seq 9000 | tee clean dirty; ln -s clean link"
+    first += "; git add .; echo uncommitted >> dirty"
+    theirs = "cd repo; rm clean link; sed -i 1d dirty; mv dirty ../tmp/draft"
+    source, target = sides(cluster, first, theirs, "echo 1 > tmp/own")
+    promise(paths(answer := merge(cluster, source, target, CODE), "lost") == ["repo/dirty"], answer)

@@ -112,10 +112,7 @@ impl LeftBehind {
             )
         });
         let loses = shallowest(&self.lost, 1).map(|_| {
-            format!(
-                "the target loses {}, which git does not track and the source lacks",
-                named(&self.lost)
-            )
+            format!("the target loses {}, which neither git nor the source has", named(&self.lost))
         });
         stays.chain(loses).collect()
     }
@@ -209,7 +206,7 @@ fn bounds_of_zones(rows: &Rows, scratch: &Scratch) -> Vec<String> {
 }
 
 /// The outermost paths that the merge removes and git could not bring back, which are the ignored
-/// ones and the scratch ones. If a new file stays behind, so are all others that git does not track,
+/// ones and the scratch ones. If a new file stays behind, so are all others that git lacks as they are,
 /// since nothing shows whether the source replaced one and moved it there under another name.
 async fn lost_paths(rows: &Rows, git: &Git, policy: &Policy) -> Result<Vec<Path>> {
     let may_hide_a_move =
@@ -224,10 +221,16 @@ async fn lost_paths(rows: &Rows, git: &Git, policy: &Policy) -> Result<Vec<Path>
         let is_dir = row.is_dir_on_a_side();
         // A fast-forward has not sorted its rows into zones.
         let is_in_a_zone = is_in_a_zone(path, is_dir, git, policy).await?;
-        let may_have_moved = may_hide_a_move
-            && row.target.as_ref().is_some_and(|it| !kept.contains(&it.ino))
-            && git.status(path, is_dir).await? > Status::Tracked
-            && !git.is_in_a_git_dir(path).await?;
+        let file = row
+            .target
+            .as_ref()
+            .filter(|it| may_hide_a_move && !is_in_a_zone && !kept.contains(&it.ino));
+        let Some(file) = file else { return Ok((is_in_a_zone, false)) };
+        let may_have_moved = match git.status(path, is_dir).await? {
+            Status::Internal => false,
+            Status::Tracked => !file.is_dir() && !git.is_staged_in_target(path, file).await?,
+            _ => !git.is_in_a_git_dir(path).await?,
+        };
         Ok((is_in_a_zone, may_have_moved))
     };
     let (mut lost, mut mixed) = (BTreeSet::new(), HashSet::new());

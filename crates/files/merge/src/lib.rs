@@ -273,7 +273,7 @@ async fn apply_policy(
     }
     if policy.is_for_code() {
         Box::pin(moves::refuse_lost(table, git)).await?;
-        Box::pin(stores::refuse_partly_ignored(table, git)).await?;
+        Box::pin(stores::refuse_partly_ignored(table, git, &zones)).await?;
     }
     Box::pin(removals::refuse_unproven(table, git)).await?;
     Box::pin(removals::bring_what_is_asked_for(table, git)).await?;

@@ -116,22 +116,33 @@ async fn refuse_namesakes(table: &mut Table<'_, impl Ancestry>, git: &Git) -> Re
     let come = come.iter().filter(|(_, row, _)| row.bound_to.is_none() && row.target.is_none());
     let come = HashSet::<&[u8]>::from_iter(come.map(|(path, ..)| last_name(path)));
 
+    // Tools repeat the names of sources in the packages that they unpack, beside names of their own.
+    let mut with_other_names = HashSet::new();
+    for (path, row) in rows.iter().filter(|_| !left.is_empty()) {
+        if row.stays_behind() && !row.is_dir_on_a_side() && !names.contains(last_name(path)) {
+            parents(path).find(|dir| !with_other_names.insert(*dir));
+        }
+    }
     let may_have_moved = async |&(path, row, ino): &(&Path, &Row, Ino)| {
         if is_known(row, ino).await? {
             return Ok(false);
         }
-        if parents(path).any(is_system_directory) {
-            return Ok(true);
+        let mut new_dirs = Vec::new();
+        for dir in Vec::from_iter(parents(path).take_while(|it| rows[*it].is_left_behind)) {
+            match &rows[dir].source {
+                Some(found) if !is_known(row, found.ino).await? => new_dirs.push(dir),
+                _ => break,
+            }
         }
-        // Elsewhere tools repeat the names of sources: in what they build of a file that has come
-        // under a new name, and in the packages that they unpack into new directories.
-        let mut above = parents(path).map(|dir| &rows[dir]);
-        let (dir, outer) = (above.next().and_then(|it| it.source.as_ref()), above.next());
-        let is_unpacked = match dir.filter(|_| outer.is_some_and(|it| it.is_left_behind)) {
-            Some(dir) => !is_known(row, dir.ino).await?,
-            None => false,
+        let is_shared = |dir| is_system_directory(dir) || !rows[dir].is_left_behind;
+        let is_unpacked = match new_dirs[..] {
+            [] => false,
+            [dir] if parents(dir).next().is_some_and(is_shared) => false,
+            [.., top] => with_other_names.contains(top),
         };
-        Ok(!is_unpacked && row.ancestor_inos.is_empty() && !come.contains(last_name(path)))
+        // They also do so in what they build of a file that has come under a new name.
+        let is_built = !row.ancestor_inos.is_empty() || come.contains(last_name(path));
+        Ok(!is_unpacked && (!is_built || parents(path).any(is_system_directory)))
     };
     let mut new_names = HashMap::<&[u8], Vec<Path>>::new();
     for ((path, ..), _) in

@@ -52,7 +52,7 @@ const TOOL_DIRECTORIES: [ToolDirectory; 11] = [
 const DEPTH_IN_A_HOME_MAX: usize = 3;
 
 /// Python's bytecode holds the time of its source, so two installations of one package differ here.
-const BYTECODE: &[u8] = b"__pycache__";
+pub const BYTECODE: &[u8] = b"__pycache__";
 
 /// Users past this point of `/etc/passwd` have their homes in `/home`, or none.
 const PASSWD_BYTES_MAX: usize = 16 << 10;

@@ -1,4 +1,5 @@
-//! A directory in which git tracks nothing may be one store, whose files depend on each other.
+//! A directory in which git tracks nothing but hidden files may be one store, whose files depend on
+//! each other.
 //!
 //! Nothing tells such a store from a build's inputs beside its log, or from unrelated files. So where a
 //! [zone](crate::zones) would keep back one part of a side's work in such a directory and let another
@@ -9,50 +10,121 @@ use std::collections::{BTreeMap, BTreeSet};
 use forklog_core::Result;
 use forklog_protocol::api::ConflictKind;
 use forklog_tree::Kind;
+use futures::FutureExt;
 
 use crate::git::{Git, Status};
-use crate::path::{Path, join, parents};
+use crate::path::{Path, is_within, join, last_name, parents};
 use crate::row::{Outcome, Row, Side};
+use crate::scratch::BYTECODE;
 use crate::table::Table;
-use crate::zones::{contest, row_mut};
+use crate::zones::{Zones, contest, row_mut};
 use crate::{Ancestry, in_batches};
 
-/// Makes conflicts of the source's changes in a directory of which git ignores only some files, if the
-/// ignored ones would stay behind and the others come.
-pub async fn refuse_partly_ignored(table: &mut Table<'_, impl Ancestry>, git: &Git) -> Result<()> {
-    let files = || {
-        let files =
-            table.rows.iter().filter(|(_, row)| !row.is_dir_on_a_side() && !row.is_excluded);
-        files.filter_map(|(path, row)| Some((parents(path).next()?, path, row)))
+/// If the source changed ignored files of a store and replaced or removed another, while the zone is the
+/// target's, the store must end as one side has it. Otherwise all that differs there conflicts.
+///
+/// Files that are only added tear nothing that the target has, and are how every new script or package
+/// arrives. Without a repository every directory of sources would pass for a store.
+pub async fn refuse_partly_ignored(
+    table: &mut Table<'_, impl Ancestry>,
+    git: &Git,
+    zones: &Zones,
+) -> Result<()> {
+    let is_held_back = |path: &[u8], row: &Row| {
+        row.stays_behind() && !row.is_scratch || zones.is_asked_for(path) && row.differs
     };
-    let may_come = |row: &Row| {
+    let held_back = by_store(table, git, is_held_back).await?;
+    if held_back.is_empty() {
+        return Ok(());
+    }
+    let mut stores = BTreeSet::from_iter(held_back.into_keys());
+    let is_replaced = |path: &[u8], row: &Row| {
         row.bound_to.is_none()
-            && (row.changes_target() || row.is_conflict() && row.winner != Some(Side::Target))
+            && row.target.is_some()
+            && row.is_changed_in_source()
+            && is_within(&stores, path)
     };
-    let stays = |row: &Row| row.stays_behind() && !row.is_scratch;
-    let mut dirs = BTreeMap::<&[u8], [Vec<Path>; 2]>::new();
-    for (dir, path, _) in files().filter(|(.., row)| may_come(row)) {
-        dirs.entry(dir).or_default()[0].push(path.clone());
+    let replaced = by_store(table, git, is_replaced).await?;
+    stores.retain(|it| replaced.contains_key(it));
+    if stores.is_empty() {
+        return Ok(());
     }
-    for (dir, path, _) in files().filter(|(.., row)| stays(row)) {
-        dirs.entry(dir).and_modify(|parts| parts[1].push(path.clone()));
-    }
-    let split = Vec::from_iter(dirs.into_iter().filter(|(_, parts)| !parts[1].is_empty()));
-    // With no repository an agent cannot add its new directory, and the target has no store there to tear.
-    let is_at_risk = async |(dir, _): &(&[u8], _)| {
-        let is_new = table.rows[*dir].target.is_none();
-        Ok(may_be_a_store(dir, git).await?
-            && !(is_new && git.status(dir, true).await? == Status::Outside))
+
+    // What only the target changed has no rows yet.
+    let (stores, ancestors) = (&stores, table.usual_ancestors());
+    let above = &BTreeSet::from_iter(stores.iter().flat_map(|it| parents(it)));
+    let is_wanted = |path: Path, is_dir: bool| {
+        let answer = async move {
+            Ok(above.contains(&path[..])
+                || is_within(stores, &path)
+                    && !(is_dir
+                        && matches!(
+                            git.status(&path, true).await?,
+                            Status::Ignored | Status::Internal
+                        )))
+        };
+        answer.boxed()
     };
-    let stores = in_batches(&split, is_at_risk).await?;
-    let split = split.into_iter().zip(stores).filter(|it| it.1);
-    for path in Vec::from_iter(split.flat_map(|((_, parts), _)| parts.into_iter().flatten())) {
+    let changes = table.target_changes_where(&ancestors, is_wanted).await?;
+    table.add(changes.into_keys().collect()).await?;
+
+    let mut found =
+        by_store(table, git, |path, row| row.differs && is_within(stores, path)).await?;
+    found.retain(|store, paths| {
+        let ends_as =
+            |row: &Row, side| row.ends_as(side) || row.is_conflict() && row.winner == Some(side);
+        let is_whole = |side| paths.iter().all(|path| ends_as(&table.rows[path], side));
+        stores.contains(store) && !Side::BOTH.into_iter().any(is_whole)
+    });
+    for path in found.into_values().flatten() {
         let row = row_mut(&mut table.rows, &path);
         if !row.is_conflict() {
             contest(&path, row, Outcome::conflict(ConflictKind::EditEdit), table.policy);
         }
     }
     Ok(())
+}
+
+/// The chosen rows of files that git does not track, under the stores that they may belong to.
+async fn by_store(
+    table: &Table<'_, impl Ancestry>,
+    git: &Git,
+    is_chosen: impl Fn(&[u8], &Row) -> bool,
+) -> Result<BTreeMap<Path, Vec<Path>>> {
+    let mut dirs = BTreeMap::<&[u8], Vec<&Path>>::new();
+    for (path, row) in &table.rows {
+        if !row.is_dir_on_a_side() && !row.is_excluded && is_chosen(path, row) {
+            dirs.entry(parents(path).next().unwrap_or_default()).or_default().push(path);
+        }
+    }
+    let dirs = Vec::from_iter(dirs);
+    let stores = in_batches(&dirs, |(dir, _)| store_at(dir, git)).await?;
+    let mut found = BTreeMap::<Path, Vec<Path>>::new();
+    for (store, (_, paths)) in stores.into_iter().zip(dirs) {
+        let Some(store) = store else { continue };
+        for path in paths {
+            if git.status(path, false).await? > Status::Tracked {
+                found.entry(store.clone()).or_default().push(path.clone());
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// The outermost directory of a repository that may be a store, and has the files of `dir`. A directory
+/// that git ignores whole, or that holds bytecode, is a tool's own.
+async fn store_at(dir: &[u8], git: &Git) -> Result<Option<Path>> {
+    let mut store = None;
+    for dir in Vec::from_iter([dir].into_iter().chain(parents(dir))) {
+        if last_name(dir) == BYTECODE
+            || git.status(dir, true).await? == Status::Outside
+            || !may_be_a_store(dir, git).await?
+        {
+            break;
+        }
+        store = Some(dir.to_vec());
+    }
+    Ok(store)
 }
 
 /// Makes conflicts of `mover`'s changes beside the old names of its refused moves. Otherwise a glob
@@ -101,7 +173,10 @@ pub async fn refuse_beside_moves(
 
 /// The top of a project is none, although git may track nothing there yet, and neither is the root.
 async fn may_be_a_store(dir: &[u8], git: &Git) -> Result<bool> {
-    Ok(!dir.is_empty()
-        && matches!(git.status(dir, true).await?, Status::Untracked | Status::Outside)
-        && git.project(&join(dir, b"\0")).await? != dir)
+    let is_untracked = match git.status(dir, true).await? {
+        Status::Untracked | Status::Outside => true,
+        Status::Tracked => git.tracks_only_hidden_files(dir).await?,
+        Status::Internal | Status::Ignored => false,
+    };
+    Ok(is_untracked && !dir.is_empty() && git.project(&join(dir, b"\0")).await? != dir)
 }

@@ -41,7 +41,7 @@ use crate::path::{Path, join, parents, relative, split};
 use crate::row::{Rows, Side};
 use crate::table::Table;
 use crate::verdict::Sides;
-use crate::{Ancestry, in_batches};
+use crate::{Ancestry, File, in_batches};
 
 pub struct Git {
     source: WorkTrees,
@@ -137,6 +137,17 @@ impl Git {
     /// Whether it is one of git's own files in the target, where a bare repository counts too.
     pub async fn is_in_a_git_dir(&self, path: &[u8]) -> Result<bool> {
         Ok(self.target.git_dir_of(path).await?.is_some())
+    }
+
+    /// Whether all that either index has below `dir` is named like `.gitkeep`.
+    pub async fn tracks_only_hidden_files(&self, dir: &[u8]) -> Result<bool> {
+        Ok(self.source.tracks_only_hidden_files(dir).await?
+            && self.target.tracks_only_hidden_files(dir).await?)
+    }
+
+    /// Whether the target's index has this file of the target's as it is, so that git can bring it back.
+    pub async fn is_staged_in_target(&self, path: &[u8], file: &File) -> Result<bool> {
+        self.target.is_staged(path, file).await
     }
 
     pub fn is_index(&self, path: &[u8]) -> bool {

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::{Reservation, Result};
+use forklog_git::index::Stat;
 use forklog_git::{Attributes, gitdir_target, without_line_end};
 use forklog_tree::{Ino, Kind, Tree};
 use futures::future::{try_join, try_join_all};
@@ -23,13 +24,17 @@ pub use self::records::{Record, Records, Staged};
 use super::index::Index;
 use super::layout::HEAD;
 use super::{config, git_dir_names, lines};
+use crate::File;
 use crate::files::{Files, ITEM_BYTES};
 use crate::globs::Globs;
-use crate::path::{Path, join, parents, relative, split};
+use crate::path::{Path, join, last_name, parents, relative, split};
 
 /// Rules past this point of one file are not read.
 const RULES_BYTES_MAX: u64 = 1 << 20;
 const POINTER_BYTES_MAX: u64 = 4 << 10;
+const HASHED_BYTES_MAX: u64 = 256 << 10;
+/// A whole batch of files is hashed side by side.
+const HASHED_AT_ONCE: usize = 16 << 10;
 
 /// The earlier that one comes, the more git claims of the path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -242,6 +247,39 @@ impl WorkTrees {
         let Some(checkout) = self.dir(dir).await?.checkout.clone() else { return Ok(false) };
         let index = self.index(&checkout).await?;
         Ok(index.is_some_and(|it| it.assumes_unchanged(relative(&checkout.top, path))))
+    }
+
+    pub(super) async fn tracks_only_hidden_files(&self, dir: &[u8]) -> Result<bool> {
+        let Some(checkout) = self.dir(dir).await?.checkout.clone() else { return Ok(true) };
+        let Some(index) = self.index(&checkout).await? else { return Ok(false) };
+        let start = relative(&checkout.top, &join(dir, b"")).to_vec();
+        Ok(index.entries().starting_with(&start).all(|it| last_name(it.path).starts_with(b".")))
+    }
+
+    /// A large file is not read, so it counts only if the index has its size and time.
+    pub(super) async fn is_staged(&self, path: &[u8], file: &File) -> Result<bool> {
+        let Some((dir, _)) = split(path) else { return Ok(false) };
+        let Some(checkout) = self.dir(dir).await?.checkout.clone() else { return Ok(false) };
+        let Some(index) = self.index(&checkout).await? else { return Ok(false) };
+        let Some(entry) = index.entries().at(relative(&checkout.top, path)).next() else {
+            return Ok(false);
+        };
+        let (size, seen) = (file.inode.size, entry.stat);
+        if size > HASHED_BYTES_MAX {
+            let now = Stat::new(file.inode.ctime, file.inode.mtime, size, 0);
+            return Ok(
+                (seen.size, seen.mtime, seen.mtime_nanos) == (now.size, now.mtime, now.mtime_nanos)
+            );
+        }
+        let link = file.link_target.as_deref();
+        let mut hasher =
+            index.entries().hash().blob_hasher(link.map_or(size, |it| it.len() as u64));
+        hasher.update(link.unwrap_or_default());
+        for start in (0..if file.is_regular() { size } else { 0 }).step_by(HASHED_AT_ONCE) {
+            let range = start..size.min(start + HASHED_AT_ONCE as u64);
+            hasher.update(&self.files.chunks().read_extents(&file.extents, range).await?);
+        }
+        Ok(hasher.finish() == entry.id)
     }
 
     async fn index<'a>(&self, checkout: &'a Checkout) -> Result<Option<&'a Index>> {

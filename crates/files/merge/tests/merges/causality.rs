@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::mem::discriminant;
 
 use rand::RngExt;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 
 use crate::fs::{Body, Fs, is_within};
 use crate::laws::{describe_change, for_each_story, work_in};
@@ -51,13 +53,16 @@ fn taken(world: &World, [source, target]: [usize; 2], before: &Fs, lost: &[Strin
                 after.value(name) == world.fs(source).value(name)
                     || line.iter().any(|fs| fs.are_linked(name, path))
             };
-            // A move onto an equal file changes nothing there, so it is a plain removal.
+            // A move to where an equal file is or was changes nothing there, so it is a plain removal.
+            let was_equal = |name: &&str| {
+                let is_equal = |fs: &Fs| fs.value(name) == before.value(path);
+                steps.iter().any(|(old, _)| is_equal(old) && old.names.get(*name) != Some(ino))
+            };
             let is_gone = |(old, new): &(&Fs, &Fs)| {
-                let names = new.names_of(*ino);
-                let is_equal = |name: &&str| old.value(name) == new.value(name);
+                let mut new_names = new.names_of(*ino);
+                new_names.retain(|it| old.names.get(*it) != Some(ino));
                 old.nodes.contains_key(ino)
-                    && (names.is_empty()
-                        || names.iter().any(|it| old.names.get(*it) != Some(ino) && is_equal(it)))
+                    && (!new.nodes.contains_key(ino) || new_names.iter().any(was_equal))
             };
             after.nodes.contains_key(ino)
                 || world.fs(source).names_of(*ino).iter().any(has_come)
@@ -80,15 +85,38 @@ fn withheld(world: &World, [source, target]: [usize; 2], listed: &[String]) -> V
     absent.filter(|it| !removed.contains(it)).map(Into::into).collect()
 }
 
+fn change_what_is_ignored(fs: &mut Fs, rng: &mut StdRng) {
+    let tops = Vec::from_iter(
+        fs.names.keys().filter_map(|it| it.strip_suffix("/.git")).map(str::to_owned),
+    );
+    let Some(top) = tops.choose(rng) else { return };
+    match rng.random_range(0..4) {
+        0 => fs.remove(&format!("{top}/.git")),
+        _ => {
+            let rules = ["", "build\n", "src\n*.log\n", "a\nb\nbuild\n*.c\n"].choose(rng).unwrap();
+            fs.write(&format!("{top}/.gitignore"), rules);
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_merge_drops_only_what_somebody_removed_or_the_answer_lists() {
     for_each_story(seeds(300), async |mut world, mut rng, tally| {
-        for _ in 0..16 {
+        for _ in 0..20 {
             let [source, target] = [(); 2].map(|()| rng.random_range(1..world.heads.len()));
             if source == target {
-                let child = world.fork(source);
-                println!("{child} is forked from {source}");
-                work_in(&mut world, child, &mut rng).await;
+                let earlier = rng.random_range(0..world.records.len());
+                let record = if rng.random_bool(0.2) { earlier } else { world.heads[source] };
+                let child = world.fork_record(record);
+                println!("{child} is forked from {}", world.records[record].point);
+                if rng.random_bool(0.8) {
+                    work_in(&mut world, child, &mut rng).await;
+                }
+                continue;
+            } else if rng.random_bool(0.15) {
+                let before = world.fs(source).clone();
+                world.edit(source, |fs| change_what_is_ignored(fs, &mut rng)).await;
+                println!("{source} ignores anew: {}", describe_change(&before, world.fs(source)));
                 continue;
             } else if rng.random_bool(0.3) {
                 work_in(&mut world, source, &mut rng).await;

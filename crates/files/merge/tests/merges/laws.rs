@@ -52,10 +52,16 @@ fn has_a_namesake(path: &str, side: &Fs, other: &Fs) -> bool {
     namesakes.any(|it| zone(it, [side, other]).is_some() && file(side, it) != file(other, it))
 }
 
-/// Whether its directory has an ignored file and another that both differ between the sides.
+/// Whether its directory right below the top of a work tree has an ignored file and another that both
+/// differ between the sides.
 fn is_partly_ignored(path: &str, sides: [&Fs; 2]) -> bool {
+    let top = sides.iter().filter_map(|fs| repository(fs, parent(path))).max();
+    let Some(end) = top.and_then(|top| Some(top.len() + 1 + path[top.len() + 1..].find('/')?))
+    else {
+        return false;
+    };
     let differs =
-        |it: &&str| parent(it) == parent(path) && file(sides[0], it) != file(sides[1], it);
+        |it: &&str| is_within(it, &path[..end]) && file(sides[0], it) != file(sides[1], it);
     let zones = Vec::from_iter(paths(&sides).into_iter().filter(differs).map(|it| zone(it, sides)));
     zones.contains(&None) && zones.iter().flatten().any(|it| it.starts_with("ignored"))
 }

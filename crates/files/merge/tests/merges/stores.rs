@@ -35,7 +35,7 @@ fn store(world: &World, session: usize) -> Vec<String> {
 #[tokio::test]
 async fn a_replaced_file_is_known_by_its_name_in_a_zone() {
     for name in ["notes", "main.c"] {
-        for dir in ["tmp", "tmp/new/deep", "app/build", "root/.cache"] {
+        for dir in ["tmp", "tmp/new/deep", "app/build", "app/build/new", "root/.cache"] {
             let (old, new) = (format!("app/{name}"), format!("{dir}/{name}"));
             let mut world = after(|fs| replace_and_move(fs, &old, &new)).await;
             let conflicts = world.merge_with(SOURCE, TARGET, &code()).await.conflicts;
@@ -59,12 +59,14 @@ async fn a_package_may_have_a_file_of_a_removed_ones_name() {
     let mut world = after(|fs| {
         fs.remove("app/main.c");
         fs.rename("app/notes", "app/renamed");
-        fs.write("app/build/package/main.c", "s");
-        fs.write("root/.cache/crates/package/main.c", "s");
+        for top in ["app/build/package", "root/.cache/crates/package", "tmp/venv"] {
+            ["manifest", "lib/main.c"].iter().for_each(|it| fs.write(&format!("{top}/{it}"), "s"));
+        }
     })
     .await;
     let answer = world.merge_with(SOURCE, TARGET, &code()).await;
-    assert!(answer.conflicts.is_empty() && answer.lost.is_empty(), "{answer:?}");
+    // This index has other bytes for the file.
+    assert!(answer.conflicts.is_empty() && answer.lost == ["app/main.c"], "{answer:?}");
 }
 
 #[tokio::test]
@@ -92,16 +94,29 @@ async fn a_store_that_a_zone_would_tear_ends_as_one_side_has_it() {
 }
 
 #[tokio::test]
-async fn a_new_directory_comes_without_its_ignored_directories_or_what_is_excluded() {
+async fn a_store_with_subdirectories_that_both_sides_ran_ends_as_one_side_has_it() {
     let mut world = after(|fs| {
-        ["new/a.c", "new/build/a.o", "other/a.c", "other/a.log", "top.c", "top.log"]
+        ["app/db/index", "app/db/wal/4.log"].iter().for_each(|it| fs.write(it, "s"));
+    })
+    .await;
+    world.edit(TARGET, |fs| fs.rename("app/db/segment", "app/db/tables/compacted")).await;
+    assert_eq!(world.merge_with(SOURCE, TARGET, &code()).await.conflicts.len(), 4);
+    let policy = MergePolicy { take_source: globs(&["/app/db"]), ..code() };
+    assert_eq!(world.merge_with(SOURCE, TARGET, &policy).await.conflicts, [""; 0]);
+    assert_eq!(store(&world, TARGET), store(&world, SOURCE));
+}
+
+#[tokio::test]
+async fn what_tears_no_store_comes_without_its_ignored_files() {
+    let mut world = after(|fs| {
+        ["new/run", "new/run.log", "db/index", "db/3.log", "db/build/a.o", "notes", "top.log"]
             .iter()
             .for_each(|it| fs.write(&format!("app/{it}"), "s"));
     })
     .await;
-    let policy = MergePolicy { exclude: globs(&["a.log"]), ..code() };
+    let policy = MergePolicy { exclude: globs(&["3.log"]), ..code() };
     let answer = world.merge_with(SOURCE, TARGET, &policy).await;
-    assert_eq!(answer.listed, ["app/new/build", "app/top.log"], "{answer:?}");
+    assert_eq!(answer.listed, ["app/db/build", "app/new/run.log", "app/top.log"], "{answer:?}");
 }
 
 #[tokio::test]
