@@ -6,7 +6,7 @@
 
 **Fix.** The trial lists such a place once it has started, and again at each survey. Any other name, inode, size, mode or owner is a change, and so is a listing that fails.
 
-**On the way.** Times and contents were dropped on paper, since PostgreSQL changes both whenever it is used. So a rewrite of the entrypoint's own file that keeps its size is still unseen.
+**On the way.** Times and contents were dropped on paper, since PostgreSQL changes both whenever it is used. So a rewrite of the entrypoint's own file that keeps its size is still unseen. The first listing of `/dev` left its directories out, which a tester found.
 
 **Test.** `test_an_agents_write_is_not_taken_for_its_entrypoints`.
 

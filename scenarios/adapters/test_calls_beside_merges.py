@@ -111,17 +111,20 @@ def test_a_fork_whose_container_was_killed_disturbs_its_trial(cluster: Cluster) 
 
 
 @pytest.mark.parametrize("change", ["touch agents", "echo more >> own/file", "rm own/file"])
-def test_an_agents_write_is_not_taken_for_its_entrypoints(cluster: Cluster, change: str) -> None:
-    start = 'mkdir /dev/shm/own; echo first > /dev/shm/own/file; exec "$@"'
+@pytest.mark.parametrize("place", ["/dev/shm", "/dev"])
+def test_an_agents_write_is_not_taken_for_its_entrypoints(
+    cluster: Cluster, place: str, change: str
+) -> None:
+    start = f'mkdir {place}/own; echo first > {place}/own/file; exec "$@"'
     cluster.image("", "--name=started", Entrypoint=["sh", "-c", start, "sh"])
     Path("compose.yaml").write_text(SERVICE.replace("task", "started"))
     program = f"""
         async def work(state):
-            await sh(own(), "touch /dev/shm/own/passing; rm /dev/shm/own/passing")
+            await sh(own(), "touch {place}/own/passing; rm {place}/own/passing")
             (fork,) = await own().fork(1, entrypoint=True)
-            await sh(fork, "cd /dev/shm; {change}")
+            await sh(fork, "cd {place}; {change}")
             answer.append(await refusal(own().merge([fork], entrypoint=True)))
             answer.append(await refusal(fork.fork(1, entrypoint=True)))
         run(work)"""
     *refusals, error = in_lab(cluster, INSPECT, HELPERS, REFUSAL, program)
-    promise([*("/dev/shm" in str(it) for it in refusals), error] == [True, True, None], error)
+    promise([*(place in str(it) for it in refusals), error] == [True, True, None], error)

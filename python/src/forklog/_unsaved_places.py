@@ -16,12 +16,15 @@ TIME_LIMIT = 30.0
 LISTING_BYTES_MAX = 1 << 20
 # Times are left out, since a service moves them by using its shared memory, as PostgreSQL does. So
 # are a directory's size, which follows from its files, and the counters in System V's tables.
+# What is mounted below `/dev` is a place of its own.
 LISTING = """case $1 in
     /proc/*) while read -r key id _; do echo "$key $id"; done < "$1"; exit;;
-    /dev) flags=-Ani;;
-    *) flags=-AniR;;
+    /dev) shift; for it in /dev/* /dev/.[!.]* /dev/..?*; do
+        case $it in /dev/pts|/dev/shm|/dev/mqueue) continue;; esac
+        if [ -e "$it" ] || [ -L "$it" ]; then set -- "$@" "$it"; fi
+    done;;
 esac
-files=$(LC_ALL=C ls $flags "$1") || exit
+files=$(LC_ALL=C ls -AniR "$@") || exit
 printf '%s\\n' "$files" | while read -r inode mode _ user group size month day clock name; do
     case $mode in d*) size=;; [bc]*) name=${name#* };; esac
     [ "$inode" = total ] || echo "$inode $mode $user $group $size $name"
