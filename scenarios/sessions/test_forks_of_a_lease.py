@@ -25,3 +25,12 @@ def test_a_fork_of_a_lease_has_its_unsaved_writes_or_is_fenced(scene: Scene) -> 
         promise(refused.kind == "fenced", refused)
         with pytest.raises(forklog.Fenced):
             client.commit(mount.lease, name="kept")
+
+
+def test_a_fork_that_is_the_first_to_meet_a_dead_host_is_fenced(scene: Scene) -> None:
+    cluster = scene.up()
+    mount = cluster.resume()
+    cluster.call("cluster", "kill", "host-0")
+    refused = cluster.run("--json", "fork", mount.lease)
+    promise(refused.kind == "fenced", refused)
+    promise(cluster.run("--json", "fork", mount.session).kind == "held")

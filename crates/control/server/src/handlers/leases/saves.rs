@@ -20,6 +20,14 @@ pub(crate) async fn flush(
     lease: LeaseId,
     then: AfterFlush,
 ) -> Result<Saved> {
+    save_or_end(&leader, lease, then).await
+}
+
+pub(super) async fn save_or_end(
+    leader: &ShardLeader,
+    lease: LeaseId,
+    then: AfterFlush,
+) -> Result<Saved> {
     let saved = |position| Saved { session: lease.session, position, draining: false };
     let mut had_lapsed = false;
     match leases::current(&leader.shard, lease).await {
@@ -53,7 +61,7 @@ pub(crate) async fn flush(
     {
         return Err(Error::unavailable(format!("the host of lease {lease} has just come back")));
     }
-    let outcome = end(&leader, &mut txn, lease, then).await;
+    let outcome = end(leader, &mut txn, lease, then).await;
     finish(txn, outcome).await?.map(saved)
 }
 

@@ -16,6 +16,7 @@ use forklog_protocol::api::{At, When};
 use forklog_protocol::node::{AfterFlush, Flush, HostRun, Ticket};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::saves::save_or_end;
 use crate::ShardLeader;
 
 /// How long a flush runs on after its fork has stopped waiting for it.
@@ -49,7 +50,14 @@ impl ShardLeader {
             When::Saved | When::Exactly(_) => return Ok(()),
         };
         self.check_has_lost_nothing(needed).await?;
-        let refusal = self.unsaved_writes(id, then).await?;
+        let mut refusal = self.unsaved_writes(id, then).await?;
+        // A lease that has lapsed is ended as a `sync` would end it, so that the answer is final.
+        if let Some(lease) = needed
+            && refusal.as_ref().is_some_and(|it| it.kind == ErrorKind::Held)
+            && leases::current(&self.shard, lease).await.is_ok()
+        {
+            refusal = Box::pin(save_or_end(self, lease, AfterFlush::CarryOn)).await.err();
+        }
         // The lease may have been lost meanwhile, and the save then been that of a later holder.
         self.check_has_lost_nothing(needed).await?;
         let Some(refusal) = refusal else { return Ok(()) };
