@@ -6,7 +6,7 @@
 
 **Cause.** There were two. The manual's steps replaced certificates and tokens together, so the new token was in use while the old authority was trusted. And a connection was checked only as it opened, so one that was busy outlived the trust in its peer, whatever the order of the steps.
 
-**Fix.** A node forgets its connections when its `ca.pem` changes. The steps now drop the old authority before any new token is shown. Keeping a token for each authority would allow the old order, but it would need old secrets beside the new ones on every server.
+**Fix.** A node forgets its connections when its `ca.pem` changes. The steps now drop the old authority before any new token is shown. At first they did so only on nodes, and a tester saw a running Python client show its new token to a withdrawn server, so step 4 has clients too. That tester went through the steps under load, and none of 104 calls failed. Keeping a token for each authority would allow the old order, but it would need old secrets beside the new ones on every server.
 
 **Test.** `an_open_connection_ends_with_the_trust_in_its_authority` in `crates/common/net/tests/links.rs` fails without the first. No test walks through the manual's steps.
 

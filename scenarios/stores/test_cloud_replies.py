@@ -17,6 +17,10 @@ def refusal(status: int, code: str, headers: dict[str, str] | None = None) -> Re
     return Reply(status, body.encode(), headers or {})
 
 
+def is_pack_write(request: Request) -> bool:
+    return request.method == "PUT" and "/packs/" in request.path
+
+
 def behind_proxy(scene: Scene) -> tuple[Cluster, Proxy, str]:
     """A cluster, the proxy through which it may pull, and the reference of an image there."""
     registry = scene.cleanup.enter_context(PacedRegistry(scene.directory / "registry"))
@@ -63,7 +67,7 @@ def test_a_node_waits_as_long_as_the_store_asks(scene: Scene) -> None:
     seconds = RETRY_AFTER_SECONDS if TRIGGER else 0
 
     def slow_down_once(request: Request) -> Reply | None:
-        if request.method != "PUT" or "/packs/" not in request.path:
+        if not is_pack_write(request):
             return None
         times.append(time.monotonic())
         return refusal(503, "SlowDown", {"retry-after": str(seconds)}) if len(times) == 1 else None
@@ -72,6 +76,16 @@ def test_a_node_waits_as_long_as_the_store_asks(scene: Scene) -> None:
     (mount.path / "file").write_bytes(os.urandom(1 << 20))
     cluster.call("sync", mount.lease)
     promise(times[1] - times[0] >= seconds, times)
+
+
+def test_a_long_retry_after_fails_no_save(scene: Scene) -> None:
+    cluster, proxy = scene.up_behind_proxy()
+    mount, refusals = cluster.resume(), [refusal(503, "SlowDown", {"retry-after": "3600"})]
+    proxy.rule = lambda it: refusals.pop() if refusals and is_pack_write(it) else None
+    (mount.path / "file").write_bytes(os.urandom(1 << 20))
+    done = cluster.run("--timeout=25", "sync", mount.lease)
+    assert not refusals
+    promise(done.code == 0, done)
 
 
 def test_a_pull_waits_as_long_as_the_registry_asks(scene: Scene) -> None:

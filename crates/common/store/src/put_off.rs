@@ -3,7 +3,7 @@
 //! Only a repeat of the same request is put off, since a store may limit one key and take all the rest.
 //! It is refused here at once. If it waited, it would pass for a silence and be hedged.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use forklog_core::retry::asked_wait;
 use http::header::RETRY_AFTER;
@@ -15,6 +15,8 @@ use crate::http::Refusal;
 
 /// More than a node has in flight. One that is pushed out is only repeated sooner.
 const REQUESTS_MAX: usize = 4096;
+/// A save or a commit may be waiting for that one request, and its caller has only some 30 s.
+const WAIT_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub struct PutOff(Cache<(Method, Uri), (u16, Instant)>);
@@ -29,7 +31,7 @@ impl PutOff {
     pub fn note(&self, request: &(Method, Uri), response: &HttpResponse) {
         let wait = response.headers().get(RETRY_AFTER).and_then(|it| asked_wait(it.as_bytes()));
         if let (status @ (429 | 503), Some(wait)) = (response.status().as_u16(), wait) {
-            self.0.insert(request.clone(), (status, Instant::now() + wait));
+            self.0.insert(request.clone(), (status, Instant::now() + wait.min(WAIT_MAX)));
         }
     }
 
