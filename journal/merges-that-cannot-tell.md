@@ -68,6 +68,8 @@ These figures are for the first rule on stores, and the law before it changed ig
 | their merges back that conflict | 91 | 95 |
 | the new law, seeds 20,000 to 29,999: stories that fail | not run | 0, in 82,504 merges |
 
+With the final rules, the law of pulls holds for seeds 30,000 to 39,999, and 575 of the 3,000 merges of two forks conflict. The new law, now with changing ignore rules, fails for two of seeds 40,000 to 49,999. Seed 40401 is its own mistake, since the file came under its new name with a new number. Seed 42727 is an open fault. A former work tree in `/tmp` stayed behind, and a sibling that still had the repository was merged, which listed it again. The next merge, from a session without the repository, neither brought nor listed it, because `withheld` passes over the files of zones. We have not tried a fix.
+
 These stories draw from six file names, so namesakes are far commoner in them than in real work. Two agents who both ran npm, pip or cargo still merge, as `test_tools_in_homes.py` checks.
 
 ## False conflicts that stay
