@@ -16,6 +16,8 @@ use crate::UploadId;
 const SMALL_EXEMPT: usize = 2;
 /// A transfer is small if it weighs one, or if one in flight weighs this many times as much.
 const SMALL_RATIO: u32 = 2;
+/// One unit of weight takes this much virtual time, so that thousands of tenants can share it.
+const TIME_PER_WEIGHT: u64 = 1 << 16;
 
 /// A transfer's place in the queue. Tickets sort in the order of starting.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +42,8 @@ struct Backlog {
 pub struct Queue {
     waiting: BTreeMap<Ticket, oneshot::Sender<()>>,
     backlogs: BTreeMap<(Priority, UploadId), Backlog>,
+    /// How many backlogs each priority has.
+    tenants: [u64; Priority::COUNT],
     virtual_time: [u64; Priority::COUNT],
     weight_in_flight: [u32; Priority::COUNT],
     /// By weight and arrival.
@@ -70,6 +74,7 @@ impl Queue {
     pub fn join(&mut self, demand: Demand, weight: u32) -> (Ticket, oneshot::Receiver<()>) {
         let (Demand { priority, tenant }, end) = (demand, self.end_for(demand, weight));
         let backlog = self.backlogs.entry((priority, tenant)).or_default();
+        self.tenants[priority as usize] += u64::from(backlog.transfers == 0);
         *backlog = Backlog { transfers: backlog.transfers + 1, end };
         self.arrivals += 1;
         let ticket = Ticket { priority, end, arrival: self.arrivals, tenant, weight };
@@ -112,16 +117,18 @@ impl Queue {
             if is_small {
                 self.small_in_flight.insert(arrival);
             }
-            // Tenants that come and go must advance it too, or they would pass a backlog for ever.
+            // Tenants that come and go must advance it too, or they would pass a backlog for ever. Any more
+            // than each one's share would run ahead of the backlogs, and a newcomer would wait for them all.
+            let (time, tenants) = (time_of(weight), self.tenants[priority as usize]);
             let now = &mut self.virtual_time[priority as usize];
-            *now = (end - u64::from(weight)).max(*now + 1);
+            *now = (end - time).max(*now + time.div_ceil(tenants));
             self.shorten_backlog(ticket);
         }
     }
 
     fn end_for(&self, Demand { priority, tenant }: Demand, weight: u32) -> u64 {
         let backlog_end = self.backlogs.get(&(priority, tenant)).map_or(0, |backlog| backlog.end);
-        self.virtual_time[priority as usize].max(backlog_end) + u64::from(weight)
+        self.virtual_time[priority as usize].max(backlog_end) + time_of(weight)
     }
 
     fn shorten_backlog(&mut self, Ticket { priority, tenant, .. }: Ticket) {
@@ -129,6 +136,59 @@ impl Queue {
         backlog.transfers -= 1;
         if backlog.transfers == 0 {
             self.backlogs.remove(&(priority, tenant));
+            self.tenants[priority as usize] -= 1;
         }
+    }
+}
+
+fn time_of(weight: u32) -> u64 {
+    u64::from(weight) * TIME_PER_WEIGHT
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{FamilyId, ShardId};
+
+    const TENANTS: u64 = 56;
+    const PACK: u32 = 12;
+
+    fn join(queue: &mut Queue, number: u64, weight: u32) -> Ticket {
+        let tenant = UploadId { family: FamilyId { shard: ShardId(0), number: 0 }, number };
+        queue.join(Demand { priority: Priority::Waited, tenant }, weight).0
+    }
+
+    /// Runs the next transfer to its end.
+    fn serve(queue: &mut Queue) -> Ticket {
+        let next = *queue.waiting.keys().next().unwrap();
+        queue.admit(1, 0);
+        queue.leave(next);
+        next
+    }
+
+    #[test]
+    fn a_newcomer_waits_for_one_round_however_many_tenants_keep_a_backlog() {
+        let mut queue = Queue::default();
+        for number in 0..4 * TENANTS {
+            join(&mut queue, number % TENANTS, PACK);
+        }
+        for _ in 0..20 * TENANTS {
+            let tenant = serve(&mut queue).tenant;
+            join(&mut queue, tenant.number, PACK);
+        }
+        let newcomer = join(&mut queue, TENANTS, PACK / 3);
+        let ahead = queue.waiting.range(..newcomer).count() as u64;
+        assert!(ahead <= TENANTS, "it waits for {ahead}");
+    }
+
+    #[test]
+    fn newcomers_do_not_pass_a_backlog_for_ever() {
+        let mut queue = Queue::default();
+        let large = join(&mut queue, 0, 4 * PACK);
+        let mut newcomers = 1..=u64::from(4 * PACK);
+        assert!(newcomers.any(|number| {
+            join(&mut queue, number, 3 * PACK);
+            serve(&mut queue) == large
+        }));
     }
 }
