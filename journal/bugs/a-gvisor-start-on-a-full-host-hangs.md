@@ -1,11 +1,11 @@
-# Under gVisor, a container that starts on a full host hangs or fails as `internal`
+# Under gVisor, a container that started on a full host hung, or failed as `internal`
 
 **Found by** a tester of 0.9.
 
-**How it showed.** On a host with 800 process ids, 30 leases each ran `true` at once. Four exited 0, six were `interrupted`, 14 were `internal`, and six hung, even once all the others were paused.
+**How it showed.** Of 30 containers that started at once under a cap of 800 process ids, 14 were `internal`, and 6 hung even after the host was free again.
 
-**Cause,** from the code and `ps`. gVisor starts its threads among the containers' ids, so a refusal kills part of it, and `runsc run` sleeps for ever. `Launcher::run` waits for it with no bound, and later commands queue behind that. Nobody reads the new cgroup's count of refusals when a start fails.
+**Cause.** gVisor starts its threads inside the container's cgroup. A refusal killed a part of it, and the rest waited for that. Nobody read the cgroup's counts before the start had ended.
 
-**Open.** The host could watch that count during a start, end the runtime at a refusal, and answer `interrupted`.
+**Fix.** The shim watches those counts during the start. At a refusal it kills the runtime and all that is in the cgroup, and the command is `interrupted`. So is a start that fails by itself below a cgroup that has ever been at its limit, since the runtime removes the cgroup with its counts. The error keeps what the runtime said.
 
-**Test.** `test_a_start_on_a_full_host_is_interrupted` is an expected failure.
+**Tests.** `test_gvisor_does_not_hang_in_its_start_on_a_full_host` and `test_a_start_on_a_full_host_is_interrupted`.

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TRIGGER, Cluster, Mount, Result, Scene, eventually, promise
+from harness import PATIENCE, TRIGGER, Cluster, Mount, Result, Scene, eventually, promise, within
 from harness.processes import child_of, listening_shim
 
 # It prints once it has its memory, which it keeps until its input ends.
@@ -92,6 +92,25 @@ def test_a_refusal_to_a_starting_service_is_not_scored(scene: Scene, cluster: Cl
     service = f"--service=server={FORKS.format(200)}; kill -9 -1; exec sleep 999"
     done = cluster.exec(cluster.resume(cluster.create(cluster.image(), service)), "false", "--json")
     promise(done.kind == "interrupted", done)
+
+
+def test_gvisor_does_not_hang_in_its_start_on_a_full_host(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runsc")
+    group, image = confine_host(scene, cluster, "pids"), cluster.image()
+    cluster.exec(cluster.resume(cluster.create(image)), "true").ok()
+    (commons,) = group.rglob("forklog.*")
+    most, kinds = commons / "pids.max", []
+    # Each start gets further before it is refused a thread.
+    for room in range(2, 40, 6):
+        most.write_text(str(int((commons / "pids.current").read_text()) + room))
+        mount = cluster.resume(cluster.create(image))
+        caller = cluster.start("--json", "exec", mount.lease, "--", "true")
+        promise(within(PATIENCE, lambda caller=caller: caller.poll() is not None), room)
+        kinds.append(Result.of(caller).kind)
+        most.write_text("max")
+        promise(within(PATIENCE, lambda mount=mount: cluster.exec(mount, "true").code == 0), room)
+        cluster.call("pause", mount.lease)
+    promise("interrupted" in kinds and set(kinds) <= {"ok", "interrupted"}, kinds)
 
 
 def test_no_command_fails_with_a_score_while_its_host_is_out_of_memory(

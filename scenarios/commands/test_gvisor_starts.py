@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from harness import TRIGGER, Cluster, Result, Scene, known_issue, promise, within
+from harness import PATIENCE, TRIGGER, Cluster, Result, Scene, promise, within
 
 
 def confine_gvisors_host(scene: Scene, cluster: Cluster, process_ids: int) -> Path:
@@ -18,18 +18,13 @@ def confine_gvisors_host(scene: Scene, cluster: Cluster, process_ids: int) -> Pa
     return group
 
 
-@known_issue(
-    harm="crash or hang",
-    text="Under gVisor, a container that starts while its host's containers have no process ids"
-    " left fails as `internal`, or hangs for two minutes although the host is free again.",
-)
 def test_a_start_on_a_full_host_is_interrupted(scene: Scene) -> None:
     cluster = scene.up("--runtime=runsc")
     confine_gvisors_host(scene, cluster, 800)
     words = ["fork", cluster.create(cluster.image()), f"-n{30 if TRIGGER else 2}", "--resume"]
     leases = [it["lease"] for it in cluster.call(*words)["children"]]
     callers = [cluster.start("--json", "exec", it, "--", "true") for it in leases]
-    has_ended = within(20, lambda: all(it.poll() is not None for it in callers))
+    has_ended = within(PATIENCE / 2, lambda: all(it.poll() is not None for it in callers))
     kinds = {Result.of(it).kind for it in callers if it.poll() is not None}
     cluster.call("cluster", "kill", "host-0")
     promise(has_ended and kinds <= {"ok", "interrupted"}, (has_ended, kinds))

@@ -90,6 +90,11 @@ impl Claim {
         near_own(&Path::new(&name_for(&self.tag)).join(id))
     }
 
+    /// Where the commons may be, for any controller.
+    pub fn commons(&self) -> BTreeSet<PathBuf> {
+        places_of(&self.tag).into_iter().filter(|dir| dir.ends_with(name_for(&self.tag))).collect()
+    }
+
     /// Returns whether the container had cgroups, and all of them have gone.
     pub fn remove_those_of(&self, id: &str) -> bool {
         let outcomes = places_of(&self.tag).into_iter().map(|dir| remove_with_cells(&dir.join(id)));

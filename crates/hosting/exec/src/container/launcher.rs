@@ -13,7 +13,7 @@ use forklog_core::LeaseId;
 use forklog_protocol::api::{Base64, Limits, Network};
 use futures::FutureExt;
 use parking_lot::Mutex;
-use rustix::process::Pid;
+use rustix::process::{Pid, Signal, kill_process};
 use scopeguard::ScopeGuard;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
@@ -24,6 +24,7 @@ use super::cgroups::Claim;
 use super::children::{self, Children, Exits};
 use super::limits::ContainerLimits;
 use super::runtime::Runtime;
+use super::start_watch::StartWatch;
 use super::tenancy::{Channel, Container, Exit};
 use super::{mounts, overlay};
 use crate::network::frames::FrameGate;
@@ -156,11 +157,24 @@ impl Launcher {
 
     async fn launch(&self, contents: Contents) -> io::Result<Arc<Container>> {
         let id = self.claim.container_id(self.lease.get());
-        let launched = self.run(&id, contents).await;
+        let launched = match self.shape.runtime.is_gvisor() {
+            true => self.run_watched(&id, contents).await,
+            false => self.run(&id, contents).await,
+        };
         if launched.is_err() {
             self.delete(&id).await;
         }
         launched
+    }
+
+    async fn run_watched(&self, id: &str, contents: Contents) -> io::Result<Arc<Container>> {
+        let watch = StartWatch::new(self.claim.commons(), id);
+        let launched = tokio::select! {
+            biased;
+            launched = self.run(id, contents) => launched.map_err(|it| watch.explain(it)),
+            refusal = watch.refused() => Err(refusal),
+        };
+        launched.inspect_err(|_| watch.kill_all())
     }
 
     async fn run(&self, id: &str, contents: Contents) -> io::Result<Arc<Container>> {
@@ -219,7 +233,15 @@ impl Launcher {
         let exits = self.children.later_exits();
         let child = Pid::from_child(&command.spawn()?);
         drop(command);
-        Ok(exits.of(child).await.exit_status() == Some(0))
+        // A runtime whose start is given up would keep its lock on the container.
+        let unfinished = scopeguard::guard(exits.clone(), |exits| {
+            if exits.of(child).now_or_never().is_none() {
+                let _ = kill_process(child, Signal::KILL);
+            }
+        });
+        let status = exits.of(child).await;
+        ScopeGuard::into_inner(unfinished);
+        Ok(status.exit_status() == Some(0))
     }
 }
 

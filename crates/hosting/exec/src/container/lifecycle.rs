@@ -33,7 +33,8 @@ use super::outer_files::OuterFiles;
 use super::rooted::Root;
 use super::runtime::{Runtime, no_runtime};
 use super::spec;
-use super::tenancy::Container;
+use super::start_watch::NoProcessIds;
+use super::tenancy::{Container, for_full_host};
 use crate::clock::{Clock, Limits};
 use crate::file_systems::attach;
 use crate::mount::{check_all_told, check_undamaged};
@@ -493,7 +494,12 @@ impl Containers {
             let points = MountPoints::make(layout.root, &layout.seen_at)?;
             Contents::of(&layout, points, &runtime, &limits, is_on_overlay).map_err(failed)
         };
-        launcher.start(blocking(prepare).await?).await.map_err(failed)
+        launcher.start(blocking(prepare).await?).await.map_err(|cause| match cause.get_ref() {
+            Some(inner) if inner.is::<NoProcessIds>() => {
+                for_full_host(&format!("the lease's container did not start: {cause}"))
+            }
+            _ => failed(cause),
+        })
     }
 }
 

@@ -25,6 +25,7 @@ pub(crate) mod rooted;
 pub(crate) mod runtime;
 pub(crate) mod seccomp;
 pub(crate) mod spec;
+pub(crate) mod start_watch;
 pub(crate) mod tenancy;
-pub(crate) mod termination;
+mod termination;
 mod zombies;

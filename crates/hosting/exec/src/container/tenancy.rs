@@ -443,7 +443,7 @@ impl Container {
     }
 }
 
-fn for_full_host(message: &str) -> Error {
+pub fn for_full_host(message: &str) -> Error {
     Error::interrupted(message).with_hint("do not score it; give the host a lower --capacity")
 }
 
