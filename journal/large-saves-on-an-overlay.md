@@ -19,4 +19,4 @@ Only the last was built. The others were rejected from what we know of the kerne
 | give no score to any command whose frames were so held | every large install would raise an error |
 | **give none to such a command if it fails** | chosen |
 
-This trades a wrong score for a lost one, which a program can bring about. It holds only on an overlay, and only if frames waited for a second and for more than the 6 MiB that they may wait for on FUSE.
+This trades a wrong score for a lost one, which a program can bring about. It holds only on an overlay, and only if frames waited for a second. At first that wait also had to upload over 6 MiB. A tester showed that 60,000 empty files, or a log that compresses well, hold frames as long and upload less, so the bytes no longer count (`test_a_long_save_of_few_bytes_fails_no_request_with_a_score`).

@@ -6,12 +6,14 @@
 
 **Cause.** Each page that they asked for queued for the kernel's killer, which chose only the large processes. Only a kill counted as harm.
 
-**Fix.** A command that fails or reaches its limit is `interrupted` if a cgroup above its container has run out of memory meanwhile. No container can bring that about alone, since it is offered less than all share.
+**Fix.** A command that fails or reaches its limit is `interrupted` if a cgroup above its container has run out of memory meanwhile. A container is offered less than all share, so its own processes alone do not bring that about.
+
+A second tester showed two holes. A wrapper that exits with 0 hid its test's timeout, so a shortage that spans a second now takes any outcome away. And a background job met a shortage between two commands, so the next command answers for that if it fails.
 
 **Not built.** To end a container whole at its first such kill would end the shortage sooner, but take every daemon from a lease that has lost one.
 
 **Left.** Containers that only push out each other's cached files cause no such event, and that wait counts.
 
-**Test.** `test_no_command_fails_with_a_score_while_its_host_is_out_of_memory`.
+**Tests.** `test_no_command_fails_with_a_score_while_its_host_is_out_of_memory` and `test_no_shortage_of_memory_hides_behind_an_exit_of_0_or_between_commands`.
 
 **Cost.** One brief shortage takes the score of every command that was running then and later fails.

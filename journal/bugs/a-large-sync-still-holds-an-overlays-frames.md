@@ -8,7 +8,7 @@
 
 **Fix.** A killed call has returned to nobody, so it no longer shuts the gate where it could not have run ahead. The kernel drops such a request anyway if the host has not yet read it. A call that fails still counts.
 
-On an overlay the wait cannot be moved into the call. So the host tells the shim when frames have waited for over 6 MiB of uploads, and a command that fails after a second or more of that is `interrupted`. [The options](../large-saves-on-an-overlay.md) are apart.
+On an overlay the wait cannot be moved into the call. So a command that fails there after its frames have waited for a second or more is `interrupted`. [The options](../large-saves-on-an-overlay.md) are apart.
 
 **Left.** A program on an overlay with a network can void its own score in that way. One that hides its failed request and exits with 0 is still scored.
 

@@ -127,6 +127,22 @@ def test_no_command_fails_with_a_score_while_its_host_is_out_of_memory(
     promise(cluster.exec(quiet, "exit 3").code == 3)
 
 
+def test_no_shortage_of_memory_hides_behind_an_exit_of_0_or_between_commands(
+    scene: Scene, cluster: Cluster
+) -> None:
+    group = confine_host(scene, cluster, "memory")
+    memory_file(group, "memory.limit_in_bytes", "memory.max").write_text(str(800 << 20))
+    hog, wrapper, worker = (cluster.container() for _ in range(3))
+    cluster.exec(worker, "sleep 999 > /dev/null 2>&1 &").ok()
+    words = ["--json", "exec", wrapper.lease, "--", "sh", "-c", "echo; cat"]
+    wrapping = cluster.start(*words, stdin=subprocess.PIPE)
+    assert wrapping.stderr and wrapping.stderr.readline()
+    hogs = "for _ in 1 2 3 4 5; do dd if=/dev/zero of=/dev/null bs=650M count=1; sleep 2; done"
+    assert cluster.exec(hog, hogs, "--json").kind == "interrupted"
+    promise(Result.of(wrapping).kind == "interrupted")
+    promise([cluster.exec(worker, "exit 3").code for _ in range(2)] == [125, 3])
+
+
 def test_a_lowered_cap_on_memory_fails_no_new_container(scene: Scene, cluster: Cluster) -> None:
     group = confine_host(scene, cluster, "memory")
     cap = memory_file(group, "memory.limit_in_bytes", "memory.max")

@@ -6,7 +6,7 @@ import pytest
 
 from harness import Scene, promise
 
-from .slow_saves import NEAR
+from .slow_saves import NEAR, SAVE, SlowSaves
 
 
 @pytest.mark.parametrize(
@@ -44,3 +44,13 @@ def test_a_large_sync_takes_no_score_from_a_command_that_sends_nothing(
     with cluster.faults("--mb-per-second=4"):
         done = cluster.exec(mount, "dd if=/dev/urandom of=large bs=1M count=16 conv=fsync; exit 3")
     promise(done.code == 3, done)
+
+
+def test_a_long_save_of_few_bytes_fails_no_request_with_a_score(
+    own_network: None, scene: Scene
+) -> None:
+    saves = SlowSaves.start(scene, "--sealed", "--file-system=overlay", f"--network={NEAR}/32")
+    saves.delay, script = 3, f"{SAVE}; nc -w 1 {NEAR} 9000 -e true"
+    with socket.create_server((NEAR, 9000)):
+        done = saves.cluster.exec(saves.mount, script, "--json")
+    promise(done.code == 0 or done.kind == "interrupted", done)

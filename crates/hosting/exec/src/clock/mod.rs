@@ -184,10 +184,10 @@ impl Clock {
     pub async fn check_large_saves(&mut self) -> Result<()> {
         let span = self.started.into_std()..std::time::Instant::now();
         loop {
-            match frames::were_held_by_large_save(&span) {
+            match frames::were_held_in(&span) {
                 Some(false) => return Ok(()),
                 Some(true) => {
-                    let cause = "the command failed after a large save had held back its network";
+                    let cause = "the command failed after a long save had held back its network";
                     return Err(Error::interrupted(cause).with_hint(
                         "do not score it; with --file-system fuse, a sync call waits for such a save",
                     ));

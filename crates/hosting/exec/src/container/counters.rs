@@ -10,6 +10,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use forklog_core::STALL_MIN;
 use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::process::Pid;
@@ -83,9 +84,14 @@ impl Counts {
     /// Whether it may have been refused a fork since `earlier`, although it was within its limit. Between
     /// commands, one that has only its init asks for none.
     pub fn has_foreign_refusal(self, earlier: Self, had_command: bool) -> bool {
-        let may_have_asked = had_command || self.processes.max(earlier.processes) > 1;
+        let may_have_asked = had_command || self.may_have_run(earlier);
         self.foreign_refusals > earlier.foreign_refusals
             || may_have_asked && self.shared_refusals > earlier.shared_refusals
+    }
+
+    /// Whether it had more than its init at either time.
+    pub fn may_have_run(self, earlier: Self) -> bool {
+        self.processes.max(earlier.processes) > 1
     }
 
     /// It grows with each thing that the host's shortages do to the container.
@@ -215,6 +221,21 @@ impl Counters {
         while self.blame.lock().pending.is_some() {
             sleep(KILL_DELAY_MAX).await;
             self.counts();
+        }
+    }
+
+    /// Returns once the memory that it shares has run out at times that are [`STALL_MIN`] or more apart.
+    pub async fn await_lasting_shortage(self: Arc<Self>) {
+        // Two readings in a row can both have a part of one brief shortage.
+        const RISES: usize = 3;
+        let read = || self.shortages.as_ref().map_or(0, |it| it.read().1);
+        let mut last = read();
+        for _ in 0..RISES {
+            let earlier = last;
+            while last == earlier {
+                sleep(STALL_MIN).await;
+                last = read();
+            }
         }
     }
 

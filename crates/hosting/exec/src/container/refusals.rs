@@ -63,13 +63,12 @@ impl Refusals {
         let state = &mut *self.state.lock();
         self.assign_new(state, self.limit(state));
         let shared = self.counted_above.iter().map(Counter::read).sum();
-        let processes = if self.counted_above.is_empty() { None } else { self.processes() };
-        [state.own, state.foreign, shared, processes.unwrap_or(0)]
+        [state.own, state.foreign, shared, self.processes().unwrap_or(0)]
     }
 
     /// `None` once the cgroup has gone.
     pub fn processes(&self) -> Option<u64> {
-        number_in(&self.dir.join("pids.current"))
+        self.dir.is_absolute().then(|| number_in(&self.dir.join("pids.current")))?
     }
 
     /// Call it before a command starts.

@@ -21,6 +21,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::cgroups::limit_helper;
 use super::command_cgroups::{Stay, Tenant};
@@ -108,6 +109,8 @@ pub struct Container {
     started: AtomicU64,
     /// The counts for which a command has answered.
     judged: Mutex<Counts>,
+    /// Whether its host has run out of memory since its last command, while it had processes.
+    may_have_lagged: AtomicBool,
     /// Whether its death has been put down to a command.
     is_self_inflicted: AtomicBool,
     network: Option<ContainerNetwork>,
@@ -141,6 +144,7 @@ impl Container {
         }
         Ok(Self {
             judged: Mutex::new(counters.counts()),
+            may_have_lagged: AtomicBool::new(false),
             is_self_inflicted: AtomicBool::new(false),
             id: id.to_owned(),
             process,
@@ -318,6 +322,8 @@ impl Container {
             (self.is_alive(), self.counters.counts(), *self.judged.lock());
         // The counts that explain a death must stay, for whoever asks about it next.
         if is_alive {
+            let has_lagged = now.has_shared_shortage(before) && now.may_have_run(before);
+            self.may_have_lagged.fetch_or(has_lagged && self.started.load(Relaxed) > 0, Relaxed);
             *self.judged.lock() = now;
         }
         (is_alive, self.loss_between(before, now, is_alive).await)
@@ -429,6 +435,9 @@ impl Container {
         Ok(Tenancy {
             number: self.started.fetch_add(1, Relaxed),
             container: self.clone(),
+            lasting_shortage: AbortOnDropHandle::new(tokio::spawn(
+                self.counters.clone().await_lasting_shortage(),
+            )),
             judged: *self.judged.lock(),
             counts,
             cell,
@@ -486,6 +495,7 @@ pub struct Tenancy {
     /// which services may have started.
     judged: Counts,
     counts: Counts,
+    lasting_shortage: AbortOnDropHandle<()>,
     cell: Option<Tenant>,
     throttled: Duration,
 }
@@ -569,10 +579,15 @@ impl Tenancy {
             Ok(())
         };
         let mut surroundings = surroundings.map_err(note);
-        // The container has lost nothing, so no later command need hear of this.
-        if now.has_shared_shortage(self.counts)
-            && ending.as_ref().is_ok_and(Ending::may_be_for_delay)
-        {
+        // The container has lost nothing, so no later command need hear of this. An exit of 0 can hide a
+        // timeout, as a test's wrapper does, but only a shortage that lasts can have caused one.
+        let may_have_lagged =
+            container.may_have_lagged.swap(false, Relaxed) || now.has_shared_shortage(self.judged);
+        let is_in_doubt = |ending: &Ending| match ending {
+            Ending::Exited(_) if self.lasting_shortage.is_finished() => true,
+            _ => may_have_lagged && ending.may_be_for_delay(),
+        };
+        if ending.as_ref().is_ok_and(is_in_doubt) {
             let message = "the host ran out of memory, which may have held the command up";
             surroundings = surroundings.and(Err(for_full_host(message)));
         }

@@ -6,9 +6,8 @@
 //! interface's own queue, so nothing here grows in an outage.
 //!
 //! The shim opens a connection with its lease's id and a line break. Each byte after that is a
-//! question, and the answer is one byte, [`PASS`], [`PASS_AFTER_LARGE_SAVE`] or [`NEVER`]. The connection
-//! also tells the host that the lease has a network, so the shim makes a new one after an upgrade without
-//! waiting for a frame.
+//! question, and the answer is one byte, [`PASS`] or [`NEVER`]. The connection also tells the host that
+//! the lease has a network, so the shim makes a new one after an upgrade without waiting for a frame.
 
 use std::fs::File;
 use std::io::{self, Read, Write};
@@ -21,6 +20,7 @@ use std::time::Instant;
 
 use forklog_core::{LeaseId, STALL_MIN};
 use forklog_host::Host;
+use forklog_workspace::Output;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{ioctl_fionbio, read, retry_on_intr, write};
@@ -30,12 +30,11 @@ use rustix::process::geteuid;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 
 use super::MTU;
-use crate::OutputGate;
 use crate::registry::{ACCEPT_PAUSE, address, bind_patiently, is_listed, listen_async};
+use crate::{OutputGate, Ungated};
 
 const SOCKET: &str = "frames";
 const PASS: u8 = 1;
-const PASS_AFTER_LARGE_SAVE: u8 = 2;
 /// The lease has ended without the save that the frames needed.
 const NEVER: u8 = 0;
 /// A packet, with room for its Ethernet header and tags.
@@ -44,15 +43,12 @@ const FRAME_BYTES_MAX: usize = MTU as usize + 64;
 const BATCH_BYTES: usize = 1 << 20;
 
 /// A shim serves one lease, so these are that lease's.
-static WAITS: Mutex<Waits> =
-    Mutex::new(Waits { began: None, last_long_ended: None, last_large_ended: None });
+static WAITS: Mutex<Waits> = Mutex::new(Waits { began: None, last_long_ended: None });
 
 /// The waits of frames for their host's answer. A host that stands still cannot time those itself.
 struct Waits {
     began: Option<Instant>,
     last_long_ended: Option<Instant>,
-    /// That of the last long one which was for a large save.
-    last_large_ended: Option<Instant>,
 }
 
 /// Whether frames have been in a wait of [`STALL_MIN`] or more at any time `since`.
@@ -61,12 +57,11 @@ pub fn were_held(since: Instant) -> bool {
     waits.began.is_some_and(|it| it.elapsed() >= STALL_MIN) || waits.last_long_ended >= Some(since)
 }
 
-/// Whether a large save has held frames for [`STALL_MIN`] or more, at any time in `span`. It is `None` while
-/// a wait goes on that may turn out so.
-pub fn were_held_by_large_save(span: &Range<Instant>) -> Option<bool> {
-    let waits = WAITS.lock();
-    let were_held = waits.last_large_ended >= Some(span.start);
-    (were_held || waits.began.is_none_or(|it| it > span.end)).then_some(were_held)
+/// As [`were_held`], for the waits that overlap `span`. It is `None` while one goes on that is not long yet.
+pub fn were_held_in(span: &Range<Instant>) -> Option<bool> {
+    let is_waiting = WAITS.lock().began.is_some_and(|it| it <= span.end);
+    let were_held = were_held(span.start);
+    (were_held || !is_waiting).then_some(were_held)
 }
 
 /// Answers shims for as long as the host runs.
@@ -98,12 +93,8 @@ async fn answer(host: Host, shim: tokio::net::UnixStream) -> io::Result<()> {
     loop {
         shim.read_u8().await?;
         outages.note_busy_link();
-        let answer = match gate.pass_frames().await {
-            Ok(false) => PASS,
-            Ok(true) => PASS_AFTER_LARGE_SAVE,
-            Err(_) => NEVER,
-        };
-        shim.write_u8(answer).await?;
+        let passed = gate.pass(Output::Traffic, Ungated::of(Ok(PASS))).await;
+        shim.write_u8(passed.unwrap_or(NEVER)).await?;
     }
 }
 
@@ -192,10 +183,10 @@ impl FrameGate {
     fn may_pass(&mut self) -> bool {
         let (lease, began) = (*self.lease.wait(), Instant::now());
         WAITS.lock().began = Some(began);
-        let answer = loop {
+        let may_pass = loop {
             match self.ask() {
-                Ok(answer) => break answer,
-                Err(_) if !is_listed(&self.registry, lease) => break NEVER,
+                Ok(answer) => break answer == PASS,
+                Err(_) if !is_listed(&self.registry, lease) => break false,
                 Err(_) => std::thread::sleep(ACCEPT_PAUSE),
             }
         };
@@ -203,11 +194,8 @@ impl FrameGate {
         waits.began = None;
         if ended - began >= STALL_MIN {
             waits.last_long_ended = Some(ended);
-            if answer == PASS_AFTER_LARGE_SAVE {
-                waits.last_large_ended = Some(ended);
-            }
         }
-        answer != NEVER
+        may_pass
     }
 
     fn ask(&mut self) -> io::Result<u8> {

@@ -57,14 +57,6 @@ impl OutputGate {
         self.0.note_network();
     }
 
-    /// Lets a container's frames pass. Returns whether they have waited for more of an upload than a sync
-    /// call may leave for them.
-    pub async fn pass_frames(&self) -> Result<bool> {
-        let uploaded = self.0.uploaded_bytes();
-        self.pass(Output::Traffic, Ungated(Ok(()))).await?;
-        Ok(self.0.has_outrun_network_since(uploaded))
-    }
-
     /// Call it once `output` has been taken from the container, and send on only what it returns.
     /// An error is an output too. It fails with `Fenced` if the save that it needs can never be made.
     pub async fn pass<T>(&self, kind: Output, Ungated(output): Ungated<T>) -> Result<T> {

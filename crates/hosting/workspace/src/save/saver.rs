@@ -260,11 +260,6 @@ impl Saver {
         self.has_network.load(SeqCst) && self.unsent_data_bytes() > GATED_DATA_BYTES_MAX
     }
 
-    pub fn has_outrun_network_since(&self, uploaded: u64) -> bool {
-        self.granted.given.is_on_overlay()
-            && self.uploaded_bytes().saturating_sub(uploaded) > GATED_DATA_BYTES_MAX
-    }
-
     fn unsent_data_bytes(&self) -> u64 {
         self.account.held().saturating_sub(self.metadata.lock().bytes())
     }
