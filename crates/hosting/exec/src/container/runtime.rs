@@ -23,8 +23,8 @@ const RUNC: &str = "runc";
 const CRUN: &str = "crun";
 const GVISOR: &str = "runsc";
 /// By default gVisor keeps writes to the root in an overlay, and takes the root for its own, so that
-/// its caches would hide what `put` writes. It would also keep sockets' files in its own memory.
-const GVISOR_ARGUMENTS: [&str; 3] = ["--overlay2=none", "--file-access=shared", "--host-uds=all"];
+/// its caches would hide what `put` writes.
+const GVISOR_ARGUMENTS: [&str; 2] = ["--overlay2=none", "--file-access=shared"];
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct RuntimeArgs {
