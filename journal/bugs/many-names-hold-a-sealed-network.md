@@ -1,11 +1,11 @@
-# A save of many names holds a sealed container's network
+# A save of many names held a sealed container's network
 
 **Found by** a tester of 0.9.
 
-**How it showed.** On FUSE, with a store of 4 MB/s, a program made 200,000 empty files. Its sync returned at once, and its next request timed out after 2 s, with a score.
+**How it showed.** On FUSE with a store of 4 MB/s, a program made 200,000 empty files. Its `sync` returned at once, and its next request timed out and was scored.
 
-**Cause.** A sync call waits for its save only if over 6 MiB of data are unsent. The names were 12 MB, and do not count.
+**Cause.** [The bound](a-large-sync-fails-a-sealed-download.md) on what a sync call may run ahead of counted only files' data.
 
-**Open.** Changed metadata could count too. That was not tried.
+**Fix.** The call also waits if more metadata is unsaved than starts a save by itself, which is about 15,000 files. So do changes that would swell an earlier sync's save that far.
 
-**Test.** None. On a loaded machine the background saves could keep up with the program, and a strict test would then pass by chance.
+**Tests.** `with_a_network_no_sync_runs_ahead_of_many_names` and `with_a_network_many_names_after_a_sync_wait_only_for_its_save`.

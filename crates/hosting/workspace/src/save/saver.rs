@@ -257,7 +257,9 @@ impl Saver {
     }
 
     fn would_hold_network_up(&self) -> bool {
-        self.has_network.load(SeqCst) && self.unsent_data_bytes() > GATED_DATA_BYTES_MAX
+        let has_many_names = || self.metadata.lock().bytes() > METADATA_BYTES_BEFORE_SAVE as u64;
+        self.has_network.load(SeqCst)
+            && (self.unsent_data_bytes() > GATED_DATA_BYTES_MAX || has_many_names())
     }
 
     fn unsent_data_bytes(&self) -> u64 {
