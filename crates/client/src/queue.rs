@@ -23,7 +23,8 @@ impl Client {
         goes_on: impl FnMut(&Error) -> bool,
     ) -> Result<Resumed> {
         let ask = |wait| async move { self.call(&Resume { wait, ..call.clone() }).await };
-        self.in_turn(call.session, &call.key, call.wait.unwrap_or_default(), ask, goes_on).await
+        self.in_turn(call.session, &call.key, call.wait.clone().unwrap_or_default(), ask, goes_on)
+            .await
     }
 
     /// As [`Self::resume_in_turn`]. The children have the files that the parent has at their turn.
@@ -35,7 +36,7 @@ impl Client {
         let parent = call.from.session;
         let ask =
             |wait| async move { self.call_saving(&Spawn { wait, ..call.clone() }, parent).await };
-        self.in_turn(parent, &call.key, call.wait.unwrap_or_default(), ask, goes_on).await
+        self.in_turn(parent, &call.key, call.wait.clone().unwrap_or_default(), ask, goes_on).await
     }
 
     /// As [`Self::resume_in_turn`].
@@ -47,7 +48,7 @@ impl Client {
         let ask = |wait| async move {
             self.call_saving(&RollBack { wait, ..call.clone() }, call.to.session).await
         };
-        let wait = Wait { for_running_trial: true, ..call.wait.unwrap_or_default() };
+        let wait = Wait { for_running_trial: true, ..call.wait.clone().unwrap_or_default() };
         self.in_turn(call.lease.session, &call.key, wait, ask, goes_on).await
     }
 
@@ -61,7 +62,7 @@ impl Client {
     ) -> Result<T> {
         let mut place = None;
         loop {
-            let answer = match ask(Some(wait)).await {
+            let answer = match ask(Some(wait.clone())).await {
                 Err(error) => error,
                 placed => return placed,
             };

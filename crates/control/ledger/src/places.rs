@@ -19,7 +19,7 @@ const ROWS_AT_ONCE: usize = 1024;
 pub enum Role {
     #[default]
     Start,
-    /// Its trial has asked for more headroom than the cluster keeps.
+    /// Earlier releases gave it to a start that had asked for more headroom than the cluster keeps.
     WideStart,
     Continuation,
 }
@@ -36,6 +36,19 @@ pub struct Placed {
     /// The lease has ended, and its session may still move with its place.
     #[serde(with = "crate::stored::added")]
     pub is_kept: bool,
+    /// It is `None` for a verifier of another family, and in the rows of earlier releases.
+    #[serde(with = "crate::stored::added")]
+    pub trial: Option<Trial>,
+}
+
+/// The trial that a lease belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trial {
+    /// It tells the trials of a family apart. The leases that one call starts are one trial.
+    pub id: u64,
+    /// The number of the session that was the start from which the lease descends.
+    pub origin: u64,
+    pub headroom: u32,
 }
 
 /// Where a lease is that was granted to a waiting call which only some hosts could take.
@@ -43,7 +56,7 @@ pub struct Placed {
 pub struct Binding {
     /// The hash of the host's name.
     pub host: u64,
-    /// Its trial has asked for more headroom than those hosts keep.
+    /// Only earlier releases set it. [`Trial::headroom`] has taken its place.
     pub is_wide: bool,
 }
 
@@ -90,7 +103,8 @@ pub async fn rebuild(shard: &Shard, found: &mut Vec<Placed>) -> Result<()> {
                 let session = (*key == *Session::key(id)).then(|| Session::decode(&value));
                 if let Some(held) = session.transpose()?.filter(|it| it.holder.is_some()) {
                     let (lease, role) = (held.lease(), Role::Start);
-                    found.push(Placed { lease, role, binding: None, parent: None, is_kept: false });
+                    let (binding, parent, trial) = (None, None, None);
+                    found.push(Placed { lease, role, binding, parent, is_kept: false, trial });
                 }
                 Key::of_session(id).range().end
             }

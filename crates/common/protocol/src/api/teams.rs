@@ -7,9 +7,12 @@ use utoipa::ToSchema;
 use super::Done;
 use crate::call;
 
+/// How many leases a call may name in [`Wait::holds`].
+pub const HOLDS_MAX: usize = 1024;
+
 /// Has a call wait its turn if there is no room. Until then it is answered `unavailable` with
 /// `queued`, and keeps its place for as long as it is sent again with the same key.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Wait {
     /// That of the last `queued`. It restores the call's place after its server has died.
@@ -18,6 +21,9 @@ pub struct Wait {
     pub headroom: u32,
     /// A running trial needs the lease, although it is of another family, as a verifier's is.
     pub for_running_trial: bool,
+    /// Up to 1,024 leases that the caller keeps until it is answered, beside those of mounted
+    /// ancestors. They make it a running trial's call, and let a deadlock be found.
+    pub holds: Vec<LeaseId>,
 }
 
 /// Gives up the place of a waiting call at once. It does nothing if the call has none.

@@ -7,17 +7,18 @@ use forklog_core::limits::LEASE_TERM;
 use forklog_core::{Error, ErrorCode, Queued, Result, SessionId};
 use forklog_ledger::Reader;
 use forklog_ledger::keys::Digest;
-use forklog_ledger::places::Role;
+use forklog_ledger::places::{Binding, Placed};
 use forklog_ledger::sessions::Session;
-use forklog_protocol::api::{Done, LeaveQueue};
+use forklog_protocol::api::{Done, HOLDS_MAX, LeaveQueue};
 use tokio::time::{Instant, timeout};
 
 use super::line::{Waiter, poll_interval};
-use super::policy::{Bond, Obstacle, Purpose, Stage, Ticket, Verdict};
-use super::quotas;
-use super::tickets::{Applicant, ticket_id};
+use super::policy::{Obstacle, Purpose, Stage, Ticket, Verdict};
+use super::tickets::{Applicant, Application, ticket_id};
+use super::trials::Lineage;
 use super::view::View;
-use crate::soft_state::HostSet;
+use super::{Places, quotas};
+use crate::soft_state::{HostSet, host_hash};
 use crate::{Node, ShardLeader};
 
 const COUNT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -27,8 +28,8 @@ const COUNT_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Pass {
     /// How many leases it may acquire.
     pub count: u64,
-    pub role: Role,
-    pub bond: Option<Bond>,
+    lineage: Lineage,
+    is_bound: bool,
     pub is_move: bool,
     /// The hosts whose places are for calls that come first.
     pub barred: HostSet,
@@ -42,9 +43,29 @@ pub struct Admission<'a> {
     pub pass: Pass,
     /// It is `None` if the call acquires nothing.
     ticket: Option<Ticket>,
+    holds: Vec<SessionId>,
     is_promised: bool,
     /// When it first tried the hosts in this turn.
     tried: Instant,
+}
+
+impl Pass {
+    /// The row in the index of places for the lease that `session` has just been given on `host`.
+    pub fn row_of(&self, places: &Places, session: &Session, host: &str) -> Placed {
+        // A move keeps what its place was, as does a repeat that only takes its leases to other hosts.
+        let is_same = self.is_move || self.count == 0;
+        let known = places.trials(|it| it.lineage_of(session.id)).filter(|_| is_same);
+        let is_bound = self.is_bound || known.is_some_and(|it| it.host.is_some());
+        let lineage = known.unwrap_or(self.lineage);
+        Placed {
+            lease: session.lease(),
+            role: lineage.role,
+            binding: is_bound.then(|| Binding { host: host_hash(host), is_wide: false }),
+            parent: session.parent.map(|it| it.session.number),
+            is_kept: false,
+            trial: lineage.trial_of(session.id),
+        }
+    }
 }
 
 pub fn now_ms(node: &Node) -> u64 {
@@ -66,10 +87,14 @@ impl ShardLeader {
     pub(crate) async fn admit(&self, call: Applicant<'_>) -> Result<Admission<'_>> {
         let (node, can_wait) = (&*self.node, call.wait.is_some());
         let mut tried = Instant::now();
-        if call.count == 0 {
+        if call.wait.as_ref().is_some_and(|it| it.holds.len() > HOLDS_MAX) {
+            return Err(Error::invalid(format!(
+                "a call names at most {HOLDS_MAX} leases that it holds"
+            )));
+        } else if call.count == 0 {
             self.leave_queue(call.session, call.call_key.key);
-            let pass = Pass::default();
-            return Ok(Admission { leader: self, pass, ticket: None, is_promised: false, tried });
+            let (pass, ticket, holds) = Default::default();
+            return Ok(Admission { leader: self, pass, ticket, holds, is_promised: false, tried });
         }
         let limit = quotas::of(node, call.session.family.namespace()).await?.leases;
         let meets_queue = can_wait || node.sharing.view.lock().has_queue();
@@ -82,64 +107,77 @@ impl ShardLeader {
         let moving = call.given_back.filter(|_| call.fork.is_none()).unwrap_or(call.session);
         let row = self.shard.row::<Session>(moving).await?;
         let hosts = if meets_queue { Some(self.survey(&call).await?) } else { None };
-        let ticket = self.ticket_of(&call, row.as_ref(), hosts.as_ref()).await?;
+        let Application { ticket, holds, lineage } =
+            self.application_of(&call, row.as_ref(), hosts.as_ref()).await?;
         let mut pass = Pass {
             count: ticket.count,
-            role: ticket.role,
-            bond: ticket.bond,
+            lineage,
+            is_bound: ticket.is_bound,
             is_move: ticket.purpose == Purpose::Move,
             barred: HostSet::default(),
             awaits_hosts: can_wait && hosts.as_ref().is_some_and(|it| it.refusal.is_some()),
         };
         if is_hindered {
             let view = &mut *node.sharing.view.lock();
-            let has_waited = call.wait.is_some_and(|it| it.since_ms.is_some());
+            let has_waited = call.wait.as_ref().is_some_and(|it| it.since_ms.is_some());
             if !has_waited && call.given_back.is_none() && !view.line.has(ticket.id) {
                 call.check_can_fit(row.as_ref(), limit.filter(|_| !pass.is_move), hosts.as_ref())?;
             }
             if let Some((pool, survey)) = ticket.pool.zip(hosts) {
                 view.line.pools.insert(pool, survey.hosts);
             }
-            (pass.barred, tried) = self.take_turn(view, ticket)?;
+            (pass.barred, tried) = self.take_turn(view, ticket, &holds)?;
             view.line.promise(&ticket, u64::saturating_add);
         }
-        Ok(Admission { leader: self, pass, ticket: Some(ticket), is_promised: is_hindered, tried })
+        Ok(Admission {
+            leader: self,
+            pass,
+            ticket: Some(ticket),
+            holds,
+            is_promised: is_hindered,
+            tried,
+        })
     }
 
     /// Gives the hosts that the call must avoid, and when it first tried the others.
-    fn take_turn(&self, view: &mut View, ticket: Ticket) -> Result<(HostSet, Instant)> {
+    fn take_turn(
+        &self,
+        view: &mut View,
+        ticket: Ticket,
+        holds: &[SessionId],
+    ) -> Result<(HostSet, Instant)> {
         let (node, can_wait, now) = (&*self.node, ticket.can_wait, Instant::now());
         let (margin, has_queue) = (view.margin(node, &ticket, can_wait), view.has_queue());
         let plan = view.plan(node);
         let ahead = plan.lengths.get(&ticket.namespace).map_or(0, |it| it.calls);
-        let still_barred = plan.room.pools.barred.clone();
-        let is_doomed = plan.room.deadlocks.doomed.contains(&ticket.id);
+        let still_barred = plan.room.pools.barred_to(&ticket);
         // A key is not used up while its call waits, so it may come again with another request.
         let known = view.line.remove(ticket.id).filter(|it| it.ticket.count == ticket.count);
         // A fork whose parent has been paused since its verdict would now start a trial.
-        let is_judged = known.as_ref().is_some_and(|it| it.ticket.purpose == ticket.purpose);
+        let is_judged = known.as_ref().is_some_and(|it| it.ticket.purpose.is_like(&ticket.purpose));
         let waiter = match known {
             _ if ticket.purpose == Purpose::Move => return Ok((HostSet::default(), now)),
             Some(Waiter { verdict: Verdict::Admit(_), barred, tried, .. }) if is_judged => {
                 let barred = HostSet::new(&*barred & &*still_barred);
                 return Ok((barred, tried.unwrap_or(now)));
             }
-            Some(_) if is_doomed && is_judged => {
-                return Err(deadlock(&ticket));
-            }
+            Some(Waiter { is_doomed: true, .. }) if is_judged => return Err(deadlock(&ticket)),
             Some(known) if can_wait => {
                 let since_ms = known.ticket.since_ms.min(ticket.since_ms);
-                let ticket = Ticket { since_ms, stage: known.ticket.stage, ..ticket };
+                let Ticket { stage, is_excused, .. } = known.ticket;
+                let ticket = Ticket { since_ms, stage, is_excused, ..ticket };
                 match is_judged {
                     true => Waiter { ticket, ..known },
                     false => self.waiter(ticket, Obstacle::Cluster, known.ahead),
                 }
             }
             _ => {
+                let not_before = if can_wait { view.readmits_from(node, &ticket) } else { now };
                 let room = view.room_for(node, &ticket);
                 let admitted = match can_wait || has_queue {
-                    true => room.admit(&ticket, margin),
-                    false => room.admit_by_quota(&ticket, margin),
+                    true if not_before > Instant::now() => Err(lack_of(&ticket)),
+                    true => room.take(&ticket, margin),
+                    false => room.take_by_quota(&ticket, margin),
                 };
                 let obstacle = match admitted {
                     Ok(barred) => {
@@ -153,17 +191,20 @@ impl ShardLeader {
                 } else if view.line.is_full_for(ticket.namespace) {
                     return Err(Error::unavailable("too many calls are waiting for room"));
                 }
-                self.waiter(ticket, obstacle, ahead)
+                Waiter { not_before, ..self.waiter(ticket, obstacle, ahead) }
             }
         };
-        Err(queue(view, waiter))
+        Err(queue(view, Waiter { holds: holds.to_vec(), ..waiter }))
     }
 
     fn waiter(&self, ticket: Ticket, obstacle: Obstacle, ahead: u64) -> Waiter {
         let (verdict, now) = (Verdict::Wait(obstacle), Instant::now());
         Waiter {
             ticket,
+            holds: Vec::new(),
             verdict,
+            is_doomed: false,
+            not_before: now,
             ahead,
             joined: now,
             chosen: None,
@@ -192,6 +233,7 @@ impl Admission<'_> {
         };
         let mut waiter =
             self.leader.waiter(Ticket { stage: Stage::HasTurn, ..ticket }, lack_of(&ticket), 0);
+        waiter.holds.clone_from(&self.holds);
         if !self.pass.is_move && self.tried.elapsed() < LEASE_TERM {
             waiter.verdict = Verdict::Admit(self.pass.barred.clone());
             (waiter.barred, waiter.tried) = (self.pass.barred.clone(), Some(self.tried));
@@ -213,7 +255,10 @@ fn lack_of(ticket: &Ticket) -> Obstacle {
 /// Puts the call in line, and gives the answer that tells its caller so.
 fn queue(view: &mut View, waiter: Waiter) -> Error {
     let (ticket, ahead, pause) = (waiter.ticket, waiter.ahead, poll_interval(waiter.ahead));
-    let obstacle = if let Verdict::Wait(it) = waiter.verdict { it } else { lack_of(&ticket) };
+    let obstacle = match waiter.verdict {
+        Verdict::Wait(it) | Verdict::Yield(it) => it,
+        _ => lack_of(&ticket),
+    };
     view.line.insert(Waiter { due: Instant::now() + pause, ..waiter });
     let queued = Queued { since_ms: ticket.since_ms, ahead, retry_ms: pause.as_millis() as u64 };
     Error { queued: Some(queued.into()), ..no_room(view, &ticket, obstacle) }
@@ -229,17 +274,14 @@ fn no_room(view: &View, ticket: &Ticket, obstacle: Obstacle) -> Error {
         (Obstacle::Quota, Some(limit)) => {
             (format!("the namespace's limit of {limit} leases leaves"), ErrorCode::OverQuota)
         }
-        (Obstacle::Hosts | Obstacle::HostsHeadroom, _) => {
-            ("the hosts that could take it have".into(), ErrorCode::NoRoom)
-        }
+        (Obstacle::Hosts, _) => ("the hosts that could take it have".into(), ErrorCode::NoRoom),
         _ => ("the cluster has".into(), ErrorCode::NoRoom),
     };
     Error::unavailable(format!("{place} no room for {what}")).with_code(code)
 }
 
-fn deadlock(Ticket { count, .. }: &Ticket) -> Error {
-    Error::invalid(format!(
-        "{count} more leases cannot fit beside the trials that are all waiting to fork"
-    ))
-    .with_hint(format!("start trials with a headroom of {count}, so that fewer run at once"))
+fn deadlock(Ticket { count, held, .. }: &Ticket) -> Error {
+    let headroom = count + held.forks;
+    Error::invalid(format!("{count} more leases cannot fit beside those that waiting trials hold"))
+        .with_hint(format!("start trials with a headroom of {headroom}, so that fewer run at once"))
 }

@@ -11,34 +11,36 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::places::{self, Count, Counts};
-use super::policy::{
-    BoundStart, Crowd, Extent, FIRST_START, HEAD_MAX, PoolId, Rank, Stage, Ticket, TicketId,
-    Verdict,
-};
+use super::policy::deadlocks::{Holder, Ruling};
+use super::policy::{BoundClaim, Claims, PoolId, Purpose, Rank, Stage, Ticket, TicketId, Verdict};
 use crate::soft_state::HostSet;
 
+/// So many of a long line's oldest calls are known to every server.
+const HEAD_MAX: usize = 256;
 /// For so many of the pools that a team waits for, some calls are judged however far back they are.
 const POOLS_MAX: usize = 4096;
 const TEAM_CALLS_MAX: usize = 200_000;
 /// Past this a server takes calls only for the head of a team's line, so no team can shut out another.
 const CALLS_MAX: usize = 500_000;
+/// So many of the sessions that a call holds take as much memory as the call, and count as another.
+const HOLDS_PER_CALL: usize = 16;
 const POLL_MIN: Duration = Duration::from_millis(200);
 const POLL_MAX: Duration = Duration::from_secs(10);
 /// The further back a call is, the less often it asks, so a long line costs little more than a short one.
 const POLL_PER_CALL_AHEAD: Duration = Duration::from_millis(5);
 /// A caller that is this late has left. If it has not, its `since_ms` gets it its place back.
-const LATENESS_MAX: Duration = Duration::from_secs(5);
+pub const LATENESS_MAX: Duration = Duration::from_secs(5);
 
-type PromisedIn = BTreeMap<(PoolId, Option<BoundStart>), u64>;
+type PromisedIn = BTreeMap<(PoolId, Option<BoundClaim>), u64>;
 
 #[derive(Default)]
 pub struct Line {
     waiters: BTreeMap<TicketId, Waiter>,
     /// Those of the waiters that have not been let in.
     teams: BTreeMap<Namespace, TeamLine>,
-    forks: BTreeMap<Extent, Forks>,
     /// The places of those that have, and of the calls that are now getting their leases.
     promised: BTreeMap<ShardId, Counts>,
+    promised_claims: Claims,
     /// How many of those places are in each pool.
     promised_in: PromisedIn,
     /// The hosts of each pool. A call names its own again whenever it asks.
@@ -50,19 +52,20 @@ struct TeamLine {
     order: BTreeMap<Rank, TicketId>,
     by_pool: BTreeMap<Option<PoolId>, BTreeMap<Rank, TicketId>>,
     leases: u64,
-}
-
-/// How many waiting forks have each parent, and each size.
-#[derive(Default)]
-struct Forks {
-    parents: BTreeMap<Option<SessionId>, u64>,
-    sizes: BTreeMap<u64, u64>,
+    /// How many calls those count as, with what they hold.
+    bulk: usize,
 }
 
 #[derive(Clone)]
 pub struct Waiter {
     pub ticket: Ticket,
+    /// The sessions that its caller keeps mounted meanwhile.
+    pub holds: Vec<SessionId>,
     pub verdict: Verdict,
+    /// It and other calls wait for each other's leases, so it must fail for them to go on.
+    pub is_doomed: bool,
+    /// Older calls may be on their way back to a new server until then.
+    pub not_before: Instant,
     /// How many calls of its team come first. Far back in the line it is an estimate.
     pub ahead: u64,
     pub joined: Instant,
@@ -88,12 +91,17 @@ pub struct Length {
 pub struct Summary {
     /// Only these calls are judged.
     pub heads: Vec<Ticket>,
-    /// The youngest of the other forks.
-    pub tails: Vec<Ticket>,
-    pub crowds: BTreeMap<Extent, Crowd>,
     pub lengths: BTreeMap<Namespace, Length>,
     pub promised: BTreeMap<ShardId, Counts>,
+    pub promised_claims: Claims,
     pub promised_in: PromisedIn,
+    pub pools: BTreeMap<PoolId, HostSet>,
+}
+
+/// The calls of a line that may be in a deadlock, with the hosts that they need.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Holders {
+    pub calls: Vec<Holder>,
     pub pools: BTreeMap<PoolId, HostSet>,
 }
 
@@ -111,6 +119,10 @@ impl Summary {
 }
 
 impl Waiter {
+    fn bulk(&self) -> usize {
+        1 + self.holds.len() / HOLDS_PER_CALL
+    }
+
     /// Its own ticket keeps the stage to which it falls back if it is not chosen again.
     fn as_announced(&self) -> Ticket {
         Ticket { stage: self.chosen.map_or(self.ticket.stage, |_| Stage::Chosen), ..self.ticket }
@@ -131,15 +143,20 @@ impl Line {
     }
 
     pub fn is_full_for(&self, namespace: Namespace) -> bool {
-        let own = self.teams.get(&namespace).map_or(0, |team| team.order.len());
-        own >= TEAM_CALLS_MAX || own >= HEAD_MAX && self.waiters.len() >= CALLS_MAX
+        let own = self.teams.get(&namespace).map_or(0, |team| team.bulk);
+        let all = || self.teams.values().map(|team| team.bulk).sum::<usize>();
+        own >= TEAM_CALLS_MAX || own >= HEAD_MAX && all() >= CALLS_MAX
     }
 
     pub fn promise(&mut self, ticket: &Ticket, by: fn(u64, u64) -> u64) {
         let count = Count::of(ticket.count, ticket.role);
         places::change(self.promised.entry(ticket.shard).or_default(), ticket.namespace, count, by);
+        if let Some(claim) = ticket.claim() {
+            let key = (ticket.namespace, claim);
+            places::change_number(&mut self.promised_claims, key, ticket.count, by);
+        }
         if let Some(pool) = ticket.pool {
-            let key = (pool, ticket.bound_start());
+            let key = (pool, ticket.bound_claim());
             places::change_number(&mut self.promised_in, key, ticket.count, by);
         }
     }
@@ -154,13 +171,14 @@ impl Line {
             team.order.insert(ticket.rank(), ticket.id);
             team.by_pool.entry(ticket.pool).or_default().insert(ticket.rank(), ticket.id);
             team.leases += ticket.count;
-            self.count_fork(&ticket, u64::saturating_add);
+            team.bulk += waiter.bulk();
         }
         self.waiters.insert(ticket.id, waiter);
     }
 
     pub fn remove(&mut self, id: TicketId) -> Option<Waiter> {
-        let waiter @ Waiter { ticket, .. } = self.waiters.remove(&id)?;
+        let waiter = self.waiters.remove(&id)?;
+        let ticket = waiter.ticket;
         if waiter.verdict.admits() {
             self.promise(&ticket, u64::saturating_sub);
         } else if let Some(team) = self.teams.get_mut(&ticket.namespace) {
@@ -171,38 +189,56 @@ impl Line {
                 team.by_pool.remove(&ticket.pool);
             }
             team.leases -= ticket.count;
+            team.bulk -= waiter.bulk();
             if team.order.is_empty() {
                 self.teams.remove(&ticket.namespace);
             }
-            self.count_fork(&ticket, u64::saturating_sub);
         }
         Some(waiter)
     }
 
-    fn count_fork(&mut self, ticket: &Ticket, by: fn(u64, u64) -> u64) {
-        for extent in ticket.extents() {
-            let Forks { parents, sizes } = self.forks.entry(extent).or_default();
-            places::change_number(parents, ticket.parent(), 1, by);
-            places::change_number(sizes, ticket.count, 1, by);
-            if sizes.is_empty() {
-                self.forks.remove(&extent);
+    /// A move is left out, since no limit applies to it, and its place is the one that it holds.
+    pub fn holders(&self, now_ms: u64) -> Holders {
+        let mut list = Holders::default();
+        for Waiter { ticket, holds, verdict, is_doomed, .. } in self.waiters.values() {
+            let is_waiting = !verdict.admits() && !is_doomed && ticket.purpose != Purpose::Move;
+            if is_waiting && !holds.is_empty() && ticket.has_waited_long(now_ms) {
+                let Ticket { id, since_ms, namespace, count, pool, .. } = *ticket;
+                list.pools.extend(pool.and_then(|it| Some((it, self.pools.get(&it)?.clone()))));
+                list.calls.push(Holder {
+                    id,
+                    since_ms,
+                    namespace,
+                    count,
+                    pool,
+                    holds: holds.clone(),
+                });
             }
+        }
+        list
+    }
+
+    pub fn enforce(&mut self, ruling: &Ruling) {
+        for id in &ruling.refused {
+            self.waiters.entry(*id).and_modify(|it| it.is_doomed = true);
+        }
+        // A turn brings it among the calls that are judged, however far back it was.
+        if let Some(mut waiter) = ruling.excused.and_then(|id| self.remove(id)) {
+            (waiter.ticket.is_excused, waiter.ticket.stage) = (true, Stage::HasTurn);
+            self.insert(waiter);
         }
     }
 
     pub fn summary(&self) -> Summary {
         let (promised, promised_in) = (self.promised.clone(), self.promised_in.clone());
-        let mut summary = Summary { promised, promised_in, ..Summary::default() };
-        for (namespace, TeamLine { order, by_pool, leases }) in &self.teams {
+        let promised_claims = self.promised_claims.clone();
+        let mut summary = Summary { promised, promised_claims, promised_in, ..Summary::default() };
+        for (namespace, TeamLine { order, by_pool, leases, .. }) in &self.teams {
             // The calls for a full host must not hide those for the others.
             let mut judged = BTreeSet::from_iter(order.values().take(HEAD_MAX));
             let share = HEAD_MAX.div_ceil(by_pool.len());
             for line in by_pool.values().take(POOLS_MAX) {
                 judged.extend(line.values().take(share));
-                let youngest =
-                    line.range(..FIRST_START).rev().map(|(_, id)| self.waiters[id].ticket);
-                let forks = youngest.filter(|it| it.parent().is_some()).take(share);
-                summary.tails.extend(forks.filter(|it| !judged.contains(&it.id)));
             }
             let head = judged.iter().map(|id| self.waiters[id].as_announced());
             let since_ms = head.clone().map(|ticket| ticket.since_ms).min().unwrap_or(u64::MAX);
@@ -210,14 +246,6 @@ impl Line {
             summary.lengths.insert(*namespace, length);
             summary.heads.extend(head);
         }
-        summary.crowds.extend(self.forks.iter().filter_map(
-            |(extent, Forks { parents, sizes })| {
-                Some((
-                    *extent,
-                    Crowd { parents: parents.len() as u64, smallest: *sizes.keys().next()? },
-                ))
-            },
-        ));
         let named = summary.heads.iter().filter_map(|ticket| ticket.pool);
         for pool in BTreeSet::from_iter(named.chain(self.promised_in.keys().map(|it| it.0))) {
             summary.pools.extend(self.pools.get(&pool).map(|hosts| (pool, hosts.clone())));

@@ -5,18 +5,18 @@
 //! while the place is still counted. Therefore no number of deaths and moves takes a team past it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{Epoch, LeaseId, Namespace, SessionId};
-use forklog_ledger::places::{Binding, Placed, Role};
+use forklog_ledger::places::{Placed, Role};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 
-use super::policy::{Ages, Bond, BoundStart, BoundStarts, STALLED_AFTER};
+use super::policy::{Ages, BoundClaims, Claims, LONG_WAIT};
+use super::trials::{Lineage, Member, Presence, Trials};
 
 /// A caller that has been told of a lost lease moves it well within this.
 const KEPT_FOR: Duration = Duration::from_secs(10);
@@ -29,9 +29,8 @@ const ENDING_MAX: Duration = Duration::from_secs(2);
 pub struct Count {
     /// The places that take up the capacity of live hosts.
     pub placed: u64,
-    /// Those of them that start trials, and of these, those that are a [`Role::WideStart`].
+    /// Those of them that stand for trials.
     pub starts: u64,
-    pub wide_starts: u64,
     /// The leases of silent hosts, which count only against their team's limit.
     pub silent: u64,
 }
@@ -42,7 +41,8 @@ pub type Counts = BTreeMap<Namespace, Count>;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     pub counts: Counts,
-    pub bound: Arc<BoundStarts>,
+    pub claims: Claims,
+    pub bound: Arc<BoundClaims>,
 }
 
 #[derive(Default)]
@@ -62,9 +62,8 @@ pub struct Delivery<'a> {
 #[derive(Clone, Copy)]
 struct Place {
     epoch: Epoch,
-    role: Role,
-    binding: Option<Binding>,
-    /// The second at which its trial began, or 0 if that was before this leader.
+    lineage: Lineage,
+    /// The second at which it was taken, or 0 if that was before this leader.
     began: u64,
     /// A move took it, so it is kept if the new lease is never mounted.
     is_moved: bool,
@@ -86,24 +85,19 @@ enum Standing {
 #[derive(Default)]
 struct State {
     places: BTreeMap<SessionId, Place>,
-    /// The keys of `places` that are no starts.
-    continuations: BTreeSet<SessionId>,
+    trials: Trials,
     in_delivery: BTreeSet<SessionId>,
     /// The leases that a transaction has begun to end, and when.
     ending: BTreeMap<LeaseId, Instant>,
     /// Those of `ending` that a forced delete took from their hosts.
     deleted: BTreeSet<LeaseId>,
-    totals: Tally,
-    /// How many of the starts began in each second.
-    began: BTreeMap<u64, u64>,
-    last_trial_ended: Option<Instant>,
+    last_freed: Option<Instant>,
 }
 
 impl Count {
     pub fn of(placed: u64, role: Role) -> Self {
         let starts = if role == Role::Continuation { 0 } else { placed };
-        let wide_starts = if role == Role::WideStart { placed } else { 0 };
-        Self { placed, starts, wide_starts, silent: 0 }
+        Self { placed, starts, silent: 0 }
     }
 
     pub fn leases(self) -> u64 {
@@ -113,7 +107,6 @@ impl Count {
     pub fn combine(&mut self, other: Self, by: fn(u64, u64) -> u64) {
         self.placed = by(self.placed, other.placed);
         self.starts = by(self.starts, other.starts);
-        self.wide_starts = by(self.wide_starts, other.wide_starts);
         self.silent = by(self.silent, other.silent);
     }
 }
@@ -144,22 +137,21 @@ pub fn sum<'a>(parts: impl Iterator<Item = &'a Counts>) -> Counts {
 impl Places {
     /// `None` while they would be too low.
     pub(super) fn tally(&self) -> Option<Tally> {
-        self.complete.get().map(|()| self.state.lock().totals.clone())
+        self.complete.get().map(|()| self.state.lock().trials.tally.clone())
     }
 
     pub(super) fn add_ages_to(&self, ages: &mut Ages) {
         let state = self.state.lock();
-        let is_turning_over = state.last_trial_ended.is_some_and(|at| at.elapsed() < STALLED_AFTER);
-        ages.add(&state.began, is_turning_over);
+        let is_turning_over = state.last_freed.is_some_and(|at| at.elapsed() < LONG_WAIT);
+        ages.add(&state.trials.cohorts, is_turning_over);
     }
 
-    pub fn bond_of(&self, session: SessionId) -> Option<Bond> {
-        self.state.lock().places.get(&session)?.binding.map(|it| Bond { is_wide: it.is_wide })
+    pub fn has(&self, session: SessionId) -> bool {
+        self.state.lock().places.contains_key(&session)
     }
 
-    /// `None` if the session has no place.
-    pub fn role_of(&self, session: SessionId) -> Option<Role> {
-        self.state.lock().places.get(&session).map(|place| place.role)
+    pub(super) fn trials<T>(&self, read: impl FnOnce(&Trials) -> T) -> T {
+        read(&self.state.lock().trials)
     }
 
     pub(super) fn is_moved(&self, session: SessionId) -> bool {
@@ -168,17 +160,14 @@ impl Places {
 
     /// The lease is being granted, or the ledger says what it was granted for.
     pub fn grant(&self, placed: Placed, is_moved: bool, began: u64) {
-        let Placed { lease: LeaseId { session, epoch }, role, binding, is_kept, .. } = placed;
+        let Placed { lease: LeaseId { session, epoch }, is_kept, .. } = placed;
         let mut state = self.state.lock();
         let known = state.places.get(&session).copied();
         if known.is_none_or(|place| place.epoch <= epoch) {
             let began = known.filter(|_| is_moved).map_or(began, |it| it.began);
-            // A fork whose family has no other lease stands for its trial, as after a `roll_back`.
-            let is_alone = state.places.range(family_of(session)).all(|(it, _)| *it == session);
-            let is_heir = role == Role::Continuation && session.number > 1 && is_alone;
-            let role = if is_heir { Role::Start } else { role };
+            let lineage = Lineage::of(&placed);
             let standing = if is_kept { Standing::Kept(Instant::now()) } else { Standing::Running };
-            state.insert(session, Place { epoch, role, binding, began, is_moved, standing });
+            state.insert(session, Place { epoch, lineage, began, is_moved, standing });
         }
     }
 
@@ -187,9 +176,9 @@ impl Places {
         let mut state = self.state.lock();
         let known = state.places.get(&session).copied();
         if known.is_none_or(|it| it.epoch < epoch || it.epoch == epoch && it.is_lost()) {
-            let (binding, began) = known.map_or((None, 0), |it| (it.binding, it.began));
-            let (role, standing) = (known.map_or(Role::Start, |it| it.role), Standing::Running);
-            state.insert(session, Place { epoch, role, binding, began, is_moved: false, standing });
+            let (lineage, began) = known.map(|it| (it.lineage, it.began)).unwrap_or_default();
+            let standing = Standing::Running;
+            state.insert(session, Place { epoch, lineage, began, is_moved: false, standing });
         }
     }
 
@@ -208,11 +197,6 @@ impl Places {
             Some(it) if it.is_lost() => state.set(session, Standing::Lost(Instant::now())),
             _ => {}
         }
-    }
-
-    /// Whether the session takes up the capacity of a live host.
-    pub(super) fn is_placed(&self, session: SessionId) -> bool {
-        self.state.lock().places.get(&session).is_some_and(|it| it.count().placed > 0)
     }
 
     pub fn deliver(&self, sessions: Vec<SessionId>) -> Delivery<'_> {
@@ -353,10 +337,6 @@ impl Drop for Delivery<'_> {
     }
 }
 
-fn family_of(session: SessionId) -> RangeInclusive<SessionId> {
-    SessionId { number: 0, ..session }..=SessionId { number: u64::MAX, ..session }
-}
-
 impl Place {
     fn has_ended(self) -> bool {
         matches!(self.standing, Standing::Kept(_) | Standing::Claimed(_))
@@ -366,13 +346,12 @@ impl Place {
         matches!(self.standing, Standing::Lost(_))
     }
 
-    fn count(self) -> Count {
-        match self.standing {
-            Standing::Silent(_) | Standing::Lost(_) | Standing::Claimed(_) => {
-                Count { silent: 1, ..Count::default() }
-            }
-            Standing::Running | Standing::Kept(_) => Count::of(1, self.role),
-        }
+    fn as_member(self) -> Member {
+        let presence = match self.standing {
+            Standing::Silent(_) | Standing::Lost(_) | Standing::Claimed(_) => Presence::Silent,
+            Standing::Running | Standing::Kept(_) => Presence::Placed,
+        };
+        Member { lineage: self.lineage, began: self.began, presence }
     }
 }
 
@@ -387,40 +366,18 @@ impl State {
     }
 
     fn insert(&mut self, session: SessionId, place: Place) {
-        self.remove(session);
-        self.count(session, place, u64::saturating_add);
         self.places.insert(session, place);
-        self.continuations.extend((place.role == Role::Continuation).then_some(session));
+        self.trials.set(session, Some(place.as_member()));
     }
 
-    /// A trial may go on in a fork, which then counts as its start.
     fn free(&mut self, session: SessionId) {
-        let Some(start) = self.remove(session).filter(|it| it.role != Role::Continuation) else {
-            return;
-        };
-        let Some(&heir) = self.continuations.range(family_of(session)).next() else {
-            self.last_trial_ended = Some(Instant::now());
-            return;
-        };
-        let (place, is_wide) = (self.places[&heir], start.binding.is_some_and(|it| it.is_wide));
-        let binding = place.binding.map(|it| Binding { is_wide, ..it });
-        self.insert(heir, Place { role: start.role, began: start.began, binding, ..place });
+        if self.remove(session).is_some() {
+            self.last_freed = Some(Instant::now());
+        }
     }
 
     fn remove(&mut self, session: SessionId) -> Option<Place> {
-        self.continuations.remove(&session);
-        let place = self.places.remove(&session)?;
-        self.count(session, place, u64::saturating_sub);
-        Some(place)
-    }
-
-    fn count(&mut self, session: SessionId, place: Place, by: fn(u64, u64) -> u64) {
-        let (namespace, count, began) = (session.family.namespace(), place.count(), place.began);
-        change(&mut self.totals.counts, namespace, count, by);
-        change_number(&mut self.began, began, count.starts, by);
-        if let Some(Binding { host, is_wide }) = place.binding.filter(|_| count.starts > 0) {
-            let start = BoundStart { namespace, bond: Bond { is_wide }, began };
-            change_number(Arc::make_mut(&mut self.totals.bound), (host, start), 1, by);
-        }
+        self.trials.set(session, None);
+        self.places.remove(&session)
     }
 }

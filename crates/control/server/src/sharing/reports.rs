@@ -120,6 +120,9 @@ pub async fn send(node: &Node) {
 fn advance(node: &Node, tick: u64) -> Report {
     let mut view = node.sharing.view.lock();
     let shards = view.refresh(node);
+    if tick.is_multiple_of(TICKS_PER_SWEEP) {
+        view.look_at_pools(node);
+    }
     if view.line.calls() > 0 {
         let lengths = view.plan(node).lengths.clone();
         if tick.is_multiple_of(TICKS_PER_SWEEP) {

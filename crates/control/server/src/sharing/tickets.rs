@@ -1,15 +1,18 @@
 //! Finds out what a call that wants leases is for, and refuses one that could never have them.
 
+use std::collections::BTreeSet;
+
 use forklog_core::{Error, ErrorCode, Result, SessionId};
 use forklog_ledger::Reader;
 use forklog_ledger::keys::{Digest, IdempotencyKey};
-use forklog_ledger::places::Role;
+use forklog_ledger::places::{Role, Trial};
 use forklog_ledger::sessions::Session;
 use forklog_protocol::Wire;
 use forklog_protocol::api::{Limits, Wait};
 
 use super::admission::now_ms;
-use super::policy::{Bond, Purpose, Stage, Ticket, TicketId, kept};
+use super::policy::{Held, Purpose, Stage, Ticket, TicketId};
+use super::trials::Lineage;
 use super::upkeep::may_move;
 use crate::ShardLeader;
 use crate::handlers::sessions::defaults::as_stored;
@@ -25,10 +28,21 @@ pub struct Applicant<'a> {
     pub count: u32,
     /// One of the sessions that an earlier copy acquired, and then gave back.
     pub given_back: Option<SessionId>,
+    /// The sessions that earlier copies have acquired, and still have.
+    pub acquired: Vec<SessionId>,
     pub wanted: Wanted<'a>,
     /// This server has not heard the wanted hosts, but they may well exist.
     pub are_away: bool,
     pub wait: Option<Wait>,
+}
+
+/// A call as the queue knows it.
+pub(super) struct Application {
+    pub ticket: Ticket,
+    /// The sessions that its caller keeps mounted while it waits.
+    pub holds: Vec<SessionId>,
+    /// What its leases will be, but for their hosts and parents.
+    pub lineage: Lineage,
 }
 
 pub fn ticket_id(session: SessionId, key: Digest) -> TicketId {
@@ -37,69 +51,91 @@ pub fn ticket_id(session: SessionId, key: Digest) -> TicketId {
 
 impl ShardLeader {
     /// `row` is `None` if the parent of a repeated spawn has been deleted.
-    pub(super) async fn ticket_of(
+    pub(super) async fn application_of(
         &self,
         call: &Applicant<'_>,
         row: Option<&Session>,
         hosts: Option<&Survey>,
-    ) -> Result<Ticket> {
-        let (purpose, parents_host) = self.purpose_of(call, row).await?;
-        let role = match (purpose, hosts) {
-            (Purpose::Move, _) => {
-                row.and_then(|it| self.holders.places.role_of(it.id)).unwrap_or_default()
-            }
-            (Purpose::Continue { .. }, _) => Role::Continuation,
-            (Purpose::Start { headroom }, Some(it)) if headroom > kept(it.cluster_capacity) => {
-                Role::WideStart
-            }
-            (Purpose::Start { .. }, _) => Role::Start,
+    ) -> Result<Application> {
+        let (id, wait) = (ticket_id(call.session, call.call_key.key), call.wait.as_ref());
+        let moving = match row.filter(|_| call.fork.is_none()) {
+            Some(row) if self.claim_place(row).await? => Some(row.id),
+            _ => None,
         };
+        let parent = match call.fork {
+            Some(_) => Some(call.session),
+            None => row.and_then(|it| Some(it.parent?.session)),
+        };
+        let mounted = self.mounted(parent.filter(|_| moving.is_none()), row).await?;
+        let namespace = call.session.family.namespace();
+        let named = wait.iter().flat_map(|it| &it.holds).map(|it| it.session);
+        let named = named.filter(|it| it.family.namespace() == namespace);
+
+        let (purpose, lineage, held, holds) = self.holders.places.trials(|trials| {
+            if let Some(session) = moving {
+                let lineage = trials.lineage_of(session).unwrap_or_default();
+                return (Purpose::Move, lineage, Held::default(), Vec::new());
+            }
+            let mut holds = trials.ancestors(mounted.map(|(session, _)| session));
+            holds.extend(named.clone().chain(call.acquired.iter().copied()));
+            // A fork is of its parent's trial, or else of the one that it names in its family.
+            let kin = mounted.map(|(it, _)| it).into_iter().chain(named);
+            let mut kin = kin.filter(|it| it.family == call.session.family);
+            let trial = kin.find_map(|it| trials.lineage_of(it)?.trial_of(it));
+            let sibling = call.acquired.iter().find_map(|it| trials.lineage_of(*it));
+            let headroom = wait.map_or(0, |it| it.headroom);
+            let is_started = wait.is_some_and(|it| it.for_running_trial || !it.holds.is_empty())
+                || mounted.is_some() && (headroom == 0 || trial.is_some_and(|it| it.headroom > 0));
+            let lineage = match sibling {
+                Some(sibling) => sibling.of_sibling(),
+                None if is_started => {
+                    // A fork of a session that has no place stands for its trial, as after a roll-back.
+                    let alone = parent.filter(|_| mounted.is_none());
+                    let alone =
+                        alone.map(|it| Trial { id: it.number, origin: it.number, headroom: 0 });
+                    Lineage::fork(trial.or(alone))
+                }
+                None => Lineage::start(id as u64, headroom),
+            };
+            let trial = lineage.trial.filter(|_| lineage.role == Role::Continuation);
+            let forks = trial.map_or(0, |it| trials.forks_of(call.session.family, it));
+            let rest = trial.map_or(0, |it| u64::from(it.headroom).saturating_sub(forks));
+            // A spawn that has some of its places has started, and must not wait for its own leases.
+            let purpose = match is_started || sibling.is_some() {
+                true => Purpose::Continue { rest: rest.saturating_sub(call.count.into()) },
+                false => Purpose::Start { headroom: headroom.into() },
+            };
+            let holds = Vec::from_iter(BTreeSet::from_iter(holds));
+            let (starts, known_forks) = trials.count(&holds);
+            let held = Held {
+                trial: trial.map_or(id as u64, |it| it.id ^ call.session.family.number),
+                starts,
+                forks: known_forks.max(if rest > 0 { forks } else { 0 }),
+                is_in_pool: hosts.zip(mounted).is_some_and(|(it, on)| it.hosts.contains(&on.1)),
+            };
+            (purpose, lineage, held, holds)
+        });
         // The caller says since when it has waited, which cannot be before its session was made.
         let created_ms = row.and_then(|it| u64::try_from(it.created).ok()).unwrap_or(0) * 1000;
-        let since_ms = call.wait.and_then(|it| it.since_ms).map(|it| it.max(created_ms));
+        let since_ms = wait.and_then(|it| it.since_ms).map(|it| it.max(created_ms));
+        let pool = hosts.filter(|it| !it.is_whole_cluster).map(|it| it.id);
         let ticket = Ticket {
-            id: ticket_id(call.session, call.call_key.key),
+            id,
             shard: self.shard.id(),
             since_ms: since_ms.unwrap_or_else(|| now_ms(&self.node)),
-            namespace: call.session.family.namespace(),
+            namespace,
             count: call.count.into(),
             purpose,
-            role,
-            can_wait: call.wait.is_some(),
-            pool: hosts.filter(|it| !it.is_whole_cluster).map(|it| it.id),
-            bond: None,
-            is_beside_parent: hosts.zip(parents_host).is_some_and(|it| it.0.hosts.contains(&it.1)),
+            role: lineage.role,
+            can_wait: wait.is_some(),
+            pool,
+            // Hosts that are named may be the whole cluster only until another has come back.
+            is_bound: wait.is_some() && (pool.is_some() || matches!(call.wanted, Wanted::Named(_))),
+            held,
             stage: Stage::InLine,
+            is_excused: false,
         };
-        // Hosts that are named may be the whole cluster only until another has come back.
-        let is_bound = ticket.pool.is_some() || matches!(call.wanted, Wanted::Named(_));
-        let places = hosts.filter(|_| is_bound && ticket.can_wait).map(|it| it.capacity);
-        let bond = places.map(|it| Bond { is_wide: ticket.headroom_within(it) > kept(it) });
-        Ok(Ticket { bond, ..ticket })
-    }
-
-    /// Also gives the host of a mounted parent.
-    async fn purpose_of(
-        &self,
-        call: &Applicant<'_>,
-        row: Option<&Session>,
-    ) -> Result<(Purpose, Option<u64>)> {
-        let parent = match row {
-            Some(row) if call.fork.is_some() => with_host(row),
-            Some(row) if self.claim_place(row).await? => return Ok((Purpose::Move, None)),
-            Some(row) => self.mounted_parent(row).await?,
-            None => None,
-        };
-        let Wait { headroom, for_running_trial, .. } = call.wait.unwrap_or_default();
-        let (parent, host) = parent.unzip();
-        let purpose = match for_running_trial || headroom == 0 && parent.is_some() {
-            // A parent on a dead host is in nobody's way.
-            true => {
-                Purpose::Continue { parent: parent.filter(|it| self.holders.places.is_placed(*it)) }
-            }
-            false => Purpose::Start { headroom: headroom.into() },
-        };
-        Ok((purpose, host))
+        Ok(Application { ticket, holds, lineage })
     }
 
     /// Says whether the session still has a place to move with.
@@ -110,17 +146,23 @@ impl ShardLeader {
             places.take(lease);
         }
         places.keep_longer(session.id);
-        Ok(places.role_of(session.id).is_some()
-            && (session.holder.is_some() || may_move(self, lease).await?))
+        Ok(places.has(session.id) && (session.holder.is_some() || may_move(self, lease).await?))
     }
 
-    async fn mounted_parent(&self, child: &Session) -> Result<Option<(SessionId, u64)>> {
-        // Most parents have no place, which spares a cold resume the read.
-        let has_place = |parent: &SessionId| self.holders.places.role_of(*parent).is_some();
-        let Some(parent) = child.parent.map(|it| it.session).filter(has_place) else {
-            return Ok(None);
-        };
-        Ok(self.shard.row::<Session>(parent).await?.as_ref().and_then(with_host))
+    /// Gives the call's parent with its host, if it is mounted. `row` is the call's own session's.
+    async fn mounted(
+        &self,
+        parent: Option<SessionId>,
+        row: Option<&Session>,
+    ) -> Result<Option<(SessionId, u64)>> {
+        Ok(match parent {
+            Some(parent) if row.is_some_and(|it| it.id == parent) => row.and_then(with_host),
+            // Most parents have no place, which spares a cold resume the read.
+            Some(parent) if self.holders.places.has(parent) => {
+                self.shard.row::<Session>(parent).await?.as_ref().and_then(with_host)
+            }
+            _ => None,
+        })
     }
 
     pub(super) async fn survey(&self, call: &Applicant<'_>) -> Result<Survey> {

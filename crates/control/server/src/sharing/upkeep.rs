@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
 use forklog_core::retry::{FOREVER, retry};
-use forklog_core::{EndCause, ErrorKind, LeaseId, Result, SessionId};
-use forklog_ledger::places::{Placed, Role};
+use forklog_core::{EndCause, ErrorKind, LeaseId, Result};
+use forklog_ledger::places::Placed;
 use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, endings, leases, places as index};
 use forklog_log::Shard;
@@ -53,13 +53,7 @@ async fn count_inherited(leader: &ShardLeader) {
     let (places, shard) = (&leader.holders.places, leader.shard.id());
     let read = || read_places(&leader.shard);
     let (mut indexed, all) = (BTreeSet::new(), read().await);
-    let mounted = BTreeSet::from_iter(all.iter().map(|it| it.lease.session));
-    for mut placed in all {
-        // The index does not say which forks have come to stand for their trials, so all that may do count.
-        let parent = placed.parent.map(|number| SessionId { number, ..placed.lease.session });
-        if placed.role == Role::Continuation && parent.is_some_and(|it| !mounted.contains(&it)) {
-            placed.role = Role::Start;
-        }
+    for placed in all {
         places.grant(placed, false, 0);
         indexed.extend((!placed.is_kept).then_some(placed.lease));
     }

@@ -1,6 +1,6 @@
 //! What one server knows of the whole cluster's leases and waiting calls, and its plan for them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use forklog_core::{Namespace, ShardId};
@@ -9,13 +9,13 @@ use forklog_ledger::quotas::{Quota, Quotas};
 use tokio::time::Instant;
 
 use super::admission::now_ms;
-use super::line::{Length, Line, Summary};
+use super::line::{LATENESS_MAX, Length, Line, Summary};
 use super::places::{self, Count, Counts, Tally};
 use super::policy::{
-    Ages, Extent, Margin, Obstacle, PoolId, Pools, Room, STALLED_AFTER, Scope, Stage, Team, Ticket,
-    Verdict,
+    Ages, Margin, PoolId, Pools, Room, Scope, Sightings, Stage, Team, Ticket, Verdict,
 };
 use crate::Node;
+use crate::soft_state::HostSet;
 
 /// Calls that arrive within this time are judged by one plan, so a storm costs few.
 const PLAN_LASTS: Duration = Duration::from_millis(50);
@@ -39,11 +39,9 @@ pub struct View {
     last_reports: BTreeMap<ShardId, LastReport>,
     plan: Option<Plan>,
     recent: Recent,
-    /// For each team that waits, and under `None` for the cluster: its leases, and since when it has
-    /// had that many.
-    unchanged: BTreeMap<Option<Namespace>, (u64, Instant)>,
-    /// Since when every plan has found a deadlock there.
-    stuck: BTreeMap<Extent, Instant>,
+    sightings: Sightings,
+    /// When this run of the server first heard of a call that had queued elsewhere, or before it.
+    first_return: Option<Instant>,
 }
 
 struct Peer {
@@ -92,7 +90,7 @@ impl View {
         self.peers.insert(server, Peer { heard: Instant::now(), line, ages });
     }
 
-    /// The ages of the starts in this server's shards. Only a queue has a use for them.
+    /// The ages of the leases in this server's shards. Only a queue has a use for them.
     pub fn own_ages(&self, node: &Node) -> Ages {
         let mut ages = Ages::default();
         if self.has_queue() {
@@ -122,14 +120,30 @@ impl View {
         let closed = closed.map(|shard| (shard, as_hosts_list(node, |it| it == shard)));
         let own = Vec::from_iter(closed.chain(led));
         self.shards.extend(own.iter().cloned());
-        if !self.has_queue() {
-            self.unchanged.clear();
-        }
-        // Plans are made without a break only while calls wait here.
-        if self.line.calls() == 0 {
-            self.stuck.clear();
-        }
         own
+    }
+
+    /// Notes the ages of the leases on the hosts that calls wait for.
+    pub fn look_at_pools(&mut self, node: &Node) {
+        let all = self.peers.values().flat_map(|it| &it.line.pools).chain(&self.line.pools);
+        let pools = BTreeMap::from_iter(all);
+        let hosts = BTreeSet::from_iter(pools.values().flat_map(|it| it.iter().copied()));
+        let all =
+            if hosts.is_empty() { Vec::new() } else { node.hosts.census(|it| hosts.contains(&it)) };
+        let wanted = all.into_iter().filter(|it| hosts.contains(&it.hash));
+        self.sightings.update(now_ms(node) / 1000, wanted.map(|it| (it.hash, it.leases)));
+    }
+
+    /// From when a call may be let in that has queued before, and that this server does not know.
+    /// If no other server knows it either, then the line was lost, and its older calls may be backing
+    /// off. They are given as long to come back as any caller may be late, once in a server's life.
+    pub fn readmits_from(&mut self, node: &Node, ticket: &Ticket) -> Instant {
+        let waited = Duration::from_millis(now_ms(node).saturating_sub(ticket.since_ms));
+        let is_known = |peer: &Peer| peer.line.lengths.contains_key(&ticket.namespace);
+        match waited > node.hosts.age() && !self.peers.values().any(is_known) {
+            true => *self.first_return.get_or_insert_with(Instant::now) + LATENESS_MAX,
+            false => Instant::now(),
+        }
     }
 
     pub fn counts(&self, node: &Node) -> Counts {
@@ -192,8 +206,7 @@ impl View {
         };
         let orphaned = self.last_reports.values().filter(is_orphaned).map(|it| &it.imminent);
         let promised = lines.flat_map(|line| line.promised.values());
-        let held = self.counts(node);
-        let counts = places::sum(promised.chain(orphaned).chain([&held]));
+        let counts = places::sum(promised.chain(orphaned).chain([&self.counts(node)]));
         let (mut tickets, mut lengths) = (BTreeMap::new(), BTreeMap::<_, Length>::new());
         // A call whose shard has moved may be in two lines, and this server's is then the newer.
         for line in self.peers.values().map(|it| &it.line).chain([&own]) {
@@ -205,31 +218,27 @@ impl View {
                 sum.since_ms = sum.since_ms.min(more.since_ms);
             }
         }
-        self.unchanged.retain(|team, _| team.is_none_or(|it| lengths.contains_key(&it)));
-        let (mut room, mut ages) = (self.room(node, counts, &held), self.own_ages(node));
-        self.peers.values().for_each(|it| ages.add(&it.ages.began, it.ages.is_turning_over));
-        room.lasting = ages.at(now_ms(node));
-        room.pools = Pools::with_starts(self.shards.values().map(|it| it.bound.clone()).collect());
+        let (mut room, mut ages) = (self.room(node, counts), self.own_ages(node));
+        self.peers.values().for_each(|it| ages.add(&it.ages.cohorts, it.ages.is_turning_over));
+        room.lasting = ages.at(now_ms(node), node.hosts.capacity());
+        self.shards.values().for_each(|it| room.add_claims(&it.claims));
+        let bound = self.shards.values().map(|it| it.bound.clone());
+        room.pools = Pools::new(bound.collect(), self.sightings.clone());
         for line in self.peers.values().map(|it| &it.line).chain([&own]) {
-            room.deadlocks.add(&line.crowds, &line.tails);
+            room.add_claims(&line.promised_claims);
             for (pool, hosts) in &line.pools {
                 room.pools.learn(*pool, hosts, || node.hosts.rooms());
             }
-            for ((pool, start), count) in &line.promised_in {
-                room.pools.take(*pool, *start, *count);
+            for ((pool, claim), count) in &line.promised_in {
+                room.pools.take(*pool, *claim, *count, &HostSet::default());
             }
         }
-        let overdue = self.stuck.iter().filter(|(_, since)| since.elapsed() > STALLED_AFTER);
-        room.deadlocks.overdue = overdue.map(|(extent, _)| *extent).collect();
         let verdicts = room.serve(tickets.into_values().collect());
-        let since = |it: &Extent| (*it, self.stuck.get(it).copied().unwrap_or_else(Instant::now));
-        self.stuck = room.deadlocks.stuck.iter().map(since).collect();
         self.apply(verdicts, node.cluster.roster().members.len() > 1);
         Plan { made: Instant::now(), room, lengths }
     }
 
-    /// `held` lacks the promises in `counts`. One that comes to nothing must not hide a stall.
-    fn room(&mut self, node: &Node, mut counts: Counts, held: &Counts) -> Room {
+    fn room(&self, node: &Node, mut counts: Counts) -> Room {
         for namespace in self.quotas.iter().flat_map(|quotas| quotas.by_namespace.keys()) {
             counts.entry(*namespace).or_default();
         }
@@ -241,29 +250,14 @@ impl View {
             let Quota { leases, weight } = self.quota_of(namespace);
             // After every server has restarted, a team could otherwise take its whole limit again.
             let limit = leases.map(|limit| if are_all_counted { limit.into() } else { 0 });
-            let is_stalled =
-                self.is_stalled(Some(namespace), held.get(&namespace).map_or(0, |it| it.leases()));
-            let scope = Scope::new(limit, count.leases(), count.starts + count.silent, is_stalled);
+            let scope = Scope::new(limit, count.leases(), count.starts + count.silent);
             teams.insert(namespace, Team { scope, weight });
         }
         // Heartbeats stand in for an uncounted shard, and do not list its newest leases yet.
         if !node.hosts.has_heard_all() && !self.are_all_counted(node) {
             all.starts = node.hosts.capacity();
         }
-        let is_stalled = self.is_stalled(None, held.values().map(|it| it.placed).sum());
-        Room::new(
-            Scope::new(Some(node.hosts.capacity()), all.placed, all.starts, is_stalled),
-            teams,
-            all.wide_starts > 0,
-        )
-    }
-
-    fn is_stalled(&mut self, team: Option<Namespace>, leases: u64) -> bool {
-        let last = self.unchanged.entry(team).or_insert((leases, Instant::now()));
-        if last.0 != leases {
-            *last = (leases, Instant::now());
-        }
-        last.1.elapsed() > STALLED_AFTER
+        Room::new(Scope::new(Some(node.hosts.capacity()), all.placed, all.starts), teams)
     }
 
     /// Servers see a change at different times, and so may choose different calls for one place. A call
@@ -280,6 +274,7 @@ impl View {
                 let is_too_new = waiter.joined.elapsed() < news_takes;
                 match &verdict {
                     _ if waiter.verdict.admits() => {}
+                    Verdict::Admit(_) if Instant::now() < waiter.not_before => {}
                     Verdict::Admit(barred) => {
                         if waiter.chosen.is_none() {
                             waiter.barred = barred.clone();
@@ -295,12 +290,7 @@ impl View {
                 }
                 match verdict {
                     Verdict::Gather if !is_too_new => waiter.ticket.stage = Stage::HasTurn,
-                    // No room gathers during these waits, so a turn must not outlast them.
-                    Verdict::Wait(
-                        Obstacle::Quota | Obstacle::Headroom | Obstacle::HostsHeadroom,
-                    ) => {
-                        waiter.ticket.stage = Stage::InLine;
-                    }
+                    Verdict::Yield(_) => waiter.ticket.stage = Stage::InLine,
                     _ => {}
                 }
                 is_pending &= !waiter.verdict.admits();

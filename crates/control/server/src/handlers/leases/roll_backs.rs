@@ -57,7 +57,7 @@ async fn roll_back(
     let _moving = call.is_move().then(|| leader.moving.enter(call.lease.session));
     let mounted = async {
         let admission = match call_key.is_used(&leader.shard).await? {
-            true => Box::pin(request.admit(call.lease.session, None, call.wait)).await?,
+            true => Box::pin(request.admit(call.lease.session, None, call.wait.clone())).await?,
             false => Box::pin(prepare(&mut request, &call, attempt.caller)).await?,
         };
         commit(&mut request, &call, attempt.caller, admission).await
@@ -141,7 +141,7 @@ async fn prepare<'a>(
     // The place of a session that has been resumed since is its new holder's, so this queues as a fork.
     let unchanged = Limits::default();
     let as_fork = (!has_own_place).then_some((1, &unchanged));
-    let admission = request.admit(lease.session, as_fork, call.wait).await;
+    let admission = request.admit(lease.session, as_fork, call.wait.clone()).await;
 
     if let Some(&Unnoticed { carry_on, .. }) = for_host {
         let stay = |cause| unnoticed::instead_of_waiting(lease, cause);

@@ -2,19 +2,19 @@
 //! see the same cluster make the same choice.
 //!
 //! The next call is always the first of the team with the fewest leases for its weight. Within a
-//! team, the calls of running trials come first, and then the oldest. A call must fit two *scopes*:
-//! its team's limit, and the cluster. One that does not fit closes that scope to the calls behind it,
-//! so that room gathers for it however large it is.
+//! team, the calls of running trials come first, and then the oldest. A call must fit each *scope*
+//! that its leases count in: its team's limit, the cluster, and the `pools` of hosts that it needs.
 //!
-//! If the leases that start trials filled a scope, and all then forked, each would wait for the others
-//! for ever. So starts leave some places, and those are never closed to running trials. A call holds
-//! back only what it can use: one that waits for some hosts closes only those `pools`, and one that
-//! waits for its own headroom stops only its own team's starts. So does one that `lasting` leases
-//! keep out. The starts that are bound to a pool leave places there too.
+//! [`Scope::lack`] alone says what fits. Everything else asks it about scopes that might come to be.
+//! A call that does not fit holds others back only if it would fit beside the `lasting` leases, and
+//! `deadlocks` are the calls that do not fit beside what waiting calls hold.
 
-mod deadlocks;
+pub mod deadlocks;
 mod lasting;
+#[cfg(test)]
+mod laws;
 mod pools;
+mod scopes;
 #[cfg(test)]
 mod tests;
 
@@ -22,16 +22,18 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
 use std::time::Duration;
 
-pub use deadlocks::{Crowd, Deadlocks, Extent, HEAD_MAX};
-use forklog_core::{Namespace, SessionId, ShardId};
+use forklog_core::{Namespace, ShardId};
 use forklog_ledger::places::Role;
-pub use lasting::{Ages, Lasting};
-pub use pools::{Bond, BoundStart, BoundStarts, PoolId, Pools};
+pub use lasting::{Ages, Cohort, Lasting, Sightings};
+pub use pools::{BoundClaim, BoundClaims, PoolId, Pools};
+pub use scopes::{Claim, Claims, Scope, kept};
+use scopes::{Gate, Hold, Lack};
 use serde::{Deserialize, Serialize};
 
 use crate::soft_state::HostSet;
 
-pub const STALLED_AFTER: Duration = Duration::from_secs(30);
+/// A call that has waited so long is taken to be in for a long wait, and perhaps in a deadlock.
+pub const LONG_WAIT: Duration = Duration::from_secs(30);
 
 /// A call that wants leases.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,14 +45,26 @@ pub struct Ticket {
     pub count: u64,
     pub purpose: Purpose,
     pub role: Role,
-    /// A caller that does not wait can take part in no deadlock.
     pub can_wait: bool,
     /// It is `None` if any host will do.
     pub pool: Option<PoolId>,
-    pub bond: Option<Bond>,
-    /// Its parent is mounted on one of the hosts that could take it.
-    pub is_beside_parent: bool,
+    /// It waits for some of the hosts, so its trial's forks may need those too.
+    pub is_bound: bool,
+    pub held: Held,
     pub stage: Stage,
+    /// Nothing else can move, so it needs only free places.
+    pub is_excused: bool,
+}
+
+/// The leases of a call's own shard that its caller keeps while it waits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held {
+    /// The calls of one trial hold the same leases, and have the same number here.
+    pub trial: u64,
+    pub starts: u64,
+    pub forks: u64,
+    /// Its parent is mounted on one of the hosts that could take it.
+    pub is_in_pool: bool,
 }
 
 /// A call at a later stage comes first, although the teams' shares change.
@@ -69,8 +83,8 @@ pub type TicketId = u128;
 pub enum Purpose {
     /// It replaces a lease that its team is still charged for.
     Move,
-    /// A running trial needs it. The trial keeps the lease of `parent` while it waits.
-    Continue { parent: Option<SessionId> },
+    /// A running trial needs it, and its headroom lets it ask for `rest` more before it gives any back.
+    Continue { rest: u64 },
     /// It starts a trial, and leaves at least `headroom` places for what trials need later.
     Start { headroom: u64 },
 }
@@ -81,46 +95,21 @@ pub enum Verdict {
     Admit(HostSet),
     /// The free places are being kept for it.
     Gather,
+    /// It keeps its turn if it has one.
     Wait(Obstacle),
-    /// It and other calls wait for each other's leases, so it must fail for them to go on.
-    Deadlock,
+    /// Other teams may go first, so no turn outlasts this wait.
+    Yield(Obstacle),
 }
 
+/// The scope that a call does not fit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Obstacle {
     Quota,
     Cluster,
-    /// The cluster has room for the call, but not for the headroom that its team's trials need.
-    Headroom,
     Hosts,
-    /// As `Headroom`, for the hosts that could take it.
-    HostsHeadroom,
 }
 
-/// Places that calls compete for.
-#[derive(Clone, Copy, Debug)]
-pub struct Scope {
-    size: u64,
-    used: u64,
-    /// Those of `used` that were granted to starts.
-    starts: u64,
-    /// The places of the parents of waiting forks, which no waiting will free.
-    parents: u64,
-    gate: Gate,
-    /// No place has been freed for a long time.
-    is_stalled: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Gate {
-    Open,
-    RunningTrialsOnly,
-    WaitingTrialsOnly,
-    /// Only [`Scope::lets_pass`] opens it.
-    Closed,
-}
-
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Team {
     pub scope: Scope,
     pub weight: u32,
@@ -141,26 +130,32 @@ pub struct Room {
     teams: BTreeMap<Namespace, Team>,
     pub pools: Pools,
     pub lasting: Lasting,
-    pub deadlocks: Deadlocks,
-    has_wide_start: bool,
-    /// The teams whose next start waits for its headroom, in a pool or in the whole cluster.
-    held_back: BTreeSet<(Namespace, Option<PoolId>)>,
+    /// The forks that waiting calls hold, and so which no waiting will free.
+    held: BTreeMap<Extent, u64>,
+    /// Whose starts must not pass an older call, in a pool or in the whole cluster. A team of `None`
+    /// stands for the starts of any team that ask for more headroom than is kept.
+    held_back: BTreeSet<(Option<Namespace>, Option<PoolId>)>,
 }
 
-/// How many of `size` places are kept for running trials. It is enough for a usual fork of 16,
-/// unless that would idle more than a quarter of them.
-pub fn kept(size: u64) -> u64 {
-    (size / 4).min(16).max(size / 16)
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Extent {
+    Team(Namespace),
+    Pool(PoolId),
+    Cluster,
 }
 
 /// Where a ticket stands in its team's line.
 pub type Rank = (Reverse<Stage>, Reverse<bool>, u64, TicketId);
-/// The calls of running trials all come before this.
-pub const FIRST_START: Rank = (Reverse(Stage::InLine), Reverse(false), 0, 0);
 
 impl Verdict {
     pub fn admits(&self) -> bool {
         matches!(self, Self::Admit(_))
+    }
+}
+
+impl Purpose {
+    pub fn is_like(&self, other: &Self) -> bool {
+        std::mem::discriminant(self) == std::mem::discriminant(other)
     }
 }
 
@@ -173,122 +168,74 @@ impl Ticket {
         matches!(self.purpose, Purpose::Move | Purpose::Continue { .. })
     }
 
-    fn is_waiting_trial(&self) -> bool {
-        self.can_wait && self.is_for_running_trial()
-    }
-
     pub fn headroom(&self) -> u64 {
         if let Purpose::Start { headroom } = self.purpose { headroom } else { 0 }
     }
 
-    /// Forks that could never fit in a pool of this size are not meant for it.
-    pub fn headroom_within(&self, places: u64) -> u64 {
-        if self.count + self.headroom() <= places { self.headroom() } else { 0 }
+    pub fn has_waited_long(&self, now_ms: u64) -> bool {
+        u128::from(now_ms.saturating_sub(self.since_ms)) > LONG_WAIT.as_millis()
     }
 
-    /// What it adds to the starts of its pool, until its leases are counted.
-    pub fn bound_start(&self) -> Option<BoundStart> {
-        let bond = self.bond.filter(|_| self.role != Role::Continuation)?;
-        Some(BoundStart { namespace: self.namespace, bond, began: u64::MAX })
-    }
-
-    fn with_parent(&self) -> u64 {
-        self.count + u64::from(self.parent().is_some())
-    }
-
-    pub fn parent(&self) -> Option<SessionId> {
-        if let Purpose::Continue { parent } = self.purpose { parent } else { None }
-    }
-}
-
-impl Scope {
-    /// It is so large that it never fills, and so small that no sum overflows.
-    const UNLIMITED: u64 = 1 << 60;
-
-    pub fn new(size: Option<u64>, used: u64, starts: u64, is_stalled: bool) -> Self {
-        let size = size.unwrap_or(Self::UNLIMITED);
-        Self { size, used, starts, parents: 0, gate: Gate::Open, is_stalled }
-    }
-
-    fn is_open_to(&self, ticket: &Ticket) -> bool {
-        match self.gate {
-            Gate::Open => true,
-            Gate::RunningTrialsOnly => ticket.is_for_running_trial(),
-            Gate::WaitingTrialsOnly => ticket.is_waiting_trial(),
-            Gate::Closed => self.lets_pass(ticket),
+    /// What its leases would stay until.
+    pub fn claim(&self) -> Option<Claim> {
+        match self.purpose {
+            Purpose::Continue { rest: 0 } | Purpose::Start { headroom: 0 } | Purpose::Move => None,
+            Purpose::Continue { rest } => Some(Claim { needs: rest, is_start: false }),
+            Purpose::Start { headroom } => Some(Claim { needs: headroom, is_start: true }),
         }
     }
 
-    /// Whether it may have places that gather for another call, which may be waiting for its trial.
-    fn lets_pass(&self, ticket: &Ticket) -> bool {
-        let is_kept_for = self.used.saturating_sub(self.starts) + ticket.count <= kept(self.size);
-        ticket.is_waiting_trial() && (is_kept_for || self.is_stalled)
+    /// What it adds to its pool, until its leases are counted.
+    pub fn bound_claim(&self) -> Option<BoundClaim> {
+        let start = (self.role != Role::Continuation).then_some(Claim { needs: 0, is_start: true });
+        let claim = self.claim().or(start).filter(|_| self.is_bound)?;
+        Some(BoundClaim { namespace: self.namespace, claim, began: u64::MAX })
     }
 
-    /// Whether the starts would still leave the kept places, and `headroom`. A lone one need not.
-    fn leaves(&self, headroom: u64, ticket: &Ticket, margin: u64) -> bool {
-        let others = self.starts + margin;
-        ticket.is_for_running_trial()
-            || !ticket.can_wait
-            || others == 0
-            || others + ticket.count + kept(self.size).max(headroom) <= self.size
-    }
-
-    fn has_places_for(&self, ticket: &Ticket, taken: u64) -> bool {
-        self.used + taken + ticket.count <= self.size
-    }
-
-    fn take(&mut self, ticket: &Ticket) {
-        self.used += ticket.count;
-        self.starts += if ticket.role == Role::Continuation { 0 } else { ticket.count };
-    }
-
-    /// Keeps later calls from passing one that does not fit, beside `idle` places that are another's.
-    /// Says whether room has begun to gather for it.
-    fn hold_for(&mut self, ticket: &Ticket, headroom: u64, idle: u64) -> bool {
-        // A call that is too large for the hosts that are up must not stop everyone until more are.
-        let is_too_large = ticket.with_parent() > self.size;
-        if is_too_large || self.gate == Gate::Closed || !self.is_open_to(ticket) {
-            return false;
-        }
-        let awaits_trials = !self.leaves(headroom, ticket, 0);
-        self.gate = self.gate.max(match self.has_places_for(ticket, idle) {
-            true => Gate::RunningTrialsOnly,
-            // Free places are of no use to it until some trials have finished.
-            _ if awaits_trials || self.parents + ticket.count > self.size => {
-                Gate::WaitingTrialsOnly
-            }
-            false => Gate::Closed,
-        });
-        let is_any_free = self.used + idle < self.size;
-        is_any_free && self.has_use_for_free_places(ticket, headroom)
-    }
-
-    /// It has none if it is a start, and only the kept places are free.
-    fn has_use_for_free_places(&self, ticket: &Ticket, headroom: u64) -> bool {
-        self.leaves(headroom, ticket, 0) || self.takes_small_starts()
-    }
-
-    fn takes_small_starts(&self) -> bool {
-        self.starts + kept(self.size) < self.size
+    /// In the order in which they are checked.
+    fn extents(&self) -> impl Iterator<Item = Extent> + use<> {
+        let team = (self.purpose != Purpose::Move).then_some(Extent::Team(self.namespace));
+        team.into_iter().chain(self.pool.map(Extent::Pool)).chain([Extent::Cluster])
     }
 }
 
 impl Default for Team {
     fn default() -> Self {
-        Self { scope: Scope::new(None, 0, 0, false), weight: 1 }
+        Self { scope: Scope::new(None, 0, 0), weight: 1 }
+    }
+}
+
+impl Extent {
+    fn obstacle(self) -> Obstacle {
+        match self {
+            Self::Team(_) => Obstacle::Quota,
+            Self::Pool(_) => Obstacle::Hosts,
+            Self::Cluster => Obstacle::Cluster,
+        }
+    }
+
+    fn pool(self) -> Option<PoolId> {
+        if let Self::Pool(pool) = self { Some(pool) } else { None }
     }
 }
 
 impl Room {
-    pub fn new(cluster: Scope, teams: BTreeMap<Namespace, Team>, has_wide_start: bool) -> Self {
-        let (pools, lasting, deadlocks, held_back) = Default::default();
-        Self { cluster, teams, pools, lasting, deadlocks, has_wide_start, held_back }
+    pub fn new(cluster: Scope, teams: BTreeMap<Namespace, Team>) -> Self {
+        let (pools, lasting, held, held_back) = Default::default();
+        Self { cluster, teams, pools, lasting, held, held_back }
+    }
+
+    /// Notes what some of the leases that are already counted will stay until.
+    pub fn add_claims(&mut self, claims: &Claims) {
+        for (&(namespace, claim), &count) in claims {
+            self.cluster.add_claim(claim, count);
+            self.team(namespace).add_claim(claim, count);
+        }
     }
 
     /// Judges every waiting call, and gives them in the order in which it did.
     pub fn serve(&mut self, mut tickets: Vec<Ticket>) -> Vec<(Ticket, Verdict)> {
-        self.find_deadlocks(&tickets);
+        self.count_held(&tickets);
         let mut lines = BTreeMap::<Namespace, Vec<Ticket>>::new();
         // A stage puts a call ahead of other teams, and never ahead of an older one like itself.
         tickets.sort_unstable_by_key(|it| Reverse((it.since_ms, it.id)));
@@ -304,162 +251,135 @@ impl Room {
         for ticket in tickets {
             lines.entry(ticket.namespace).or_default().push(ticket);
         }
-        let mut heads = BinaryHeap::from_iter(lines.values().filter_map(|it| self.claim_of(it)));
+        let mut heads = BinaryHeap::from_iter(lines.values().filter_map(|it| self.priority_of(it)));
         let mut verdicts = Vec::new();
         while let Some(Reverse((_, namespace))) = heads.pop() {
             let line = lines.entry(namespace).or_default();
-            let ticket = line.pop().expect("only a line with a ticket has a claim");
-            let verdict = match self.deadlocks.doomed.contains(&ticket.id) {
-                true => Verdict::Deadlock,
-                false => self.judge(&ticket),
-            };
-            verdicts.push((ticket, verdict));
-            heads.extend(self.claim_of(line));
+            let ticket = line.pop().expect("only a line with a ticket has a priority");
+            verdicts.push((ticket, self.judge(&ticket)));
+            heads.extend(self.priority_of(line));
         }
         verdicts
     }
 
     /// Lets in a call if it fits behind all that have been judged. Gives the hosts that it must avoid.
-    pub fn admit(&mut self, ticket: &Ticket, margin: Margin) -> Result<HostSet, Obstacle> {
-        self.check_quota(ticket, margin)?;
-        // The cluster's counts say nothing of whether the trials on a few hosts are stuck.
-        let may_pass =
-            self.cluster.lets_pass(ticket) || ticket.is_waiting_trial() && ticket.pool.is_some();
-        let barred = match self.check_room(ticket, margin, false) {
-            Ok(()) => self.pools.barred.clone(),
-            Err(obstacle) if !may_pass => return Err(obstacle),
-            Err(_) => self.check_room(ticket, margin, true).map(|()| HostSet::default())?,
-        };
+    pub fn take(&mut self, ticket: &Ticket, margin: Margin) -> Result<HostSet, Obstacle> {
+        match self.first_lack(ticket, margin) {
+            Some((extent, _)) => Err(extent.obstacle()),
+            None => Ok(self.grant(ticket)),
+        }
+    }
+
+    /// As [`Self::take`], but leaves it to placement to find out whether the hosts have room.
+    pub fn take_by_quota(&mut self, ticket: &Ticket, margin: Margin) -> Result<HostSet, Obstacle> {
+        match self.first_lack(ticket, margin) {
+            Some((Extent::Team(_), _)) => Err(Obstacle::Quota),
+            _ => Ok(self.grant(ticket)),
+        }
+    }
+
+    fn first_lack(&mut self, ticket: &Ticket, margin: Margin) -> Option<(Extent, Lack)> {
+        ticket.extents().find_map(|extent| {
+            let margin = match extent {
+                Extent::Team(_) => margin.team,
+                Extent::Pool(_) => margin.pool,
+                Extent::Cluster => margin.cluster,
+            };
+            let (scope, ticket) = self.scope(extent, ticket);
+            let is_held_back = |whose| self.held_back.contains(&(whose, extent.pool()));
+            let is_behind = !matches!(extent, Extent::Team(_))
+                && !ticket.is_for_running_trial()
+                && !ticket.is_excused
+                && (is_held_back(Some(ticket.namespace))
+                    || scope.finds_wide(ticket.headroom()) && is_held_back(None));
+            Some((extent, if is_behind { Lack::Turn } else { scope.lack(&ticket, margin)? }))
+        })
+    }
+
+    fn grant(&mut self, ticket: &Ticket) -> HostSet {
+        let barred = self.pools.barred_to(ticket);
         if let Some(pool) = ticket.pool {
-            self.pools.take(pool, ticket.bound_start(), ticket.count);
+            self.pools.take(pool, ticket.bound_claim(), ticket.count, &barred);
         }
-        self.take(ticket);
-        Ok(barred)
-    }
-
-    /// As [`Self::admit`], but leaves it to placement to find out whether the hosts have room.
-    pub fn admit_by_quota(&mut self, ticket: &Ticket, margin: Margin) -> Result<HostSet, Obstacle> {
-        self.check_quota(ticket, margin)?;
-        self.take(ticket);
-        Ok(HostSet::default())
-    }
-
-    fn check_quota(&mut self, ticket: &Ticket, margin: Margin) -> Result<(), Obstacle> {
-        let team = self.team(ticket);
-        let fits = team.is_open_to(ticket)
-            && team.has_places_for(ticket, margin.team)
-            && team.leaves(ticket.headroom(), ticket, margin.team);
-        if fits || ticket.purpose == Purpose::Move { Ok(()) } else { Err(Obstacle::Quota) }
-    }
-
-    /// A call that `passes` may also have the places of hosts that others wait for.
-    fn check_room(
-        &mut self,
-        ticket: &Ticket,
-        margin: Margin,
-        passes: bool,
-    ) -> Result<(), Obstacle> {
-        if self.is_held_back(ticket, None) {
-            return Err(Obstacle::Headroom);
-        } else if let Some(pool) = ticket.pool {
-            self.check_pool(ticket, pool, margin.pool, passes)?;
-        }
-        let margin = margin.cluster;
-        let (cluster, idle) = (self.cluster, if passes { 0 } else { self.pools.idle });
-        // Other teams do not leave it its headroom, so it could wait for ever. Their trials need only
-        // the kept places to finish, and room then gathers for its forks.
-        let is_lone = self.team(ticket).starts + margin == 0 && !self.has_wide_start;
-        if self.lasting.keep_out(ticket, &cluster, |second| self.lasting.begun_by(second)) {
-            Err(Obstacle::Headroom)
-        } else if !cluster.is_open_to(ticket) || !cluster.has_places_for(ticket, margin + idle) {
-            Err(Obstacle::Cluster)
-        } else if !cluster.leaves(0, ticket, margin) {
-            // While its own team's trials are in its way, it gains nothing by holding back others.
-            let own = Scope { starts: self.team(ticket).starts, ..cluster };
-            Err(if own.leaves(0, ticket, 0) { Obstacle::Cluster } else { Obstacle::Headroom })
-        } else if !is_lone && !cluster.leaves(ticket.headroom(), ticket, margin) {
-            Err(Obstacle::Headroom)
-        } else {
-            Ok(())
-        }
-    }
-
-    /// Applies the cluster's rules to the hosts that the call is bound to.
-    fn check_pool(
-        &mut self,
-        ticket: &Ticket,
-        pool: PoolId,
-        margin: u64,
-        passes: bool,
-    ) -> Result<(), Obstacle> {
-        let sum = self.pools.sum(pool);
-        let (scope, pools) = (sum.scope(), &self.pools);
-        let begun_by = |second| pools.count_starts(pool, |it| it.began <= second);
-        let is_rival = |it: &BoundStart| it.namespace == ticket.namespace || it.bond.is_wide;
-        if self.is_held_back(ticket, Some(pool))
-            || sum.has_unbarred && self.lasting.keep_out(ticket, &scope, begun_by)
-        {
-            Err(Obstacle::HostsHeadroom)
-        } else if ticket.count > if passes { sum.free } else { sum.free_unbarred }
-            || !scope.leaves(0, ticket, margin)
-        {
-            Err(Obstacle::Hosts)
-        } else if !scope.leaves(ticket.headroom_within(scope.size), ticket, margin)
-            && pools.count_starts(pool, is_rival) + margin > 0
-        {
-            Err(Obstacle::HostsHeadroom)
-        } else {
-            Ok(())
-        }
-    }
-
-    fn is_held_back(&self, ticket: &Ticket, pool: Option<PoolId>) -> bool {
-        !ticket.is_for_running_trial() && self.held_back.contains(&(ticket.namespace, pool))
-    }
-
-    fn take(&mut self, ticket: &Ticket) {
-        self.has_wide_start |= ticket.role == Role::WideStart;
         self.cluster.take(ticket);
         if ticket.purpose != Purpose::Move {
-            self.team(ticket).take(ticket);
+            self.team(ticket.namespace).take(ticket);
+        }
+        barred
+    }
+
+    /// The scope as the call finds it, and the call as it counts there.
+    fn scope(&mut self, extent: Extent, ticket: &Ticket) -> (Scope, Ticket) {
+        let team = self.team(ticket.namespace);
+        match extent {
+            Extent::Team(_) => (team.seen_by(team.starts(), 0), *ticket),
+            Extent::Pool(pool) => self.pools.scope(pool, ticket),
+            Extent::Cluster => {
+                let own = team.starts();
+                (self.cluster.seen_by(own, self.pools.idle_for(ticket)), *ticket)
+            }
         }
     }
 
-    fn team(&mut self, ticket: &Ticket) -> &mut Scope {
-        &mut self.teams.entry(ticket.namespace).or_default().scope
+    fn team(&mut self, namespace: Namespace) -> &mut Scope {
+        &mut self.teams.entry(namespace).or_default().scope
     }
 
-    /// The line with the greatest claim is served next. Its first ticket is the last of the slice.
-    fn claim_of(&self, line: &[Ticket]) -> Option<Reverse<(impl Ord + use<>, Namespace)>> {
+    fn count_held(&mut self, tickets: &[Ticket]) {
+        let mut by_trial = BTreeMap::<_, u64>::new();
+        for ticket in tickets.iter().filter(|it| it.held.forks > 0) {
+            for extent in ticket.extents() {
+                let most = by_trial.entry((extent, ticket.held.trial)).or_default();
+                *most = ticket.held.forks.max(*most);
+            }
+        }
+        for ((extent, _), forks) in by_trial {
+            *self.held.entry(extent).or_default() += forks;
+        }
+    }
+
+    /// The line with the highest is served next. Its first ticket is the last of the slice.
+    fn priority_of(&self, line: &[Ticket]) -> Option<Reverse<(impl Ord + use<>, Namespace)>> {
         let first = line.last()?;
-        let team = self.teams.get(&first.namespace).copied().unwrap_or_default();
-        let share = (team.scope.used << 20) / u64::from(team.weight.max(1));
+        let share = |team: &Team| (team.scope.used() << 20) / u64::from(team.weight.max(1));
+        let share = self.teams.get(&first.namespace).map_or(0, share);
         // Servers may see different shares, and must all put the chosen calls in one order.
         let share = if first.stage == Stage::Chosen { 0 } else { share };
         Some(Reverse(((Reverse(first.stage), share, first.rank()), first.namespace)))
     }
 
     fn judge(&mut self, ticket: &Ticket) -> Verdict {
-        let obstacle = match self.admit(ticket, Margin::default()) {
-            Ok(barred) => return Verdict::Admit(barred),
-            Err(obstacle) => obstacle,
+        let Some((extent, lack)) = self.first_lack(ticket, Margin::default()) else {
+            return Verdict::Admit(self.grant(ticket));
         };
-        let gathers = match obstacle {
-            Obstacle::Cluster => self.cluster.hold_for(ticket, 0, self.pools.idle),
-            Obstacle::Hosts => ticket.pool.is_some_and(|pool| {
-                let has_use = self.pools.sum(pool).scope().has_use_for_free_places(ticket, 0);
-                self.pools.hold(pool, ticket.with_parent()) && has_use
-            }),
-            Obstacle::Quota => {
-                self.team(ticket).hold_for(ticket, ticket.headroom(), 0);
-                false
-            }
-            Obstacle::Headroom | Obstacle::HostsHeadroom => {
-                let pool = ticket.pool.filter(|_| obstacle == Obstacle::HostsHeadroom);
-                self.held_back.insert((ticket.namespace, pool));
-                false
+        let (obstacle, (scope, seen)) = (extent.obstacle(), self.scope(extent, ticket));
+        let hold = match lack {
+            Lack::Turn => Hold::Nobody,
+            lack => {
+                let lasting = match (self.lasting.until(ticket), extent) {
+                    (None, _) => Default::default(),
+                    (Some(second), Extent::Team(team)) => self.lasting.by(second, Some(team)),
+                    (Some(second), Extent::Cluster) => self.lasting.by(second, None),
+                    (Some(second), Extent::Pool(pool)) => self.pools.begun_by(second, pool),
+                };
+                scope.hold_for(&seen, lack, lasting, self.held.get(&extent).map_or(0, |it| *it))
             }
         };
-        if gathers { Verdict::Gather } else { Verdict::Wait(obstacle) }
+        let own = (Some(ticket.namespace), extent.pool());
+        match (hold, extent) {
+            (Hold::Nobody, _) => {}
+            (Hold::Gate(gate), Extent::Team(team)) => self.team(team).close(gate),
+            (Hold::Gate(gate), Extent::Pool(pool)) => self.pools.close(pool, ticket, gate),
+            (Hold::Gate(gate), Extent::Cluster) => self.cluster.close(gate),
+            (_, Extent::Team(team)) => self.team(team).close(Gate::RunningTrialsOnly),
+            (Hold::OwnStarts, _) => _ = self.held_back.insert(own),
+            (Hold::WideStarts, _) => self.held_back.extend([own, (None, extent.pool())]),
+        }
+        let is_held_back = !ticket.is_for_running_trial() && self.held_back.contains(&own);
+        match hold {
+            _ if obstacle == Obstacle::Quota || is_held_back => Verdict::Yield(obstacle),
+            Hold::Gate(_) if scope.has_places_to_gather(&seen) => Verdict::Gather,
+            _ => Verdict::Wait(obstacle),
+        }
     }
 }

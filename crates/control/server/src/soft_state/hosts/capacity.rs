@@ -31,6 +31,16 @@ pub struct HostRoom {
     pub free: u64,
 }
 
+/// What a host said of itself in its last heartbeat.
+pub struct HostFacts {
+    pub hash: u64,
+    pub capacity: u64,
+    pub heard: Instant,
+    pub is_live: bool,
+    pub is_draining: bool,
+    pub leases: Vec<LeaseId>,
+}
+
 /// The hosts that could take a call.
 #[derive(Clone)]
 pub struct Survey {
@@ -41,7 +51,6 @@ pub struct Survey {
     /// Their capacity if all were up.
     pub capacity: u64,
     pub has_heard_all: bool,
-    pub cluster_capacity: u64,
     /// What placement would say, if none of them is up.
     pub refusal: Option<Error>,
 }
@@ -79,11 +88,29 @@ impl Hosts {
         self.state.lock().by_name.values().map(Host::places).sum()
     }
 
+    /// For how long this server has been hearing hosts.
+    pub fn age(&self) -> Duration {
+        self.state.lock().started.elapsed()
+    }
+
     /// The room of each host that is up and not draining, by the hash of its name.
     pub fn rooms(&self) -> BTreeMap<u64, HostRoom> {
         let state = self.state.lock();
         let open = state.by_name.values().filter(|host| host.is_live() && !host.beat.draining);
         open.map(|it| (it.hash, HostRoom { places: it.places(), free: it.room() as u64 })).collect()
+    }
+
+    /// Every host that was heard in the last ten minutes. Only those that are asked for have leases.
+    pub fn census(&self, wants_leases: impl Fn(u64) -> bool) -> Vec<HostFacts> {
+        let describe = |host: &Host| HostFacts {
+            hash: host.hash,
+            capacity: host.beat.capacity.into(),
+            heard: host.heard,
+            is_live: host.is_live(),
+            is_draining: host.beat.draining,
+            leases: if wants_leases(host.hash) { host.beat.leases.to_vec() } else { Vec::new() },
+        };
+        self.state.lock().by_name.values().map(describe).collect()
     }
 
     /// Whether one of the `wanted` hosts would take a session if a lease of its own ended.
@@ -173,7 +200,6 @@ impl State {
             is_whole_cluster: is_any_up && !others.iter().any(|host| host.is_live()),
             capacity,
             has_heard_all: self.has_heard_all(),
-            cluster_capacity: self.by_name.values().map(Host::places).sum(),
             refusal: (!is_any_up).then(|| self.refusal(wanted, demand)),
         }
     }

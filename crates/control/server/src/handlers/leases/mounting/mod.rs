@@ -17,7 +17,6 @@ use forklog_core::{ChunkRef, Error, ErrorCode, ErrorKind, LeaseId, Result, Sessi
 use forklog_ledger::history::{self, SnapshotRef};
 use forklog_ledger::keys::IdempotencyKey;
 use forklog_ledger::leases::Terms;
-use forklog_ledger::places::{Binding, Placed};
 use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, families, leases, limits, places, sessions, uploads};
 use forklog_log::Txn;
@@ -30,7 +29,7 @@ use crate::ShardLeader;
 use crate::handlers::hosts::heartbeats::may_exist;
 use crate::handlers::sessions::labels::check_condition;
 use crate::sharing::{Admission, Applicant, Pass};
-use crate::soft_state::{Courier, Demand, Need, Wanted, host_hash};
+use crate::soft_state::{Courier, Demand, Need, Wanted};
 use assignments::Assignment;
 use placement::{DisclosedTo, Moving, Place, Placement};
 
@@ -126,7 +125,7 @@ impl<'a> Request<'a> {
         wait: Option<Wait>,
     ) -> Result<Admission<'a>> {
         let (leader, view) = (self.leader, self.leader.shard.view());
-        let (mut given_back, mut held) = (Vec::new(), None);
+        let (mut given_back, mut acquired) = (Vec::new(), Vec::new());
         let count = match self.call_key.lookup::<Placement>(&view).await? {
             Some(placement) => {
                 for index in 0..placement.places.len() {
@@ -136,7 +135,7 @@ impl<'a> Request<'a> {
                         Some(it) if placement.is_given_up(&view, &it).await? => {
                             given_back.push(it.id)
                         }
-                        Some(it) if it.holder.is_some() => held = Some(it.id),
+                        Some(it) if it.holder.is_some() => acquired.push(it.id),
                         _ => {}
                     }
                 }
@@ -151,13 +150,19 @@ impl<'a> Request<'a> {
         drop(view);
         let Self { call_key, wanted, are_away, .. } = *self;
         let (fork, given_back) = (fork.map(|(_, limits)| limits), given_back.pop());
-        // A spawn that has some of its places has started, and must not wait for its own leases to end.
-        let wait =
-            wait.map(|it| Wait { for_running_trial: it.for_running_trial || held.is_some(), ..it });
-        let call = Applicant { call_key, session, fork, count, given_back, wanted, are_away, wait };
+        let call = Applicant {
+            call_key,
+            session,
+            fork,
+            count,
+            given_back,
+            acquired,
+            wanted,
+            are_away,
+            wait,
+        };
         let admission = leader.admit(call).await?;
-        let role = held.and_then(|it| leader.holders.places.role_of(it));
-        self.pass = Pass { role: role.unwrap_or(admission.pass.role), ..admission.pass.clone() };
+        self.pass = admission.pass.clone();
         Ok(admission)
     }
 
@@ -180,7 +185,7 @@ impl<'a> Request<'a> {
     /// Acquires consecutive sessions whose heads all have the files of `from`.
     pub async fn acquire(&self, txn: &mut Txn, from: Point, all: Vec<Session>) -> Result<Plan> {
         let mover = self.replaced.map_or(all[0].id, |old| old.session);
-        self.check_place(self.leader.holders.places.role_of(mover).is_some())?;
+        self.check_place(self.leader.holders.places.has(mover))?;
         let snapshot_ref = history::record(txn, from).await?.snapshot_ref;
         let files = self.files(txn, &all[0], &snapshot_ref).await?;
         let demand = self.leader.settle_limits(txn, all[0].id).await?;
@@ -359,21 +364,14 @@ impl<'a> Request<'a> {
         let holder =
             leases::acquire(txn, session, snapshot_ref, host, self.leader.node.env.now()).await?;
         leases::begin_terms(txn, session.lease(), self.terms, self.leader.node.env.now()).await?;
-        let Pass { role, bond, is_move, count, .. } = self.pass;
         let counted = &self.leader.holders.places;
         self.take_over_place(txn, session.id).await?;
-        // A repeat that has no ticket only takes its leases to other hosts.
-        let role = counted.role_of(session.id).filter(|_| count == 0).unwrap_or(role);
-        let bond = bond.max(counted.bond_of(session.id).filter(|_| count == 0 || is_move));
-        let host = host_hash(&holder.host.name);
-        let binding = bond.map(|it| Binding { host, is_wide: it.is_wide });
-        let parent = session.parent.map(|it| it.session.number);
-        let placed = Placed { lease: session.lease(), role, binding, parent, is_kept: false };
+        let placed = self.pass.row_of(counted, session, &holder.host.name);
         places::record(txn, &placed);
         // This notes the end of the earlier lease, which must still have the place then.
         self.leader.holders.granted(session.lease(), self.terms.ttl_ms, &self.courier);
         self.leader.watch_host(&holder.host, self.terms.host_timeout());
-        counted.grant(placed, is_move, self.leader.node.env.now().seconds.max(0) as u64);
+        counted.grant(placed, self.pass.is_move, self.leader.node.env.now().seconds.max(0) as u64);
         Ok(Assignment::new(session.lease(), holder, files))
     }
 

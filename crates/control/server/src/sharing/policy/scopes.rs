@@ -1,0 +1,229 @@
+//! What fits in some places, and whom a call that does not fit may hold back.
+//!
+//! If the leases that start trials filled a scope, and all then forked, each would wait for the others
+//! for ever. So starts leave some places. Trials that take their headroom bit by bit could still split
+//! those between them. So, as in the banker's algorithm, no call may leave a trial unable to finish.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use forklog_core::Namespace;
+use forklog_ledger::places::Role;
+use serde::{Deserialize, Serialize};
+
+use super::Ticket;
+use super::lasting::Begun;
+
+/// Says that some leases may stay until their trial has had `needs` more at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Claim {
+    pub needs: u64,
+    pub is_start: bool,
+}
+
+/// How many leases make each claim. Other starts need the kept places, and other forks nothing.
+pub type Claims = BTreeMap<(Namespace, Claim), u64>;
+
+/// Places that calls compete for.
+#[derive(Clone, Debug)]
+pub struct Scope {
+    size: u64,
+    used: u64,
+    /// Those of `used` that stand for trials.
+    starts: u64,
+    claims: Arc<BTreeMap<Claim, u64>>,
+    gate: Gate,
+    /// The starts of the team that is asking, and the free places that are set aside for other calls.
+    own_starts: u64,
+    idle: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Gate {
+    Open,
+    RunningTrialsOnly,
+    Closed,
+}
+
+/// Why a call does not fit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lack {
+    /// A call that comes first holds it back.
+    Turn,
+    Places,
+    /// It is a start, and would not leave the kept places, or else its headroom.
+    Kept,
+    Headroom,
+    /// Some trial could then no longer be sure to finish.
+    Safety,
+}
+
+/// Who may not pass a call that waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Hold {
+    Nobody,
+    OwnStarts,
+    /// Those, and other teams' starts that ask for more headroom than is kept.
+    WideStarts,
+    Gate(Gate),
+}
+
+/// How many of `size` places are kept for running trials. It is enough for a usual fork of 16,
+/// unless that would idle more than a quarter of them.
+pub fn kept(size: u64) -> u64 {
+    (size / 4).min(16).max(size / 16)
+}
+
+impl Gate {
+    pub fn stops(self, ticket: &Ticket) -> bool {
+        let least =
+            if ticket.is_for_running_trial() { Self::Closed } else { Self::RunningTrialsOnly };
+        self >= least && !ticket.is_excused
+    }
+}
+
+impl Scope {
+    /// It is so large that it never fills, and so small that no sum overflows.
+    const UNLIMITED: u64 = 1 << 60;
+
+    pub fn new(size: Option<u64>, used: u64, starts: u64) -> Self {
+        let (size, claims) = (size.unwrap_or(Self::UNLIMITED), Arc::default());
+        Self { size, used, starts, claims, gate: Gate::Open, own_starts: 0, idle: 0 }
+    }
+
+    pub(super) fn used(&self) -> u64 {
+        self.used
+    }
+
+    pub(super) fn starts(&self) -> u64 {
+        self.starts
+    }
+
+    pub(super) fn seen_by(&self, own_starts: u64, idle: u64) -> Self {
+        Self { own_starts, idle, ..self.clone() }
+    }
+
+    pub(super) fn add_claim(&mut self, claim: Claim, count: u64) {
+        *Arc::make_mut(&mut self.claims).entry(claim).or_default() += count;
+    }
+
+    pub(super) fn close(&mut self, gate: Gate) {
+        self.gate = self.gate.max(gate);
+    }
+
+    pub(super) fn take(&mut self, ticket: &Ticket) {
+        self.used += ticket.count;
+        self.starts += if ticket.role == Role::Continuation { 0 } else { ticket.count };
+        if let Some(claim) = ticket.claim() {
+            self.add_claim(claim, ticket.count);
+        }
+    }
+
+    pub(super) fn finds_wide(&self, headroom: u64) -> bool {
+        headroom > kept(self.size)
+    }
+
+    /// It is `None` if the call fits, beside `margin` more leases like its own.
+    pub(super) fn lack(&self, ticket: &Ticket, margin: u64) -> Option<Lack> {
+        if self.gate.stops(ticket) {
+            Some(Lack::Turn)
+        } else if self.used + self.idle + margin + ticket.count > self.size {
+            Some(Lack::Places)
+        } else if !ticket.can_wait || ticket.is_excused {
+            None
+        } else if !self.leaves(0, ticket, margin) {
+            Some(Lack::Kept)
+        } else if !self.leaves(ticket.headroom(), ticket, margin) && self.has_rival(ticket, margin)
+        {
+            Some(Lack::Headroom)
+        } else {
+            self.strands_a_trial(ticket, margin).then_some(Lack::Safety)
+        }
+    }
+
+    /// Whether the starts would still leave the kept places, and `headroom`. A lone one need not.
+    fn leaves(&self, headroom: u64, ticket: &Ticket, margin: u64) -> bool {
+        let others = self.starts + margin;
+        ticket.is_for_running_trial()
+            || others <= ticket.held.starts
+            || others + ticket.count + kept(self.size).max(headroom) <= self.size
+    }
+
+    /// Other teams do not leave a start its headroom, so it could wait for ever. But their trials need
+    /// only the kept places to finish, unless they are wide, and room then gathers for its forks.
+    fn has_rival(&self, ticket: &Ticket, margin: u64) -> bool {
+        self.own_starts + margin > ticket.held.starts || self.wide_starts() > 0
+    }
+
+    fn wide_starts(&self) -> u64 {
+        let wide = self.claims.iter().filter(|(it, _)| it.is_start && self.finds_wide(it.needs));
+        wide.map(|(_, count)| count).sum()
+    }
+
+    /// The trials that are stranded already, as after the loss of a host, make no call wait.
+    fn strands_a_trial(&self, ticket: &Ticket, margin: u64) -> bool {
+        let is_at_stake = match ticket.is_for_running_trial() {
+            true => ticket.claim().is_some(),
+            false => self.claims.keys().any(|it| !it.is_start),
+        };
+        is_at_stake && {
+            let mut after = self.clone();
+            after.take(&Ticket { count: ticket.count + margin, ..*ticket });
+            after.stranded() > self.stranded() + (after.starts - self.starts)
+        }
+    }
+
+    /// How many starts are left if each claim is met that can be, and its leases then end.
+    fn stranded(&self) -> u64 {
+        let usual = Claim { needs: kept(self.size), is_start: true };
+        let special = self.claims.iter().filter(|(it, _)| !it.is_start || **it > usual);
+        let mut claims = Vec::from_iter(special.map(|(claim, count)| (*claim, *count)));
+        claims.push((usual, self.starts.saturating_sub(self.wide_starts())));
+        claims.sort_unstable();
+        let mut used = claims.iter().map(|(_, count)| count).sum::<u64>();
+        let unmet = claims.into_iter().skip_while(|(claim, count)| {
+            let is_met = used + claim.needs <= self.size;
+            used -= if is_met { *count } else { 0 };
+            is_met
+        });
+        unmet.filter(|(claim, _)| claim.is_start).map(|(_, count)| count).sum()
+    }
+
+    /// A call holds back only those who would take what it can come to use. `held` counts the forks
+    /// that waiting calls keep.
+    pub(super) fn hold_for(&self, ticket: &Ticket, lack: Lack, lasting: Begun, held: u64) -> Hold {
+        let fits_beside = |starts: u64, used: u64| {
+            let (starts, used) = (starts.max(ticket.held.starts), used.max(starts));
+            let used = used.max(ticket.held.starts + ticket.held.forks);
+            Self::new(Some(self.size), used, starts).lack(ticket, 0).is_none()
+        };
+        let is_start = !ticket.is_for_running_trial();
+        if !fits_beside(0, 0) {
+            // It waits for more hosts, which must not stop everyone until they come.
+            Hold::Nobody
+        } else if lack == Lack::Headroom {
+            let could_be_lone = self.own_starts <= ticket.held.starts && lasting.wide_starts == 0;
+            if could_be_lone { Hold::WideStarts } else { Hold::OwnStarts }
+        } else if lack == Lack::Safety && fits_beside(self.starts, 0)
+            || is_start && !fits_beside(self.own_starts, 0)
+        {
+            // It waits for forks, or for its own team's trials, and other teams' starts delay neither.
+            Hold::OwnStarts
+        } else if !fits_beside(lasting.starts.min(self.starts), lasting.leases.min(self.used)) {
+            // If no start could wait its way in, none that does not wait may pass.
+            let takes_starts = self.starts + kept(self.size) < self.size;
+            if takes_starts { Hold::OwnStarts } else { Hold::Gate(Gate::RunningTrialsOnly) }
+        } else {
+            // While it waits for trials to end, their forks must have the places to finish in.
+            let needs_no_trial = Self { used: self.starts + held, ..self.clone() }.lack(ticket, 0);
+            let closes = needs_no_trial.is_none() && self.has_places_to_gather(ticket);
+            Hold::Gate(if closes { Gate::Closed } else { Gate::RunningTrialsOnly })
+        }
+    }
+
+    /// A start has no use for the free places if only the kept ones are.
+    pub(super) fn has_places_to_gather(&self, ticket: &Ticket) -> bool {
+        self.used + self.idle < self.size
+            && (self.leaves(0, ticket, 0) || self.starts + kept(self.size) < self.size)
+    }
+}
