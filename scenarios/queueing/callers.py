@@ -18,6 +18,8 @@ TURN_SECONDS = 8
 STALL_SECONDS = 0.5
 WATCH_SECONDS = 8
 """How long a test watches for what must not happen."""
+LONG_WAIT = 30
+"""After this a call is refused if it is in a deadlock, and passed if lasting leases keep it out."""
 LATENESS_MAX = 5
 """A caller that is this late is rightly passed over."""
 

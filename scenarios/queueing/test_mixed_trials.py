@@ -1,15 +1,10 @@
 """One trial's forks must not upset what the queue does for the others."""
 
-from harness import TRIGGER, Scene, known_issue, promise, within
+from harness import TRIGGER, Scene, promise, within
 
 from .callers import WATCH_SECONDS, Call, Team
 
 
-@known_issue(
-    harm="other",
-    text="If trials of one task need different hosts, and one goes on in a fork while another has a"
-    " fork, a new trial can take its host's kept place. A fork there can then be refused or hang.",
-)
 def test_a_trial_that_goes_on_in_a_fork_still_counts_on_its_host(scene: Scene) -> None:
     red = Team(scene.up("--host-arg=--capacity=4", hosts=2))
     task = red.create()
@@ -26,11 +21,6 @@ def test_a_trial_that_goes_on_in_a_fork_still_counts_on_its_host(scene: Scene) -
     promise(spawn("host-0").ask_in_time(WATCH_SECONDS).kind == "unavailable")
 
 
-@known_issue(
-    harm="crash or hang",
-    text="A deadlock of forks is not broken while another trial queues a small fork, which does"
-    " fit, at least every 30 s.",
-)
 def test_small_forks_keep_no_deadlock_alive(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=6", servers=3)
     red, blue = Team(cluster), Team(cluster, "blue")

@@ -1,10 +1,11 @@
 """Who is in the queue, and whose turn comes next."""
 
 import signal
+import time
 
 from harness import TRIGGER, Result, Scene, eventually, promise
 
-from .callers import TURN_SECONDS, WATCH_SECONDS, Team, host_row, in_time, overview
+from .callers import LONG_WAIT, TURN_SECONDS, WATCH_SECONDS, Team, host_row, in_time, overview
 
 
 def test_a_plain_resume_passes_nobody_who_waits_for_its_host(scene: Scene) -> None:
@@ -37,13 +38,18 @@ def test_calls_for_one_host_are_let_in_oldest_first(scene: Scene) -> None:
     older.granted()
 
 
-def test_places_stay_kept_for_a_large_spawn_while_no_lease_ends(scene: Scene) -> None:
+def test_places_stay_kept_for_a_large_spawn_while_leases_are_ending(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=3")
     red, blue = Team(cluster), Team(cluster, "blue")
-    trial = blue.spawn(2).granted()
-    large = red.spawn(3, wait={}).in_queue().ask_for(0.5).keep_asking()
-    plain = blue.spawn(1, trial.mounts[0]["session"]).ask_for(45 if TRIGGER else 3)
-    promise(plain.kind == "unavailable" or large.was_late, plain)
+    trial, brief = blue.spawn(2).granted(), blue.resume().granted()
+    began = time.monotonic()
+    large = red.spawn(3, wait={}).in_queue().keep_asking()
+    blue.pause(*brief.leases)
+    for plain in blue.resume(), blue.spawn(1, trial.mounts[0]["session"]):
+        plain.ask_for(WATCH_SECONDS / 2)
+        # Once it has waited for long, the trial's leases are lasting, and others may pass it.
+        is_excused = large.was_late or time.monotonic() - began > LONG_WAIT
+        promise(plain.kind == "unavailable" or is_excused, plain)
 
 
 def test_a_bad_spawn_is_refused_before_it_is_queued(scene: Scene) -> None:

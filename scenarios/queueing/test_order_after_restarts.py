@@ -1,15 +1,10 @@
 """A server's death costs no caller its turn."""
 
-from harness import TRIGGER, Scene, eventually, known_issue, promise
+from harness import TRIGGER, Scene, eventually, promise
 
 from .callers import Team, leaders
 
 
-@known_issue(
-    harm="other",
-    text="After the only server's restart, a free place goes to whichever queued caller asks first,"
-    " and not to the oldest.",
-)
 def test_a_restart_keeps_the_queues_order(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=1")
     red = Team(cluster)

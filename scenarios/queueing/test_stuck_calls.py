@@ -1,23 +1,16 @@
 """Calls that wait for room which they could have, or which will never come."""
 
-from harness import TRIGGER, Scene, eventually, known_issue, promise
+from harness import TRIGGER, Scene, eventually, promise
 
-from .callers import TURN_SECONDS, Call, Team, host_row, in_time
-
-DEADLOCK_SECONDS = 30
-"""A deadlock must last this long before its youngest fork fails."""
+from .callers import LONG_WAIT, TURN_SECONDS, Call, Team, host_row, in_time
 
 
 def is_broken(forks: list[Call]) -> bool:
     """Whether one of the forks is refused, as it must be for the others to go on."""
-    patience = DEADLOCK_SECONDS + TURN_SECONDS
+    patience = LONG_WAIT + TURN_SECONDS
     return in_time(patience, lambda: "invalid" in [it.ask().kind for it in forks])
 
 
-@known_issue(
-    harm="crash or hang",
-    text="A deadlock of forks is not broken if they also name a host that is down.",
-)
 def test_a_deadlock_beside_a_dead_host_is_broken(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=2", hosts=3)
     red = Team(cluster)
@@ -29,10 +22,6 @@ def test_a_deadlock_beside_a_dead_host_is_broken(scene: Scene) -> None:
     promise(is_broken(forks), forks)
 
 
-@known_issue(
-    harm="crash or hang",
-    text="A deadlock of forks is not broken if they ask for sets of hosts that overlap but differ.",
-)
 def test_a_deadlock_on_overlapping_hosts_is_broken(scene: Scene) -> None:
     red, both = Team(scene.up("--host-arg=--capacity=2", hosts=3)), ["host-0", "host-1"]
     trials = [red.resume(host=host, wait={}).listed().mounts[0] for host in both * 2]
@@ -44,10 +33,6 @@ def test_a_deadlock_on_overlapping_hosts_is_broken(scene: Scene) -> None:
     promise(is_broken(forks), forks)
 
 
-@known_issue(
-    harm="crash or hang",
-    text="A deadlock of forks is not broken if one waits for a team's limit and one for a host.",
-)
 def test_a_deadlock_across_a_limit_and_a_host_is_broken(scene: Scene) -> None:
     red = Team(scene.up("--host-arg=--capacity=2", hosts=4), limit=4)
     wide, bound = (red.resume(host="host-0").listed().mounts[0]["session"] for _ in range(2))
@@ -57,25 +42,15 @@ def test_a_deadlock_across_a_limit_and_a_host_is_broken(scene: Scene) -> None:
     promise(is_broken(forks), forks)
 
 
-@known_issue(
-    harm="crash or hang",
-    text="A queued fork that cannot fit beside its own team's lasting leases keeps every other team"
-    " from the free places.",
-)
 def test_a_spawn_that_cannot_fit_shuts_no_other_team_out(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=8", hosts=2)
     red, blue = Team(cluster), Team(cluster, "blue")
     red.resume().listed()
     red.spawn(16 if TRIGGER else 15, wait={}).in_queue().ask_for(3).keep_asking()
     start = blue.resume(wait={})
-    promise(start.ask_in_time(DEADLOCK_SECONDS + TURN_SECONDS).kind == "ok", start)
+    promise(start.ask_in_time(LONG_WAIT + TURN_SECONDS).kind == "ok", start)
 
 
-@known_issue(
-    harm="other",
-    text="While a new trial waits for a host, running trials' forks wait about 30 s for the places"
-    " that are kept for them there.",
-)
 def test_a_waiting_start_bars_no_kept_place(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=8", hosts=2)
     red, blue = Team(cluster), Team(cluster, "blue")
@@ -90,11 +65,6 @@ def test_a_waiting_start_bars_no_kept_place(scene: Scene) -> None:
     promise(fork.ask_in_time().kind == "ok", fork)
 
 
-@known_issue(
-    harm="crash or hang",
-    text="A wide trial that gives its `headroom` again when it forks is taken for a new trial, and"
-    " waits for ever for its own leases to end.",
-)
 def test_a_wide_trial_may_repeat_its_headroom(scene: Scene) -> None:
     red, wait = Team(scene.up("--host-arg=--capacity=16", hosts=2)), {"headroom": 17}
     trial = red.spawn(16, wait=wait).listed()

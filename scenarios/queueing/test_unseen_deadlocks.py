@@ -1,38 +1,31 @@
-"""Trials that wait for each other's places in ways that the queue does not take for a deadlock."""
+"""Trials that wait for each other's places although no call's parent is in the way."""
 
-from harness import TRIGGER, Scene, eventually, known_issue, promise
+from harness import TRIGGER, Scene, eventually, promise
 
-from .callers import TURN_SECONDS, Team, host_row, in_time
-from .test_stuck_calls import DEADLOCK_SECONDS, is_broken
+from .callers import LONG_WAIT, TURN_SECONDS, Team, host_row, in_time
+from .test_stuck_calls import is_broken
 
 
-@known_issue(
-    harm="crash or hang",
-    text="In a full cluster, trials that take their `headroom` one fork at a time can split the"
-    " kept places between them. All then wait for ever, and none is refused.",
-)
-def test_trials_that_fork_twice_end_or_are_refused(scene: Scene) -> None:
+def test_trials_that_take_their_headroom_bit_by_bit_all_end(scene: Scene) -> None:
     red, size = Team(scene.up("--host-arg=--capacity=8")), 1 if TRIGGER else 2
-    roots = [red.resume(wait={"headroom": 2}).listed().mounts[0]["session"] for _ in range(6)]
-    trials = [[red.spawn(size, root, wait={})] for root in roots]
+    roots = [red.resume(wait={"headroom": 2}).listed().mounts[0] for _ in range(6)]
+    trials = {it["lease"]: [red.spawn(size, it["session"], wait={})] for it in roots}
 
-    def has_one_ended() -> bool:
-        for forks in trials:
-            last = forks[-1].ask()
-            if last.kind == "invalid" or sum(len(it.leases) for it in forks) == 2:
-                return True
-            if last.mounts:
+    def have_all_ended() -> bool:
+        for root, forks in list(trials.items()):
+            last, leases = forks[-1].ask(), [lease for it in forks for lease in it.leases]
+            promise(last.kind != "invalid", last)
+            if len(leases) == 2:
+                del trials[root]
+                for lease in *leases, root:
+                    red.pause(lease)
+            elif last.mounts:
                 forks.append(red.spawn(1, last.mounts[0]["session"], wait={}))
-        return False
+        return not trials
 
-    promise(in_time(DEADLOCK_SECONDS + TURN_SECONDS, has_one_ended), trials)
+    promise(in_time(LONG_WAIT + TURN_SECONDS, have_all_ended), trials)
 
 
-@known_issue(
-    harm="crash or hang",
-    text="If lost hosts leave no room for the verifiers that trials queue with"
-    " `for_running_trial`, as Harbor's adapter does, all wait for ever, and none is refused.",
-)
 def test_a_deadlock_of_verifiers_is_broken(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--capacity=2", hosts=3)
     red = Team(cluster)
@@ -41,7 +34,8 @@ def test_a_deadlock_of_verifiers_is_broken(scene: Scene) -> None:
         cluster.call("cluster", "kill", host)
     eventually(lambda: {host_row(cluster, f"host-{n}")["state"] for n in (1, 2)} == {"down"})
     if TRIGGER:
-        calls = [red.resume(wait={"for_running_trial": True}) for _ in trials]
+        waits = [{"for_running_trial": True, "holds": [it["lease"]]} for it in trials]
+        calls = [red.resume(wait=it) for it in waits]
     else:
         calls = [red.spawn(1, it["session"], wait={}) for it in trials]
     promise(is_broken([it.in_queue() for it in calls]), calls)

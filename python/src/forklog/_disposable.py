@@ -192,8 +192,8 @@ class DisposableSession:
         on_move: Callable[[Move], object] | None = None,
     ) -> Self:
         """Starts a new session on any host of the cluster that `FORKLOG_URL` names."""
-        fsync, wait = fsync or _default_fsync(), trial_wait(for_running_trial=is_verifier)
-        disturbance = disturbance or Disturbance()
+        fsync, disturbance = fsync or _default_fsync(), disturbance or Disturbance()
+        wait = trial_wait(for_running_trial=is_verifier, holds=disturbance.scored_leases)
         if carry_on is None:
             carry_on = is_switched_on("FORKLOG_CARRY_ON", default=False)
         fitted = {
@@ -239,6 +239,8 @@ class DisposableSession:
                 )
             started = cls(client, workspace, found.image, wanted, disturbance)
             started.on_move = on_move
+            if not is_verifier:
+                disturbance.scored_leases = [workspace.lease]
             await started._boot(wanted)
         except BaseException:
             await clean_up(client, undo())
@@ -254,7 +256,8 @@ class DisposableSession:
         recorded = _recorded(self._wanted, self.image) if entrypoint else StartupOptions()
         services = recorded.get("services") or {ENTRYPOINT: None}
         changes = StartupOptions(services=services, first=recorded.get("first"))
-        wait, given_up = trial_wait(for_running_trial=True), asyncio.Event()
+        holds = [own.lease, *self.disturbance.scored_leases]
+        wait, given_up = trial_wait(for_running_trial=True, holds=holds), asyncio.Event()
 
         async def mount() -> None:
             GIVEN_UP.set(given_up)
@@ -289,7 +292,7 @@ class DisposableSession:
 
     def become_scored(self) -> None:
         """A fork that takes the place of the trial's own session answers for the trial from now."""
-        self._is_scored = True
+        self._is_scored, self.disturbance.scored_leases = True, [self.workspace.lease]
         if self._entrypoints_end is not None:
             self._record(self._entrypoints_end)
 

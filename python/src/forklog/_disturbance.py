@@ -40,6 +40,8 @@ class Disturbance:
         self._calls, self._leases = Stalls(), dict[str, float]()
         self.forks = set[Callable[[], Awaitable[None]]]()
         """For each fork that is running, a call that records what its host has to tell."""
+        self.scored_leases: list[str] = []
+        """That of the trial's own session, which it keeps while it waits for more."""
         self._queued, self._has_run_out = 0.0, False
 
     @property

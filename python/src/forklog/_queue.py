@@ -6,10 +6,11 @@ import dataclasses
 import logging
 import os
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextvars import ContextVar
 from typing import Any
 
+from ._config import as_list
 from ._servers import Servers
 from ._stalls import ON_DELAY, Delay
 from .errors import ForklogError, Invalid, Unavailable
@@ -35,14 +36,17 @@ class Wait:
     """How many more leases the trial will need at once, if the cluster keeps fewer free."""
     for_running_trial: bool = False
     """Whether a running trial of another family needs the lease, as it does its verifier's."""
+    holds: Sequence[str] | None = None
+    """The leases that the trial keeps until the call returns, beside those of mounted ancestors.
+    By default they are those of the `with` blocks that the call is made in."""
 
 
-def trial_wait(*, for_running_trial: bool) -> Wait:
+def trial_wait(*, for_running_trial: bool, holds: Sequence[str]) -> Wait:
     """How the adapters wait. Any trial may need one more lease, for a verifier or a `restore`."""
     headroom = os.environ.get("FORKLOG_HEADROOM") or "1"
     if not headroom.isdecimal():
         raise Invalid(f"FORKLOG_HEADROOM must be a number of leases, and is {headroom!r}")
-    return Wait(headroom=int(headroom), for_running_trial=for_running_trial)
+    return Wait(headroom=int(headroom), for_running_trial=for_running_trial, holds=holds)
 
 
 async def in_turn(
@@ -56,7 +60,9 @@ async def in_turn(
     if not wait:
         return await ask(body)
     wait = wait if isinstance(wait, Wait) else Wait()
-    terms = {"headroom": wait.headroom, "for_running_trial": wait.for_running_trial}
+    terms: dict[str, Any] = {"headroom": wait.headroom, "for_running_trial": wait.for_running_trial}
+    if wait.holds:
+        terms["holds"] = as_list(wait.holds)
     began, is_shown = time.monotonic(), False
     queued: Mapping[str, int] | None = None
 

@@ -12,6 +12,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar
 
 from ._config import StrPath
 from ._exec import AsyncProcess, Printed
+from ._holds import enter_block
 from ._ports import AsyncForward
 from .client import AsyncClient
 from .errors import ForklogError, Invalid
@@ -189,6 +190,7 @@ class Workspace(Mount, _Facade[AsyncWorkspace]):
     __exit__ = _blocking(AsyncWorkspace.__aexit__)
 
     def __enter__(self) -> Self:
+        enter_block(self._inner._members, None)
         return self
 
 
@@ -205,6 +207,7 @@ class Workspaces(_Facade[AsyncWorkspaces]):
     __exit__ = _blocking(AsyncWorkspaces.__aexit__)
 
     def __enter__(self) -> Self:
+        enter_block(self._inner._members, None)
         return self
 
     def __len__(self) -> int:

@@ -17,6 +17,7 @@ from typing import Any, Literal, Self, TypedDict, Unpack
 from . import _archives, _builds, _exec, _files, _logins, _ports, models
 from ._config import StrPath, as_list, check_keywords, find_endpoint, key_or_fresh
 from ._files import Owner, path_fields
+from ._holds import Holds
 from ._notices import Notices
 from ._output import CompletedCommand
 from ._progress import Progress
@@ -90,6 +91,7 @@ class AsyncClient:
         self._call = self._servers.call
         self._renewals = Renewals(self._servers)
         self._workspaces = weakref.WeakValueDictionary[str, AsyncWorkspace]()
+        self._holds = Holds(self._workspaces)
         self._notices = Notices(self._servers)
 
     async def close(self) -> None:
@@ -305,9 +307,10 @@ class AsyncClient:
         deadline = time.monotonic() + self._servers.timeout
         while True:
             try:
-                reply = await in_turn(
-                    self._servers, lambda it: self._call("resume", it), body, session, wait
-                )
+                with self._holds.filled_in(wait, session) as full:
+                    reply = await in_turn(
+                        self._servers, lambda it: self._call("resume", it), body, session, full
+                    )
                 return self._workspace(reply, terms, is_new=key is None)
             except Held:
                 if not wait or time.monotonic() >= deadline:
@@ -468,9 +471,10 @@ class AsyncClient:
         body = {**_forking(at, count, labels, key), **terms.fields()}
         body |= {"hosts": as_list(hosts), **_recording(options)}
         session = _session_in(at)
-        reply = await in_turn(
-            self._servers, lambda it: self._call_saving("spawn", it, at), body, session, wait
-        )
+        with self._holds.filled_in(wait, session) as full:
+            reply = await in_turn(
+                self._servers, lambda it: self._call_saving("spawn", it, at), body, session, full
+            )
         if given := reply.get("owner"):
             terms = dataclasses.replace(terms, owner=(given["uid"], given["gid"]))
         children = [self._workspace(it, terms, is_new=key is None) for it in reply["children"]]

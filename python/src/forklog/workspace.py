@@ -17,6 +17,7 @@ from ._config import StrPath, as_list, check_keywords, key_or_fresh, secret_path
 from ._exec import AsyncProcess, ExecOptions, StartOptions
 from ._files import Owner, owner_field
 from ._history import Kind
+from ._holds import enter_block
 from ._moves import Key, Mover
 from ._output import OUTPUT_BYTES_MAX, CompletedCommand, OneTry
 from ._ports import AsyncForward
@@ -163,7 +164,11 @@ class _Pausing:
     async def _leave(self) -> None:
         await self.pause()
 
+    def _members(self) -> Sequence[AsyncWorkspace]:
+        raise NotImplementedError
+
     async def __aenter__(self) -> Self:
+        enter_block(self._members, asyncio.current_task())
         return self
 
     async def __aexit__(self, kind: object, error: BaseException | None, trace: object) -> None:
@@ -222,6 +227,9 @@ class AsyncWorkspace(Mount, _Pausing):
 
     def _pin(self, reason: str) -> None:
         self._mover.pin(reason)
+
+    def _members(self) -> Sequence[AsyncWorkspace]:
+        return [self]
 
     async def run(
         self,
@@ -502,7 +510,7 @@ class AsyncWorkspaces(_Pausing):
             self._note_copy(parent, Point(session=child.session, position=parent.position))
         if not isinstance(wait, Wait):
             wait = Wait(timeout=None if wait else client._servers.timeout)
-        self._wait = Wait(timeout=wait.timeout, for_running_trial=True)
+        self._wait = Wait(timeout=wait.timeout, for_running_trial=True, holds=())
         self._unfinished: dict[tuple[str, Point, str | None], _RollBack] = {}
         self._under_way: set[asyncio.Event] = set()
         self._has_left = asyncio.Event()
@@ -515,6 +523,9 @@ class AsyncWorkspaces(_Pausing):
 
     def __iter__(self) -> Iterator[AsyncWorkspace]:
         return iter(self._children)
+
+    def _members(self) -> Sequence[AsyncWorkspace]:
+        return self._children
 
     async def roll_back(
         self, index: int, checkpoint: Point, *, host: str | None = None

@@ -21,8 +21,8 @@ pub struct Wait {
     pub headroom: u32,
     /// A running trial needs the lease, although it is of another family, as a verifier's is.
     pub for_running_trial: bool,
-    /// Up to 1,024 leases that the caller keeps until it is answered, beside those of mounted
-    /// ancestors. They make it a running trial's call, and let a deadlock be found.
+    /// Up to 1,024 leases that a running trial keeps until it is answered, beside those of mounted
+    /// ancestors. A deadlock is found only among the leases that waiting calls are known to hold.
     pub holds: Vec<LeaseId>,
 }
 

@@ -77,14 +77,13 @@ impl ShardLeader {
                 return (Purpose::Move, lineage, Held::default(), Vec::new());
             }
             let mut holds = trials.ancestors(mounted.map(|(session, _)| session));
-            holds.extend(named.clone().chain(call.acquired.iter().copied()));
             // A fork is of its parent's trial, or else of the one that it names in its family.
-            let kin = mounted.map(|(it, _)| it).into_iter().chain(named);
+            let kin = mounted.map(|(it, _)| it).into_iter().chain(named.clone());
             let mut kin = kin.filter(|it| it.family == call.session.family);
             let trial = kin.find_map(|it| trials.lineage_of(it)?.trial_of(it));
             let sibling = call.acquired.iter().find_map(|it| trials.lineage_of(*it));
             let headroom = wait.map_or(0, |it| it.headroom);
-            let is_started = wait.is_some_and(|it| it.for_running_trial || !it.holds.is_empty())
+            let is_started = wait.is_some_and(|it| it.for_running_trial)
                 || mounted.is_some() && (headroom == 0 || trial.is_some_and(|it| it.headroom > 0));
             let lineage = match sibling {
                 Some(sibling) => sibling.of_sibling(),
@@ -105,6 +104,8 @@ impl ShardLeader {
                 true => Purpose::Continue { rest: rest.saturating_sub(call.count.into()) },
                 false => Purpose::Start { headroom: headroom.into() },
             };
+            // The leases of whoever starts trials are those of other trials, which end by themselves.
+            holds.extend(named.filter(|_| is_started).chain(call.acquired.iter().copied()));
             let holds = Vec::from_iter(BTreeSet::from_iter(holds));
             let (starts, known_forks) = trials.count(&holds);
             let held = Held {

@@ -165,8 +165,10 @@ fn a_place_has_one_heir() {
         let (old, wait) = (team.resume(session, Some("any")).await.unwrap(), Some(Wait::default()));
         sleep(5 * SECOND).await;
 
-        let calls =
-            [0; 8].map(|_| RollBack { wait, ..roll_back(old.lease, at(session, "@0"), false) });
+        let calls = [0; 8].map(|_| RollBack {
+            wait: wait.clone(),
+            ..roll_back(old.lease, at(session, "@0"), false)
+        });
         let takeover = Resume { takeover: true, wait, ..Client::resume_call(session, Some("any")) };
         let _ = join(join_all(calls.iter().map(|it| team.call(it))), team.call(&takeover)).await;
         sleep(5 * SECOND).await;

@@ -99,7 +99,10 @@ impl Small<'_> {
     fn refused(&self) -> u32 {
         let session = |index: usize| {
             let team = TEAMS[self.trials[index].team];
-            SessionId { family: FamilyId::in_namespace(ShardId(0), team, 1), number: index as u64 }
+            SessionId {
+                family: FamilyId { shard: ShardId(0), number: team.first_number() },
+                number: index as u64,
+            }
         };
         let trials = || self.trials.iter().enumerate();
         let cluster = Cluster {
