@@ -26,7 +26,8 @@ pub struct Wait {
     pub holds: Vec<LeaseId>,
 }
 
-/// Gives up the place of a waiting call at once. It does nothing if the call has none.
+/// Gives up the place of a waiting call at once. It does nothing if the call has none. A late copy
+/// that has its `since_ms` is then only queued anew.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct LeaveQueue {
@@ -68,7 +69,8 @@ pub struct Quota {
     pub leases: Option<u32>,
     /// Teams that wait share a full cluster in proportion to this.
     pub weight: u32,
-    /// Its leases. Those of a dead host count for ten minutes, unless they are ended sooner.
+    /// Its leases. Those of a dead host count for ten minutes or their host timeout, whichever is
+    /// longer, unless they are ended sooner.
     pub used: u64,
     pub waiting: Backlog,
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use forklog_core::limits::LEASE_TERM;
 use forklog_core::{Error, ErrorCode, Queued, Result, SessionId};
 use forklog_ledger::Reader;
-use forklog_ledger::keys::Digest;
+use forklog_ledger::keys::{Digest, Scope};
 use forklog_ledger::places::{Binding, Placed};
 use forklog_ledger::sessions::Session;
 use forklog_protocol::api::{Done, HOLDS_MAX, LeaveQueue};
@@ -18,7 +18,7 @@ use super::tickets::{Applicant, Application, ticket_id};
 use super::trials::Lineage;
 use super::view::View;
 use super::{Places, quotas};
-use crate::soft_state::{HostSet, host_hash};
+use crate::soft_state::{HostSet, InFlightKey, host_hash};
 use crate::{Node, ShardLeader};
 
 const COUNT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -74,7 +74,11 @@ pub fn now_ms(node: &Node) -> u64 {
 }
 
 pub async fn leave(leader: Arc<ShardLeader>, call: LeaveQueue) -> Result<Done> {
-    leader.leave_queue(call.session, Digest::of(&[call.key.as_bytes()]));
+    let key = Digest::of(&[call.key.as_bytes()]);
+    // A copy that is under way would otherwise be granted, or queue again, after this has answered.
+    let _flight =
+        leader.in_flight.enter(InFlightKey::Try(Scope::Session(call.session), key)).await?;
+    leader.node.sharing.view.lock().line.leave(ticket_id(call.session, key));
     Ok(Done {})
 }
 
@@ -120,7 +124,11 @@ impl ShardLeader {
         if is_hindered {
             let view = &mut *node.sharing.view.lock();
             let has_waited = call.wait.as_ref().is_some_and(|it| it.since_ms.is_some());
-            if !has_waited && call.given_back.is_none() && !view.line.has(ticket.id) {
+            if has_waited && view.line.has_left(ticket.id, ticket.since_ms) {
+                // A caller that does want to wait again takes the new time from this answer.
+                let since_ms = now_ms(node).max(ticket.since_ms.saturating_add(1));
+                return Err(queued(view, &Ticket { since_ms, ..ticket }, lack_of(&ticket), 0));
+            } else if !has_waited && call.given_back.is_none() && !view.line.has(ticket.id) {
                 call.check_can_fit(row.as_ref(), limit.filter(|_| !pass.is_move), hosts.as_ref())?;
             }
             if let Some((pool, survey)) = ticket.pool.zip(hosts) {
@@ -260,8 +268,13 @@ fn queue(view: &mut View, waiter: Waiter) -> Error {
         _ => lack_of(&ticket),
     };
     view.line.insert(Waiter { due: Instant::now() + pause, ..waiter });
-    let queued = Queued { since_ms: ticket.since_ms, ahead, retry_ms: pause.as_millis() as u64 };
-    Error { queued: Some(queued.into()), ..no_room(view, &ticket, obstacle) }
+    queued(view, &ticket, obstacle, ahead)
+}
+
+fn queued(view: &View, ticket: &Ticket, obstacle: Obstacle, ahead: u64) -> Error {
+    let retry_ms = poll_interval(ahead).as_millis() as u64;
+    let queued = Queued { since_ms: ticket.since_ms, ahead, retry_ms };
+    Error { queued: Some(queued.into()), ..no_room(view, ticket, obstacle) }
 }
 
 fn no_room(view: &View, ticket: &Ticket, obstacle: Obstacle) -> Error {

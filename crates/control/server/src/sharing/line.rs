@@ -3,7 +3,7 @@
 //! A waiting call holds no connection and no task. Its caller is told when to ask again, and leases
 //! are granted only while it asks. So a caller that has died is never given one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use forklog_core::{Namespace, SessionId, ShardId};
@@ -24,6 +24,8 @@ const TEAM_CALLS_MAX: usize = 200_000;
 const CALLS_MAX: usize = 500_000;
 /// So many of the sessions that a call holds take as much memory as the call, and count as another.
 const HOLDS_PER_CALL: usize = 16;
+/// So many of the calls that have left are remembered, against their late copies.
+const LEFT_MAX: usize = 65_536;
 const POLL_MIN: Duration = Duration::from_millis(200);
 const POLL_MAX: Duration = Duration::from_secs(10);
 /// The further back a call is, the less often it asks, so a long line costs little more than a short one.
@@ -43,6 +45,9 @@ pub struct Line {
     promised_claims: Claims,
     /// How many of those places are in each pool.
     promised_in: PromisedIn,
+    /// Since when each call that has left had waited, and the order in which they left.
+    left: BTreeMap<TicketId, u64>,
+    leaving_order: VecDeque<TicketId>,
     /// The hosts of each pool. A call names its own again whenever it asks.
     pub pools: BTreeMap<PoolId, HostSet>,
 }
@@ -195,6 +200,22 @@ impl Line {
             }
         }
         Some(waiter)
+    }
+
+    /// Its caller has given the call up.
+    pub fn leave(&mut self, id: TicketId) {
+        let Some(waiter) = self.remove(id) else { return };
+        if self.left.insert(id, waiter.ticket.since_ms).is_none() {
+            self.leaving_order.push_back(id);
+        }
+        if self.leaving_order.len() > LEFT_MAX {
+            self.leaving_order.pop_front().and_then(|oldest| self.left.remove(&oldest));
+        }
+    }
+
+    /// Whether a copy that has waited since then is of a call that was given up.
+    pub fn has_left(&self, id: TicketId, since_ms: u64) -> bool {
+        self.left.get(&id).is_some_and(|left| since_ms <= *left)
     }
 
     /// A move is left out, since no limit applies to it, and its place is the one that it holds.

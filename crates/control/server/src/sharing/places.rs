@@ -20,7 +20,8 @@ use super::trials::{Lineage, Member, Presence, Trials};
 
 /// A caller that has been told of a lost lease moves it well within this.
 const KEPT_FOR: Duration = Duration::from_secs(10);
-/// A silent host may come back with its leases. But nobody may ever end them if it does not.
+/// A silent host may come back with its leases. But nobody may ever end them if it does not. So they
+/// count for this long, or for their host's timeout if that is longer.
 const SILENCE_MAX: Duration = Duration::from_secs(600);
 /// A transaction that began to end a lease, and has not done so in this time, has probably failed.
 const ENDING_MAX: Duration = Duration::from_secs(2);
@@ -73,6 +74,7 @@ struct Place {
 #[derive(Clone, Copy)]
 enum Standing {
     Running,
+    /// It counts until this time.
     Silent(Instant),
     /// Its lease was found at this time to have gone with an earlier run of its host.
     Lost(Instant),
@@ -272,7 +274,7 @@ impl Places {
         let (state, mut forgotten) = (&mut *self.state.lock(), Vec::new());
         for (session, Place { epoch, standing, .. }) in state.places.clone() {
             match standing {
-                Standing::Silent(since) if since.elapsed() > SILENCE_MAX => {
+                Standing::Silent(until) if Instant::now() > until => {
                     state.remove(session);
                     forgotten.push(LeaseId { session, epoch });
                 }
@@ -299,11 +301,12 @@ impl Places {
         self.state.lock().places.iter().filter_map(describe).collect()
     }
 
-    pub(super) fn set_silent(&self, lease: LeaseId, is_silent: bool) {
+    /// `host_timeout` is the lease's if its host is silent, and `None` if that has been heard again.
+    pub(super) fn set_silent(&self, lease: LeaseId, host_timeout: Option<Duration>) {
         let mut state = self.state.lock();
         if state.is_running(lease) && !state.places[&lease.session].is_lost() {
-            let standing =
-                if is_silent { Standing::Silent(Instant::now()) } else { Standing::Running };
+            let until = host_timeout.map(|it| Instant::now() + it.max(SILENCE_MAX));
+            let standing = until.map_or(Standing::Running, Standing::Silent);
             state.set(lease.session, standing);
         }
     }

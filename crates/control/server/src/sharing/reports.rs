@@ -32,11 +32,19 @@ pub struct Report {
     line: Summary,
 }
 
-/// A run of a server numbers its reports in the order in which it makes them.
+/// Puts the reports of one server in order.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Stamp {
+    run: u64,
+    /// A run numbers its reports in the order in which it makes them.
+    number: u64,
+    /// That of the sender's roster. A later run has joined at a later one.
+    revision: u64,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct NumberedReport {
-    run: u64,
-    number: u64,
+    stamp: Stamp,
     report: Arc<Report>,
 }
 call!(NumberedReport => (), "server/places", Binary, Admin);
@@ -53,6 +61,17 @@ struct Sent {
     call: AbortOnDropHandle<()>,
 }
 
+impl Stamp {
+    /// `listed` is the sender's run in this server's roster, with that roster's revision.
+    fn is_late(self, newest: Option<Self>, listed: Option<(u64, u64)>) -> bool {
+        listed.is_some_and(|(run, revision)| run != self.run && revision >= self.revision)
+            || newest.is_some_and(|it| match it.run == self.run {
+                true => it.number >= self.number,
+                false => it.revision > self.revision,
+            })
+    }
+}
+
 impl Node {
     pub(super) fn peers(&self) -> Vec<Address> {
         self.servers().into_iter().filter(|server| server != self.address()).collect()
@@ -60,14 +79,15 @@ impl Node {
 }
 
 pub async fn receive(node: Arc<Node>, call: NumberedReport) -> Result<()> {
-    let NumberedReport { run, number, report } = call;
+    let NumberedReport { stamp, report } = call;
     let Report { server, mut shards, ages, line } = Arc::unwrap_or_clone(report);
     let (roster, mut view) = (node.cluster.roster(), node.sharing.view.lock());
-    if view.newest_reports.get(&server).is_some_and(|it| it.0 == run && it.1 >= number) {
+    let listed = roster.members.get(&server).map(|it| (it.run, roster.revision));
+    if stamp.is_late(view.newest_reports.get(&server).copied(), listed) {
         return Ok(());
     }
     view.newest_reports.retain(|name, _| roster.members.contains_key(name));
-    view.newest_reports.insert(server.clone(), (run, number));
+    view.newest_reports.insert(server.clone(), stamp);
     shards.retain(|(shard, _)| roster.leader_name(*shard) == Some(&server));
     view.hear_counts(&server, &shards, &line);
     view.hear_line(server, line, ages);
@@ -107,7 +127,8 @@ pub async fn send(node: &Node) {
         for peer in peers {
             if sent.get(&peer).is_none_or(is_due) {
                 let (net, to, run) = (node.net.clone(), peer.clone(), node.cluster.me.run);
-                let body = NumberedReport { run, number: tick, report: report.clone() };
+                let stamp = Stamp { run, number: tick, revision: node.cluster.roster().revision };
+                let body = NumberedReport { stamp, report: report.clone() };
                 let call = async move { drop(timeout(REPEAT_AFTER, net.call(&to, &body)).await) };
                 let call = AbortOnDropHandle::new(tokio::spawn(call));
                 sent.insert(peer, Sent { report: report.clone(), at: Instant::now(), call });
@@ -134,4 +155,23 @@ fn advance(node: &Node, tick: u64) -> Report {
     view.hear_counts(node.name(), &shards, &line);
     view.line.pools.clone_from(&line.pools);
     Report { server: node.name().to_owned(), shards, ages: view.own_ages(node), line }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Stamp;
+
+    #[test]
+    fn no_report_of_an_earlier_run_replaces_a_later_runs() {
+        let old = Stamp { run: 7, number: 900, revision: 3 };
+        let new = Stamp { run: 2, number: 1, revision: 5 };
+        // The receiver's roster may list either run, or neither.
+        for listed in [Some((old.run, 3)), Some((new.run, 5)), None] {
+            assert!(old.is_late(Some(new), listed));
+            assert!(new.is_late(Some(new), listed));
+            assert!(!new.is_late(Some(old), listed));
+            assert!(!Stamp { number: 2, ..new }.is_late(Some(new), listed));
+        }
+        assert!(old.is_late(None, Some((new.run, 5))));
+    }
 }

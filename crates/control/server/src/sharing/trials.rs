@@ -236,3 +236,36 @@ impl Trials {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use forklog_core::ShardId;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn member() -> impl Strategy<Value = Member> {
+        let parts = (any::<[bool; 3]>(), 1..4_u64, proptest::option::of(0..2_u64), 0..2_u64);
+        parts.prop_map(|([is_fork, is_silent, has_trial], origin, host, began)| {
+            let trial = has_trial.then_some(Trial { id: origin / 2, origin, headroom: 3 });
+            let role = if is_fork { Role::Continuation } else { Role::Start };
+            let presence = if is_silent { Presence::Silent } else { Presence::Placed };
+            Member { lineage: Lineage { role, trial, parent: None, host }, began, presence }
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn a_new_leader_computes_the_same_counts(
+            changes in proptest::collection::vec((1..9_u64, proptest::option::of(member())), 0..40),
+        ) {
+            let (family, mut old) = (FamilyId { shard: ShardId(0), number: 1 }, Trials::default());
+            for (number, member) in changes {
+                old.set(SessionId { family, number }, member);
+            }
+            let mut new = Trials::default();
+            old.members.iter().rev().for_each(|(session, it)| new.set(*session, Some(*it)));
+            prop_assert_eq!((old.tally, old.cohorts), (new.tally, new.cohorts));
+        }
+    }
+}

@@ -156,14 +156,17 @@ async fn audit(leader: &ShardLeader) {
         for (lease, was_silent) in places.leases() {
             match (was_silent, leader.holders.last_heard(lease).elapsed() > 2 * LEASE_TERM) {
                 (false, true) => fallen_silent.push(lease),
-                (true, false) => places.set_silent(lease, false),
+                (true, false) => places.set_silent(lease, None),
                 _ => {}
             }
         }
         for_each(fallen_silent, |lease| async move {
             match is_current(leader, lease).await {
                 Ok(false) => places.note_ending(lease),
-                Ok(true) | Err(_) => places.set_silent(lease, true),
+                Ok(true) | Err(_) => {
+                    let timeout = leader.host_timeout(lease).await;
+                    places.set_silent(lease, Some(timeout.unwrap_or_default()));
+                }
             }
         })
         .await;

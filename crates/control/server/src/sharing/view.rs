@@ -14,6 +14,7 @@ use super::places::{self, Count, Counts, Tally};
 use super::policy::{
     Ages, Margin, PoolId, Pools, Room, Scope, Sightings, Stage, Team, Ticket, Verdict,
 };
+use super::reports::Stamp;
 use crate::Node;
 use crate::soft_state::HostSet;
 
@@ -33,8 +34,8 @@ pub struct View {
     pub line: Line,
     /// Until a new leader has counted its leases, its predecessor's counts stand.
     pub shards: BTreeMap<ShardId, Tally>,
-    /// The run and the number of the newest report from each server.
-    pub newest_reports: BTreeMap<String, (u64, u64)>,
+    /// That of the newest report from each server.
+    pub newest_reports: BTreeMap<String, Stamp>,
     peers: BTreeMap<String, Peer>,
     last_reports: BTreeMap<ShardId, LastReport>,
     plan: Option<Plan>,

@@ -3,6 +3,7 @@
 //! `QUEUE_SEEDS=100..200` runs other seeds.
 
 mod faults;
+mod laws;
 mod stalls;
 mod teams;
 

@@ -11,6 +11,8 @@ use super::scopes::{Claim, Gate, Scope};
 use super::{Held, Purpose, Ticket, kept};
 use crate::soft_state::{HostRoom, HostSet};
 
+const BARS: usize = Gate::Closed as usize;
+
 /// Stands for some of the hosts, which alone can take a call.
 pub type PoolId = u64;
 
@@ -34,8 +36,8 @@ pub struct Pools {
     sightings: Sightings,
     members: BTreeMap<PoolId, HostSet>,
     rooms: BTreeMap<u64, HostRoom>,
-    /// What is closed to new trials, and what to all.
-    bars: [Bar; 2],
+    /// What is behind each gate that is not open, or behind a stricter one.
+    bars: [Bar; BARS],
     /// A pool may have thousands of hosts, and as many calls.
     sums: BTreeMap<PoolId, Sum>,
     trials: BTreeMap<PoolId, Trials>,
@@ -55,8 +57,8 @@ struct Sum {
     places: u64,
     free: u64,
     /// For each of the bars, how many free places are behind it, and whether any host is not.
-    idle: [u64; 2],
-    is_open: [bool; 2],
+    idle: [u64; BARS],
+    is_open: [bool; BARS],
 }
 
 /// Only bound starts count as starts, since the others can finish without these hosts.
@@ -68,7 +70,7 @@ struct Trials {
 
 /// Which of the bars applies to a call.
 fn bar_of(ticket: &Ticket) -> usize {
-    ticket.is_for_running_trial().into()
+    Gate::that_stops(ticket) as usize - 1
 }
 
 impl Trials {
@@ -188,7 +190,7 @@ impl Pools {
 
     /// Keeps for the call the places of those hosts that no earlier call keeps from it.
     pub(super) fn close(&mut self, pool: PoolId, ticket: &Ticket, gate: Gate) {
-        let reach = if gate == Gate::Closed { 2 } else { 1 };
+        let reach = gate as usize;
         if !self.sum(pool).is_open[reach - 1] {
             return;
         }

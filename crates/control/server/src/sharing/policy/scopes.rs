@@ -42,6 +42,7 @@ pub struct Scope {
 pub(super) enum Gate {
     Open,
     RunningTrialsOnly,
+    WaitingTrialsOnly,
     Closed,
 }
 
@@ -75,10 +76,13 @@ pub fn kept(size: u64) -> u64 {
 }
 
 impl Gate {
-    pub fn stops(self, ticket: &Ticket) -> bool {
-        let least =
-            if ticket.is_for_running_trial() { Self::Closed } else { Self::RunningTrialsOnly };
-        self >= least && !ticket.is_excused
+    /// The most open one that the call cannot pass.
+    pub fn that_stops(ticket: &Ticket) -> Self {
+        match (ticket.is_for_running_trial(), ticket.can_wait) {
+            (false, _) => Self::RunningTrialsOnly,
+            (true, false) => Self::WaitingTrialsOnly,
+            (true, true) => Self::Closed,
+        }
     }
 }
 
@@ -125,7 +129,7 @@ impl Scope {
 
     /// It is `None` if the call fits, beside `margin` more leases like its own.
     pub(super) fn lack(&self, ticket: &Ticket, margin: u64) -> Option<Lack> {
-        if self.gate.stops(ticket) {
+        if self.gate >= Gate::that_stops(ticket) && !ticket.is_excused {
             Some(Lack::Turn)
         } else if self.used + self.idle + margin + ticket.count > self.size {
             Some(Lack::Places)
@@ -197,7 +201,6 @@ impl Scope {
             let used = used.max(ticket.held.starts + ticket.held.forks);
             Self::new(Some(self.size), used, starts).lack(ticket, 0).is_none()
         };
-        let is_start = !ticket.is_for_running_trial();
         if !fits_beside(0, 0) {
             // It waits for more hosts, which must not stop everyone until they come.
             Hold::Nobody
@@ -205,7 +208,7 @@ impl Scope {
             let could_be_lone = self.own_starts <= ticket.held.starts && lasting.wide_starts == 0;
             if could_be_lone { Hold::WideStarts } else { Hold::OwnStarts }
         } else if lack == Lack::Safety && fits_beside(self.starts, 0)
-            || is_start && !fits_beside(self.own_starts, 0)
+            || lack == Lack::Kept && !fits_beside(self.own_starts, 0)
         {
             // It waits for forks, or for its own team's trials, and other teams' starts delay neither.
             Hold::OwnStarts
@@ -213,11 +216,13 @@ impl Scope {
             // If no start could wait its way in, none that does not wait may pass.
             let takes_starts = self.starts + kept(self.size) < self.size;
             if takes_starts { Hold::OwnStarts } else { Hold::Gate(Gate::RunningTrialsOnly) }
+        } else if lack != Lack::Places || !self.has_places_to_gather(ticket) {
+            Hold::Gate(Gate::RunningTrialsOnly)
         } else {
-            // While it waits for trials to end, their forks must have the places to finish in.
-            let needs_no_trial = Self { used: self.starts + held, ..self.clone() }.lack(ticket, 0);
-            let closes = needs_no_trial.is_none() && self.has_places_to_gather(ticket);
-            Hold::Gate(if closes { Gate::Closed } else { Gate::RunningTrialsOnly })
+            // While it waits for trials to end, their calls must have the places to finish in.
+            let beside_trials = Self { used: self.starts + held, ..self.clone() };
+            let awaits_trials = beside_trials.lack(ticket, 0).is_some();
+            Hold::Gate(if awaits_trials { Gate::WaitingTrialsOnly } else { Gate::Closed })
         }
     }
 

@@ -53,7 +53,9 @@ fn plain(ticket: Ticket) -> Ticket {
 
 /// The cluster has `size` places, of which `used` are taken, `starts` of them by starts.
 fn room(size: u64, used: u64, starts: u64) -> Room {
-    Room::new(Scope::new(Some(size), used, starts), BTreeMap::new())
+    let mut room = Room::new(Scope::new(Some(size), used, starts), BTreeMap::new());
+    room.lasting = Ages { is_turning_over: true, ..Ages::default() }.at(0, size);
+    room
 }
 
 impl Room {
@@ -161,7 +163,7 @@ fn each_rule() {
         ("its freed places gather for them", room(8, 5, 0).with_free(&[2, 1]), vec![on_host(0, start(A, 3)), on_host(0, a), a, a], "gh+."),
         ("unless it could never take the call", room(8, 5, 0).with_free(&[2, 1]), vec![on_host(0, start(A, 5)), on_host(0, a), a, a], "h+++"),
     ] {
-        let l = room.letters(&tickets); if l != expected { println!("MISMATCH {rule}: {l} not {expected}"); } //TMP
+        assert_eq!(room.letters(&tickets), expected, "{rule}");
     }
 }
 
@@ -208,7 +210,7 @@ fn lasting_leases_and_bound_trials() {
         ("a start bars no kept place of its host", room(16, 14, 6).with_bound(6, 0), vec![bound(a), a, fork(B, 1, 1)], "h.+"),
         ("a turn for one host puts no team first on others", room(8, 4, 0).with(A, 1, None, 4).with_free(&[3, 1]), vec![a, b, Ticket { stage: Stage::HasTurn, ..bound(start(A, 4)) }], ".+g"),
     ] {
-        let l = room.letters(&tickets); if l != expected { println!("MISMATCH {rule}: {l} not {expected}"); } //TMP
+        assert_eq!(room.letters(&tickets), expected, "{rule}");
     }
 }
 
@@ -231,10 +233,10 @@ fn headroom() {
         ("so do trials that a lost host has stranded", room(8, 7, 7), vec![half(1)], "+"),
         ("an excused call needs only places", room(8, 6, 6), vec![half(1), excused(half(2))], "++"),
         ("a start does not wait for its own parent", room(8, 1, 1).with(A, 1, None, 1), vec![Ticket { held: fork(A, 1, 1).held, ..with_headroom(8, start(A, 4)) }], "+"),
-        ("less wide trials do not starve a wide one", beside_wide(), vec![with_headroom(7, a), with_headroom(3, b)], "rr"),
+        ("less wide trials do not starve a wide one", beside_wide(), vec![with_headroom(7, a), with_headroom(3, b)], "r."),
         ("which stops no others", beside_wide(), vec![with_headroom(7, a), b], "r+"),
         ("nor those, if it waits for one that lasts", beside_wide().beside_lasting(Some(3)), vec![with_headroom(7, a), with_headroom(3, b)], "r+"),
     ] {
-        let l = room.letters(&tickets); if l != expected { println!("MISMATCH {rule}: {l} not {expected}"); } //TMP
+        assert_eq!(room.letters(&tickets), expected, "{rule}");
     }
 }
