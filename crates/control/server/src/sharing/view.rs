@@ -206,6 +206,7 @@ impl View {
             it.is_withdrawn || it.server != node.name() && !self.peers.contains_key(&it.server)
         };
         let orphaned = self.last_reports.values().filter(is_orphaned).map(|it| &it.imminent);
+        let lacks_claims = !self.are_all_counted(node) || orphaned.clone().any(|it| !it.is_empty());
         let promised = lines.flat_map(|line| line.promised.values());
         let counts = places::sum(promised.chain(orphaned).chain([&self.counts(node)]));
         let (mut tickets, mut lengths) = (BTreeMap::new(), BTreeMap::<_, Length>::new());
@@ -221,6 +222,7 @@ impl View {
         }
         let (mut room, mut ages) = (self.room(node, counts), self.own_ages(node));
         self.peers.values().for_each(|it| ages.add(&it.ages.cohorts, it.ages.is_turning_over));
+        room.lacks_claims = lacks_claims;
         room.lasting = ages.at(now_ms(node), node.hosts.capacity());
         self.shards.values().for_each(|it| room.add_claims(&it.claims));
         let bound = self.shards.values().map(|it| it.bound.clone());

@@ -130,6 +130,8 @@ pub struct Room {
     teams: BTreeMap<Namespace, Team>,
     pub pools: Pools,
     pub lasting: Lasting,
+    /// The claims of some leases are not known, as while a shard changes its leader.
+    pub lacks_claims: bool,
     /// The forks that waiting calls hold, and so which no waiting will free.
     held: BTreeMap<Extent, u64>,
     /// Whose starts must not pass an older call, in a pool or in the whole cluster. A team of `None`
@@ -222,7 +224,7 @@ impl Extent {
 impl Room {
     pub fn new(cluster: Scope, teams: BTreeMap<Namespace, Team>) -> Self {
         let (pools, lasting, held, held_back) = Default::default();
-        Self { cluster, teams, pools, lasting, held, held_back }
+        Self { cluster, teams, pools, lasting, lacks_claims: false, held, held_back }
     }
 
     /// Notes what some of the leases that are already counted will stay until.
@@ -292,7 +294,9 @@ impl Room {
                 && !ticket.is_excused
                 && (is_held_back(Some(ticket.namespace))
                     || scope.finds_wide(ticket.headroom()) && is_held_back(None));
-            Some((extent, if is_behind { Lack::Turn } else { scope.lack(&ticket, margin)? }))
+            let is_risky = self.lacks_claims && !scope.has_room_to_finish(&ticket, margin);
+            let lack = if is_behind { Some(Lack::Turn) } else { scope.lack(&ticket, margin) };
+            Some((extent, lack.or(is_risky.then_some(Lack::Turn))?))
         })
     }
 

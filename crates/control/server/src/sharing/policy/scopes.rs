@@ -164,10 +164,17 @@ impl Scope {
         wide.map(|(_, count)| count).sum()
     }
 
+    /// Whether all that a running trial may go on to ask for is free, so that it depends on no other.
+    pub(super) fn has_room_to_finish(&self, ticket: &Ticket, margin: u64) -> bool {
+        let rest =
+            ticket.claim().filter(|it| !it.is_start && ticket.can_wait && !ticket.is_excused);
+        rest.is_none_or(|it| self.used + margin + ticket.count + it.needs <= self.size)
+    }
+
     /// The trials that are stranded already, as after the loss of a host, make no call wait.
     fn strands_a_trial(&self, ticket: &Ticket, margin: u64) -> bool {
         let is_at_stake = match ticket.is_for_running_trial() {
-            true => ticket.claim().is_some(),
+            true => !self.has_room_to_finish(ticket, margin),
             false => self.claims.keys().any(|it| !it.is_start),
         };
         is_at_stake && {
