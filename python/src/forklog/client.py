@@ -26,7 +26,7 @@ from ._renewals import Renewals
 from ._servers import Series, Servers, new_series
 from ._startup import StartupOptions, start_services, startup_field
 from ._transfers import Write
-from .errors import ForklogError, Held, Invalid, Unavailable
+from .errors import Fenced, ForklogError, Held, Invalid, Unavailable
 from .models import Point
 from .workspace import AsyncWorkspace, AsyncWorkspaces, Fsync, Terms
 
@@ -471,10 +471,22 @@ class AsyncClient:
         body = {**_forking(at, count, labels, key), **terms.fields()}
         body |= {"hosts": as_list(hosts), **_recording(options)}
         session = _session_in(at)
+
+        async def ask(sent: dict[str, Any]) -> Any:
+            """A parent that moves by itself while this is queued keeps all of its writes."""
+            while True:
+                lease = body["from"]
+                try:
+                    return await self._call_saving("spawn", {**sent, "from": lease}, at)
+                except Fenced as failure:
+                    has_queued = "since_ms" in sent.get("wait", ())
+                    parent = self._workspaces.get(lease) if has_queued else None
+                    if parent is None or not await parent._mover.outlasts(lease, failure):
+                        raise
+                    body["from"] = parent.lease
+
         with self._holds.filled_in(wait, session) as full:
-            reply = await in_turn(
-                self._servers, lambda it: self._call_saving("spawn", it, at), body, session, full
-            )
+            reply = await in_turn(self._servers, ask, body, session, full)
         if given := reply.get("owner"):
             terms = dataclasses.replace(terms, owner=(given["uid"], given["gid"]))
         children = [self._workspace(it, terms, is_new=key is None) for it in reply["children"]]
