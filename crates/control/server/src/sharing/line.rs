@@ -225,12 +225,14 @@ impl Line {
             let is_waiting = !verdict.admits() && !is_doomed && ticket.purpose != Purpose::Move;
             if is_waiting && !holds.is_empty() && ticket.has_waited_long(now_ms) {
                 let Ticket { id, since_ms, namespace, count, pool, .. } = *ticket;
+                let rest = if let Purpose::Continue { rest } = ticket.purpose { rest } else { 0 };
                 list.pools.extend(pool.and_then(|it| Some((it, self.pools.get(&it)?.clone()))));
                 list.calls.push(Holder {
                     id,
                     since_ms,
                     namespace,
                     count,
+                    rest,
                     pool,
                     holds: holds.clone(),
                 });

@@ -107,11 +107,11 @@ impl ShardLeader {
             // The leases of whoever starts trials are those of other trials, which end by themselves.
             holds.extend(named.filter(|_| is_started).chain(call.acquired.iter().copied()));
             let holds = Vec::from_iter(BTreeSet::from_iter(holds));
-            let (starts, known_forks) = trials.count(&holds);
+            let (starts, forks) = trials.count(&holds);
             let held = Held {
                 trial: trial.map_or(id as u64, |it| it.id ^ call.session.family.number),
                 starts,
-                forks: known_forks.max(if rest > 0 { forks } else { 0 }),
+                forks,
                 is_in_pool: hosts.zip(mounted).is_some_and(|(it, on)| it.hosts.contains(&on.1)),
             };
             (purpose, lineage, held, holds)

@@ -20,6 +20,8 @@ pub struct Holder {
     pub since_ms: u64,
     pub namespace: Namespace,
     pub count: u64,
+    /// How many more its trial's headroom lets it ask for afterwards.
+    pub rest: u64,
     pub pool: Option<PoolId>,
     /// They are all its own team's.
     pub holds: Vec<SessionId>,
@@ -190,7 +192,8 @@ impl<'a> Reduction<'a> {
         }
     }
 
-    /// The oldest call that has places now, if only these calls hold the leases that it competes with.
+    /// Of the calls that have places now, and compete only with leases that these calls hold, the one
+    /// whose trial is nearest to its end.
     fn first_beside_no_other_lease(&self) -> Option<usize> {
         let others = self.cluster.mounts.keys().filter(|it| !self.holders.contains_key(it));
         let mut busy = BTreeSet::new();
@@ -201,7 +204,7 @@ impl<'a> Reduction<'a> {
             .filter(|it| {
                 !self.calls[*it].extents().any(is_busy) && self.lacks(*it).next().is_none()
             })
-            .min()
+            .min_by_key(|it| (self.calls[*it].count + self.calls[*it].rest, *it))
     }
 
     fn reduce(&mut self) {

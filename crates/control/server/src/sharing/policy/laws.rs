@@ -116,6 +116,7 @@ impl Small<'_> {
             since_ms: index as u64,
             namespace: TEAMS[it.team],
             count: it.count,
+            rest: 0,
             pool: it.pool(),
             holds: vec![session(index)],
         });

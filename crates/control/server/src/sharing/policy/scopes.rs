@@ -227,7 +227,10 @@ impl Scope {
             Hold::Gate(Gate::RunningTrialsOnly)
         } else {
             // While it waits for trials to end, their calls must have the places to finish in.
-            let beside_trials = Self { used: self.starts + held, ..self.clone() };
+            let claiming =
+                self.claims.iter().filter(|(it, _)| !it.is_start).map(|(_, count)| count);
+            let used = self.starts + held + claiming.sum::<u64>();
+            let beside_trials = Self { used, ..self.clone() };
             let awaits_trials = beside_trials.lack(ticket, 0).is_some();
             Hold::Gate(if awaits_trials { Gate::WaitingTrialsOnly } else { Gate::Closed })
         }

@@ -226,6 +226,7 @@ fn headroom() {
         ("they share more than that", room(8, 5, 5), vec![half(1), half(2), half(3)], "++."),
         ("forks that need no more may have the rest", room(8, 6, 6), vec![half(1), fork(A, 2, 1)], "++"),
         ("the one that has begun goes on", room(8, 7, 6).claiming(1, 1, false), vec![half(1), holding(1, fork(A, 2, 1))], ".+"),
+        ("even with a verifier, which holds nothing here", room(8, 7, 4).claiming(3, 1, false), vec![fork(A, 1, 2), fork(B, 2, 1)], "g+"),
         ("no start takes what it needs", room(8, 7, 5).claiming(2, 1, false), vec![a], "r"),
         ("it is so under a limit too", room(99, 6, 6).with(A, 1, Some(8), 6), vec![half(1), half(2)], "+q"),
         ("a wide trial leaves the others the kept places", room(8, 6, 6).claiming(1, 6, true), vec![partial(5, fork(B, 1, 1)), a], "g."),
