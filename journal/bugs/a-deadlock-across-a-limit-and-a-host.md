@@ -14,6 +14,6 @@ Two other trials fill the host, and wait for it too. The policy keeps a place on
 That is false if the other's fork waits for a limit which a bound trial uses. And deadlocks are sought in one extent at a time: the cluster, a team or a pool. Each of those alone has room.
 The rules involved are older than this release.
 
-**Not fixed.** `test_a_deadlock_across_a_limit_and_a_host_is_broken` is its expected failure. Three other known deadlocks come from looking at one extent at a time, so one rule should replace that:
-suppose that every lease ends but the parents of the waiting forks, let in each fork that then fits and end its parent, and call the rest deadlocked. That needs each parent's host in the servers' reports.
-It would still miss the simulation's form, since a call that is only marked `for_running_trial` does not say which lease its trial holds.
+**Fix.** In [the new policy](../one-rule-for-the-queue.md) one reduction looks at limits and hosts together, and a call can name the leases that its trial holds.
+
+**Tests.** `test_a_deadlock_across_a_limit_and_a_host_is_broken`, and `greedy_trials_never_stand_still_and_only_deadlocked_ones_are_refused` in `sim/sharing`.

@@ -6,6 +6,8 @@
 
 **Cause,** by reading. The line is only in memory. A new leader admits a call as soon as it fits, while older callers are still backing off.
 
-**Open.** No fix has been tried. A leader that has inherited no line could admit no call from before its term until the longest back-off has passed.
+**Fix.** When a server first hears of a call that has waited for longer than it has run, and no peer has a line of that team, it lets no such call in for 5 s. That is as late as any caller may be. Their places are kept from newcomers meanwhile.
 
-**Test.** `test_a_restart_keeps_the_queues_order` is an expected failure.
+**Cost.** Queued calls wait 5 s longer after all servers have restarted. A new call that comes before any old one has returned can still take a free place, since nothing tells the server that there was a line.
+
+**Test.** `test_a_restart_keeps_the_queues_order`.

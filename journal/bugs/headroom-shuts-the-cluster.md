@@ -10,6 +10,6 @@
 
 **What was rejected.** Capping the headroom at the team's limit misses teams with none. Counting only the team's own starts lets two teams with the same headroom deadlock.
 
-**What is left.** By reasoning, a steady stream of other teams' trials with a smaller headroom, but more than is kept, can keep a larger one waiting.
+**Later.** By reasoning, a steady stream of other teams' trials with a smaller headroom, but more than is kept, could keep a larger one waiting. A team that has no trial now holds back those starts too, unless one of them is lasting. The unit test `headroom` has the case.
 
 **Tests.** `test_one_teams_headroom_holds_back_no_other_team` in `scenarios/queueing/test_room_for_forks.py`, and `each_rule`.

@@ -10,5 +10,6 @@ of their arrival. A late one replaces newer counts, and a report with no news is
 
 **Fix.** Each run of a server numbers its reports, and a receiver ignores one that is not the newest of that run.
 
-**What is left.** A late report of a server's earlier run is still taken. No test sends a late report on purpose: the seed passes now, but any change of
-timing gives it another history.
+That left a late report of a server's earlier run. A report now also has the revision of its sender's roster, which puts the runs in order. Our first idea was to take only the run that the receiver's roster lists, but a stale roster would then hide the new run's leases.
+
+**Test.** `no_report_of_an_earlier_run_replaces_a_later_runs` checks the rule. No test sends a late report through a network on purpose.

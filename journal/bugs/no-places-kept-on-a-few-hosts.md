@@ -14,4 +14,4 @@
 
 **Tests.** `test_trials_that_need_one_host_leave_room_there_for_their_forks` in `scenarios/queueing/test_room_for_forks.py`. In `sim/sharing`: `trials_that_all_fork_on_one_host_all_finish_although_every_server_restarts`, `a_deadlock_on_one_host_is_broken_while_the_others_are_busy` and `trials_that_need_one_host_end_through_every_fault`.
 
-**What is left.** The independent test of this fix found that a start which ends hands its role to the first fork of its family, which may be another trial's on another host. No fix was tried. `Places` should prefer the start's own child. `test_a_trial_that_goes_on_in_a_fork_still_counts_on_its_host` is an expected failure. A deadlock on a set of hosts is also not broken while one of them is down, since its return may end it.
+**Later.** The independent test of this fix found that a start which ends hands its role to the first fork of its family, which may be another trial's on another host. A deadlock on a set of hosts was also not broken while one of them was down. Both ended with [the new policy](../one-rule-for-the-queue.md): see `test_a_trial_that_goes_on_in_a_fork_still_counts_on_its_host` and `test_a_deadlock_beside_a_dead_host_is_broken`.

@@ -14,6 +14,6 @@
 
 **Cost.** Beside long trials a large start can wait 3*D* where it waited *D*. A new leader takes every inherited lease for lasting.
 
-**What is left.** A spawn that would not fit beside the lasting leases even with no places kept still gathers room until they end, and so stops other starts. `test_places_stay_kept_for_a_large_spawn_while_no_lease_ends` demands that of plain calls. The trials that pass it early in its wait soon count as lasting too, so it can gather again until they end. The simulation at first overlooked that, and demanded that all of eight pass.
+**Later.** A spawn that would not fit beside the lasting leases even with no places kept still stopped every other team. In [the new policy](../one-rule-for-the-queue.md) the rule holds for every call and every lease. A test had demanded the opposite, that no call passes such a spawn for 45 s. Its heir is `test_places_stay_kept_for_a_large_spawn_while_leases_are_ending`. The trials that pass it early in its wait soon count as lasting too, so it can gather again until they end. The simulation at first overlooked that, and demanded that all of eight pass.
 
 **Tests.** `test_a_start_that_waits_for_a_lasting_lease_shuts_no_cluster` in `scenarios/queueing/test_what_waiters_hold.py`, and `a_start_beside_lasting_leases_stops_no_other_team_and_is_not_starved` in `sim/sharing`.
