@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use forklog_core::env::compute;
 use forklog_core::{Result, ShardId};
 use forklog_protocol::call;
 use futures::future::join_all;
@@ -105,9 +106,12 @@ impl Arbiter {
                 leases.extend(host.leases.into_iter().map(|it| (it, host.hash)));
             }
         }
-        // Of the leases that two hosts list for one session, the later is the true one.
-        leases.sort_unstable_by_key(|(it, _)| (it.session, it.epoch));
-        cluster.mounts = leases.into_iter().map(|(lease, host)| (lease.session, host)).collect();
-        deadlocks::rule(&cluster, calls)
+        compute(move || {
+            // Of the leases that two hosts list for one session, the later is the true one.
+            leases.sort_unstable_by_key(|(it, _)| (it.session, it.epoch));
+            cluster.mounts = leases.into_iter().map(|(it, host)| (it.session, host)).collect();
+            deadlocks::rule(&cluster, calls)
+        })
+        .await
     }
 }

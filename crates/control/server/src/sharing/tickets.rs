@@ -88,8 +88,9 @@ impl ShardLeader {
             let lineage = match sibling {
                 Some(sibling) => sibling.of_sibling(),
                 None if is_started => {
-                    // A fork of a session that has no place stands for its trial, as after a roll-back.
-                    let alone = parent.filter(|_| mounted.is_none());
+                    // The fork of a trial that has no other lease stands for it, as after a roll-back.
+                    let alone =
+                        parent.filter(|_| mounted.is_none() && named.clone().next().is_none());
                     let alone =
                         alone.map(|it| Trial { id: it.number, origin: it.number, headroom: 0 });
                     Lineage::fork(trial.or(alone))

@@ -5,7 +5,7 @@
 //! order does not matter, and the calls that remain can be granted in no order at all.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use forklog_core::{Namespace, SessionId};
 use serde::{Deserialize, Serialize};
@@ -30,11 +30,11 @@ pub struct Holder {
 #[derive(Default)]
 pub struct Cluster {
     /// The places of each host that takes sessions, or did so lately. The others have `None`.
-    pub hosts: BTreeMap<u64, Option<u64>>,
+    pub hosts: HashMap<u64, Option<u64>>,
     pub pools: BTreeMap<PoolId, HostSet>,
     pub limits: BTreeMap<Namespace, u64>,
     /// The host of each session that is mounted.
-    pub mounts: BTreeMap<SessionId, u64>,
+    pub mounts: HashMap<SessionId, u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,9 +63,9 @@ struct Reduction<'a> {
     calls: &'a [Holder],
     /// It is below zero where more is held than there is room for.
     free: BTreeMap<Extent, i64>,
-    pools_of: BTreeMap<u64, Vec<PoolId>>,
+    pools_of: HashMap<u64, Vec<PoolId>>,
     /// The remaining calls that hold each session.
-    holders: BTreeMap<SessionId, BTreeSet<usize>>,
+    holders: HashMap<SessionId, BTreeSet<usize>>,
     groups: BTreeMap<(Namespace, Option<PoolId>), Group>,
 }
 
@@ -124,7 +124,7 @@ impl Cluster {
 impl<'a> Reduction<'a> {
     fn new(cluster: &'a Cluster, calls: &'a [Holder]) -> Self {
         let limits = cluster.limits.iter().map(|(team, it)| (Extent::Team(*team), *it as i64));
-        let (mut free, mut pools_of) = (BTreeMap::from_iter(limits), BTreeMap::<_, Vec<_>>::new());
+        let (mut free, mut pools_of) = (BTreeMap::from_iter(limits), HashMap::<_, Vec<_>>::new());
         free.insert(Extent::Hosts(None), cluster.hosts.values().flatten().sum::<u64>() as i64);
         for pool in BTreeSet::from_iter(calls.iter().filter_map(|it| it.pool)) {
             let hosts = cluster.pools.get(&pool).cloned().unwrap_or_default();
@@ -132,7 +132,7 @@ impl<'a> Reduction<'a> {
             free.insert(Extent::Hosts(Some(pool)), places as i64);
             hosts.iter().for_each(|host| pools_of.entry(*host).or_default().push(pool));
         }
-        Self { cluster, calls, free, pools_of, holders: BTreeMap::new(), groups: BTreeMap::new() }
+        Self { cluster, calls, free, pools_of, holders: HashMap::new(), groups: BTreeMap::new() }
     }
 
     /// Where a mounted session takes a place.

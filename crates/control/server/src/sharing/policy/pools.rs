@@ -41,6 +41,8 @@ pub struct Pools {
     /// A pool may have thousands of hosts, and as many calls.
     sums: BTreeMap<PoolId, Sum>,
     trials: BTreeMap<PoolId, Trials>,
+    /// What has been added to `claims` since they were sorted.
+    added: Vec<(u64, BoundClaim, u64)>,
     histories: BTreeMap<PoolId, History>,
 }
 
@@ -66,6 +68,8 @@ struct Sum {
 struct Trials {
     starts: BTreeMap<Namespace, u64>,
     claims: BTreeMap<Claim, u64>,
+    /// How many of [`Pools::added`] these allow for.
+    seen: usize,
 }
 
 /// Which of the bars applies to a call.
@@ -179,11 +183,7 @@ impl Pools {
             }
             let Some(claim) = claim else { continue };
             self.claims.entry(host).or_default().push((claim, taken));
-            for (pool, trials) in &mut self.trials {
-                if self.members.get(pool).is_some_and(|it| it.contains(&host)) {
-                    trials.add(claim, taken);
-                }
-            }
+            self.added.push((host, claim, taken));
         }
         self.sums.clear();
     }
@@ -226,11 +226,19 @@ impl Pools {
 
     fn trials(&mut self, pool: PoolId) -> &Trials {
         if !self.trials.contains_key(&pool) {
-            let mut trials = Trials::default();
+            let mut trials = Trials { seen: self.added.len(), ..Trials::default() };
             self.claims_in(pool).for_each(|(claim, count)| trials.add(claim, count));
             self.trials.insert(pool, trials);
         }
-        &self.trials[&pool]
+        let trials = self.trials.entry(pool).or_default();
+        for (host, claim, count) in
+            &self.added[std::mem::replace(&mut trials.seen, self.added.len())..]
+        {
+            if self.members.get(&pool).is_some_and(|it| it.contains(host)) {
+                trials.add(*claim, *count);
+            }
+        }
+        trials
     }
 
     fn claims_in(&self, pool: PoolId) -> impl Iterator<Item = (BoundClaim, u64)> {

@@ -180,11 +180,11 @@ impl Scope {
         is_at_stake && {
             let mut after = self.clone();
             after.take(&Ticket { count: ticket.count + margin, ..*ticket });
-            after.stranded() > self.stranded() + (after.starts - self.starts)
+            after.stranded() > self.stranded() + ticket.count + margin
         }
     }
 
-    /// How many starts are left if each claim is met that can be, and its leases then end.
+    /// How many leases are left if each claim is met that can be, and its leases then end.
     fn stranded(&self) -> u64 {
         let usual = Claim { needs: kept(self.size), is_start: true };
         let special = self.claims.iter().filter(|(it, _)| !it.is_start || **it > usual);
@@ -197,7 +197,7 @@ impl Scope {
             used -= if is_met { *count } else { 0 };
             is_met
         });
-        unmet.filter(|(claim, _)| claim.is_start).map(|(_, count)| count).sum()
+        unmet.map(|(_, count)| count).sum()
     }
 
     /// A call holds back only those who would take what it can come to use. `held` counts the forks

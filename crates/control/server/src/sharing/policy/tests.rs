@@ -232,6 +232,7 @@ fn headroom() {
         ("a wide trial leaves the others the kept places", room(8, 6, 6).claiming(1, 6, true), vec![partial(5, fork(B, 1, 1)), a], "g."),
         ("one that could never have it all goes on", room(8, 4, 4).claiming(4, 9, true), vec![partial(8, fork(B, 1, 1))], "+"),
         ("so do trials that a lost host has stranded", room(8, 7, 7), vec![half(1)], "+"),
+        ("which spare one that can still finish", room(16, 15, 14).claiming(1, 1, false), vec![half(1)], "."),
         ("an excused call needs only places", room(8, 6, 6), vec![half(1), excused(half(2))], "++"),
         ("a start does not wait for its own parent", room(8, 1, 1).with(A, 1, None, 1), vec![Ticket { held: fork(A, 1, 1).held, ..with_headroom(8, start(A, 4)) }], "+"),
         ("less wide trials do not starve a wide one", beside_wide(), vec![with_headroom(7, a), with_headroom(3, b)], "r."),
