@@ -7,8 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::env::compute;
-use forklog_core::{Result, ShardId};
+use forklog_core::{Result, ShardId, compute};
 use forklog_protocol::call;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};

@@ -219,16 +219,20 @@ impl<'a> Reduction<'a> {
         }
     }
 
-    /// Frees the leases whose oldest holders are youngest, as far as older calls lack their places.
-    /// Every call fits beside its own leases, so each pass lets at least the oldest go on.
+    /// Frees leases as far as older calls lack their places: first those that the fewest calls hold,
+    /// and of those the youngest call's. Every call fits beside its own leases, so each pass lets at
+    /// least the oldest go on.
     fn refuse(&mut self) -> Vec<usize> {
         let mut refused = Vec::new();
         self.reduce();
         while !self.groups.is_empty() {
-            let leases = self.holders.iter().filter_map(|(it, all)| Some((*all.first()?, *it)));
+            let leases = self
+                .holders
+                .iter()
+                .filter_map(|(it, all)| Some((all.len(), Reverse(*all.first()?), *it)));
             let mut leases = Vec::from_iter(leases);
-            leases.sort_unstable_by_key(|it| Reverse(*it));
-            for (_, session) in leases {
+            leases.sort_unstable();
+            for (.., session) in leases {
                 let Some(holders) = self.holders.get(&session) else { continue };
                 let eldest = self.groups.values().filter_map(|it| it.by_age.first());
                 let mut older = eldest.filter(|it| Some(*it) < holders.first());

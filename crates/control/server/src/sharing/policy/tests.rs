@@ -242,3 +242,39 @@ fn headroom() {
         assert_eq!(room.letters(&tickets), expected, "{rule}");
     }
 }
+
+/// One host has the sessions numbered below `mounted`. Each call is given as the session that it
+/// holds, its count and its rest, oldest first.
+fn ruling(places: u64, mounted: u64, calls: &[(u64, u64, u64)]) -> deadlocks::Ruling {
+    let family = forklog_core::FamilyId { shard: ShardId(0), number: A.first_number() };
+    let session = |number| forklog_core::SessionId { family, number };
+    let cluster = deadlocks::Cluster {
+        hosts: [(0, Some(places))].into(),
+        mounts: (0..mounted).map(|it| (session(it), 0)).collect(),
+        ..Default::default()
+    };
+    let calls = calls.iter().zip(0..).map(|(&(held, count, rest), age): (_, u64)| {
+        let (id, holds) = (age.into(), vec![session(held)]);
+        deadlocks::Holder { id, since_ms: age, namespace: A, count, rest, pool: None, holds }
+    });
+    deadlocks::rule(&cluster, calls.collect())
+}
+
+#[test]
+fn one_call_is_refused_before_many_that_share_a_parent() {
+    let calls = [(0, 1, 0), (1, 1, 0), (2, 1, 0), (2, 1, 0), (2, 1, 0)];
+    assert_eq!(ruling(3, 3, &calls).refused, [1].into());
+}
+
+#[test]
+fn a_call_that_its_own_lease_keeps_out_is_refused_unless_more_hosts_are_needed_anyway() {
+    assert_eq!(ruling(4, 1, &[(0, 4, 0)]).refused, [0].into());
+    assert_eq!(ruling(4, 1, &[(0, 5, 0)]).refused, [].into());
+}
+
+#[test]
+fn the_trial_that_is_nearest_its_end_is_excused_once_nothing_else_can_end() {
+    let calls = [(0, 1, 3), (1, 1, 0)];
+    assert_eq!(ruling(4, 2, &calls).excused, Some(1));
+    assert_eq!(ruling(4, 3, &calls).excused, None);
+}
