@@ -122,7 +122,7 @@ impl Pools {
     /// The pool as the call finds it, and the call as it counts there.
     pub(super) fn scope(&mut self, pool: PoolId, ticket: &Ticket) -> (Scope, Ticket) {
         let (sum, bar) = (self.sum(pool), bar_of(ticket));
-        let Trials { starts, claims } = self.trials(pool);
+        let Trials { starts, claims, .. } = self.trials(pool);
         let mut scope = Scope::new(Some(sum.places), sum.places - sum.free, starts.values().sum());
         // Forks that could never fit on these hosts are meant for others.
         for (claim, count) in claims.iter().filter(|(it, _)| it.needs < sum.places) {
