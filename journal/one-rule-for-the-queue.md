@@ -48,10 +48,26 @@ Rules 3 and 6 can themselves hold a call back for good, if some trial takes more
 
 The small clusters have three hosts of two places, two teams, and up to five trials. The last law is kept in memory, and by `since_ms`, so a failover or a late duplicate of the very first copy escapes it.
 
+## Cost
+
+[This test](experiments/queue_cost.rs) has 80,000 calls of eight teams wait at one server, beside 3,000 nearly full hosts. It ran both policies in one process, in the optimized test profile on a loaded machine. Each figure is the least of seven runs, with the old one first. A server with a queue makes 10 to 20 plans a second.
+
+| the calls | a poll, µs | a plan, ms | a report, KB |
+|---|---|---|---|
+| starts, for any host | 1.2, 1.2 | 1.2, 1.6 | 31, 41 |
+| forks, for any host | 2.3, 1.3 | 2.6, 1.4 | 98, 41 |
+| forks, for either half of the hosts | 2.5, 1.1 | 35, 20 | 112, 49 |
+| starts, each for one host | 2.8, 1.8 | 49, 256 | 68, 80 |
+
+The last row updated every pool's claims at each grant. They are now brought up to date when they are read.
+
+If all 80,000 calls hold a lease and have waited 30 s, the arbiter's list is 1.5 MB and takes 16 ms under the queue's lock. A ruling took 240 to 350 ms, so it now runs off the async threads, and with hash maps. Neither change has been timed.
+
 ## What went wrong on the way
 
 The exhaustive checks passed at once. The simulation of trials within their headroom did not.
 
 - We blamed a restart, since a new server lacks its peers' claims for a moment. That gap was real by reading, and a fork now waits through it unless all that its trial may need is free. But the seed failed as before.
 - A trace showed the cause. A trial's last call was a verifier in another family, whose shard cannot see that trial's forks. An older fork took those for leases that would end, and closed the cluster to the one call that could end them. The arbiter then excused the oldest call, which took the last place. Now the forks of every trial that has part of its headroom count as kept, and the arbiter excuses the trial that is nearest to its end.
+- One seed in 32 still failed. We blamed verifiers that counted as starts, and mended that, in vain. Another trace showed a server that had just restarted. For 4 s it holds every team with a limit to none, so it overlooked a fork that its peers had chosen, and chose one of its own. It now takes claims to be unknown for that time too.
 - We first had two gates. A scenario showed that a fork which does not wait then takes the places that gather for a large spawn.

@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `Places::expire` forgets a silent lease after 600 s, whatever its own timeout is.
 
-**Open.** No fix has been tried. A place could last until the lease's timeout has passed too, and the commit that forgets it could end the lease.
+**Fix.** A silent lease counts for ten minutes or its host's timeout, whichever is longer. It costs one read of the lease's terms as it falls silent.
 
-**Test.** None, since it takes eleven minutes on real processes. The simulation's clock would suit it.
+**Test.** `a_silent_hosts_lease_counts_for_as_long_as_it_cannot_lapse` in `sim/sharing`.

@@ -206,7 +206,10 @@ impl View {
             it.is_withdrawn || it.server != node.name() && !self.peers.contains_key(&it.server)
         };
         let orphaned = self.last_reports.values().filter(is_orphaned).map(|it| &it.imminent);
-        let lacks_claims = !self.are_all_counted(node) || orphaned.clone().any(|it| !it.is_empty());
+        // A new server holds teams to a limit of 0, and so overlooks calls that its peers let in.
+        let lacks_claims = !node.hosts.has_heard_all()
+            || !self.are_all_counted(node)
+            || orphaned.clone().any(|it| !it.is_empty());
         let promised = lines.flat_map(|line| line.promised.values());
         let counts = places::sum(promised.chain(orphaned).chain([&self.counts(node)]));
         let (mut tickets, mut lengths) = (BTreeMap::new(), BTreeMap::<_, Length>::new());
