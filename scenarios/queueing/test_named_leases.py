@@ -49,8 +49,10 @@ def test_a_call_names_only_leases_that_cannot_end_before_it(scene: Scene) -> Non
                 await (await task).pause()
                 promise(named[-1] == [], named)
             session, wait = await client.create(base), forklog.Wait(for_running_trial=True)
-            await asyncio.create_task(client.resume(session, host="any", wait=wait))
+            verifier = await asyncio.create_task(client.resume(session, host="any", wait=wait))
             promise(named[-1] == [root.lease], named)
+        await client.resume(await client.create(base), host="any", wait=wait)
+        promise(named[-1] == [], verifier)
 
     async def run() -> None:
         async with forklog.AsyncClient(proxy.url, token=cluster.admin_token) as client:

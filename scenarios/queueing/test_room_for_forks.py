@@ -74,3 +74,12 @@ def test_trials_that_need_one_host_leave_room_there_for_their_forks(scene: Scene
     red.resume(host="host-0", wait={}).ask_for(WATCH_SECONDS)
     fork = red.spawn(1, first.mounts[0]["session"], hosts=["host-0"], wait={})
     promise(fork.ask_in_time().kind == "ok", fork)
+
+
+def test_trials_keep_their_headroom_although_their_mounted_task_has_another(scene: Scene) -> None:
+    red = Team(scene.up("--host-arg=--capacity=8"))
+    (task,) = red.resume(wait={"headroom": 1 if TRIGGER else 0}).granted().mounts
+    *fitting, last = (red.spawn(1, task["session"], wait={"headroom": 4}) for _ in range(4))
+    for trial in fitting:
+        trial.granted()
+    promise(last.ask_for(3).queued, last)

@@ -1,7 +1,7 @@
 """Finds the leases that a caller keeps while it waits, so that the queue can tell a deadlock.
 
 A lease that is named wrongly could have a call refused that had only to wait. So only those are
-named that cannot end before the call does.
+named that the calling task itself is to end.
 """
 
 from __future__ import annotations
@@ -92,4 +92,5 @@ class Holds:
         mounted = [it for it in self._workspaces.values() if _is_mounted(it)]
         if any(_family_of(it.session) == _family_of(session) for it in mounted):
             return []
-        return [it.lease for it in mounted if it.lease not in self._named][:1]
+        trials = (it.lease for it in mounted if it._starts_trial)
+        return [it for it in trials if it not in self._named][:1]

@@ -311,7 +311,9 @@ class AsyncClient:
                     reply = await in_turn(
                         self._servers, lambda it: self._call("resume", it), body, session, full
                     )
-                return self._workspace(reply, terms, is_new=key is None)
+                workspace = self._workspace(reply, terms, is_new=key is None)
+                workspace._starts_trial = not (isinstance(wait, Wait) and wait.for_running_trial)
+                return workspace
             except Held:
                 if not wait or time.monotonic() >= deadline:
                     raise

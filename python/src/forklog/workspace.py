@@ -208,6 +208,7 @@ class AsyncWorkspace(Mount, _Pausing):
         # Nothing records these, so a mount that takes this one's place has to be given them again.
         self._service_changes = StartupOptions()
         self._image: str | None = None
+        self._starts_trial = False
         self._mover = Mover(self, carry_on=carry_on, is_new=is_new)
         # Each would go back to its own checkpoint, and the leader would take them for one caller.
         if (twin := client._workspaces.get(self.lease)) and twin.lease == self.lease:

@@ -293,8 +293,7 @@ fn no_room(view: &View, ticket: &Ticket, obstacle: Obstacle) -> Error {
     Error::unavailable(format!("{place} no room for {what}")).with_code(code)
 }
 
-fn deadlock(Ticket { count, held, .. }: &Ticket) -> Error {
-    let headroom = count + held.forks;
+fn deadlock(Ticket { count, .. }: &Ticket) -> Error {
     Error::invalid(format!("{count} more leases cannot fit beside those that waiting trials hold"))
-        .with_hint(format!("start trials with a headroom of {headroom}, so that fewer run at once"))
+        .with_hint("give trials more headroom, and name in `holds` only leases that they keep")
 }

@@ -83,8 +83,10 @@ impl ShardLeader {
             let trial = kin.find_map(|it| trials.lineage_of(it)?.trial_of(it));
             let sibling = call.acquired.iter().find_map(|it| trials.lineage_of(*it));
             let headroom = wait.map_or(0, |it| it.headroom);
+            // A spawn with a headroom starts a trial, unless it only repeats its own trial's.
             let is_started = wait.is_some_and(|it| it.for_running_trial)
-                || mounted.is_some() && (headroom == 0 || trial.is_some_and(|it| it.headroom > 0));
+                || mounted.is_some()
+                    && (headroom == 0 || trial.is_some_and(|it| it.headroom == headroom));
             let lineage = match sibling {
                 Some(sibling) => sibling.of_sibling(),
                 None if is_started => {
@@ -109,6 +111,10 @@ impl ShardLeader {
             holds.extend(named.filter(|_| is_started).chain(call.acquired.iter().copied()));
             let holds = Vec::from_iter(BTreeSet::from_iter(holds));
             let (starts, forks) = trials.count(&holds);
+            // Another family's leases may be in another shard. One of them is the trial's start.
+            let strangers = holds.iter().filter(|it| it.family != call.session.family);
+            let unknown = strangers.filter(|it| trials.lineage_of(**it).is_none()).count() as u64;
+            let forks = forks + unknown.saturating_sub(1);
             let held = Held {
                 trial: trial.map_or(id as u64, |it| it.id ^ call.session.family.number),
                 starts,

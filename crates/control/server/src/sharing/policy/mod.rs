@@ -56,7 +56,7 @@ pub struct Ticket {
     pub is_excused: bool,
 }
 
-/// The leases of a call's own shard that its caller keeps while it waits.
+/// The leases that a call's caller keeps while it waits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Held {
     /// The calls of one trial hold the same leases, and have the same number here.

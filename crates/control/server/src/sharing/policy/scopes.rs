@@ -21,7 +21,7 @@ pub struct Claim {
     pub is_start: bool,
 }
 
-/// How many leases make each claim. Other starts need the kept places, and other forks nothing.
+/// How many leases make each claim. Other starts need one place, and other forks none.
 pub type Claims = BTreeMap<(Namespace, Claim), u64>;
 
 /// Places that calls compete for.
@@ -186,10 +186,12 @@ impl Scope {
 
     /// How many leases are left if each claim is met that can be, and its leases then end.
     fn stranded(&self) -> u64 {
-        let usual = Claim { needs: kept(self.size), is_start: true };
-        let special = self.claims.iter().filter(|(it, _)| !it.is_start || **it > usual);
-        let mut claims = Vec::from_iter(special.map(|(claim, count)| (*claim, *count)));
-        claims.push((usual, self.starts.saturating_sub(self.wide_starts())));
+        let declared = self.claims.iter().filter(|(it, _)| it.needs > 0);
+        let mut claims = Vec::from_iter(declared.map(|(claim, count)| (*claim, *count)));
+        // If starts with no headroom claimed all the kept places, idle ones would bar every wide trial.
+        let starts = claims.iter().filter(|(it, _)| it.is_start).map(|(_, count)| count).sum();
+        let usual = Claim { needs: kept(self.size).min(1), is_start: true };
+        claims.push((usual, self.starts.saturating_sub(starts)));
         claims.sort_unstable();
         let mut used = claims.iter().map(|(_, count)| count).sum::<u64>();
         let unmet = claims.into_iter().skip_while(|(claim, count)| {
@@ -227,10 +229,7 @@ impl Scope {
             Hold::Gate(Gate::RunningTrialsOnly)
         } else {
             // While it waits for trials to end, their calls must have the places to finish in.
-            let claiming =
-                self.claims.iter().filter(|(it, _)| !it.is_start).map(|(_, count)| count);
-            let used = self.starts + held + claiming.sum::<u64>();
-            let beside_trials = Self { used, ..self.clone() };
+            let beside_trials = Self { used: self.starts + held, ..self.clone() };
             let awaits_trials = beside_trials.lack(ticket, 0).is_some();
             Hold::Gate(if awaits_trials { Gate::WaitingTrialsOnly } else { Gate::Closed })
         }
