@@ -216,6 +216,13 @@ impl Scope {
         } else if lack == Lack::Headroom {
             let could_be_lone = self.own_starts <= ticket.held.starts && lasting.wide_starts == 0;
             if could_be_lone { Hold::WideStarts } else { Hold::OwnStarts }
+        } else if lack == Lack::Safety
+            && !ticket.is_for_running_trial()
+            && held == 0
+            && lasting.leases <= lasting.starts
+        {
+            // The forks in its way are not known to be kept, and a stream of new ones would starve it.
+            Hold::Gate(Gate::Closed)
         } else if lack == Lack::Safety && fits_beside(self.starts, 0)
             || lack == Lack::Kept && !fits_beside(self.own_starts, 0)
         {
@@ -229,8 +236,7 @@ impl Scope {
             Hold::Gate(Gate::RunningTrialsOnly)
         } else {
             // While it waits for trials to end, their calls must have the places to finish in.
-            let beside_trials = Self { used: self.starts + held, ..self.clone() };
-            let awaits_trials = beside_trials.lack(ticket, 0).is_some();
+            let awaits_trials = !fits_beside(self.starts, self.starts + held);
             Hold::Gate(if awaits_trials { Gate::WaitingTrialsOnly } else { Gate::Closed })
         }
     }
