@@ -223,7 +223,7 @@ impl Scope {
         {
             // The forks in its way are not known to be kept, and a stream of new ones would starve it.
             Hold::Gate(Gate::Closed)
-        } else if lack == Lack::Safety && fits_beside(self.starts, 0)
+        } else if lack == Lack::Safety && self.without_forks().lack(ticket, 0).is_none()
             || lack == Lack::Kept && !fits_beside(self.own_starts, 0)
         {
             // It waits for forks, or for its own team's trials, and other teams' starts delay neither.
@@ -239,6 +239,12 @@ impl Scope {
             let awaits_trials = !fits_beside(self.starts, self.starts + held);
             Hold::Gate(if awaits_trials { Gate::WaitingTrialsOnly } else { Gate::Closed })
         }
+    }
+
+    fn without_forks(&self) -> Self {
+        let claims = self.claims.iter().filter(|(it, _)| it.is_start);
+        let claims = Arc::new(claims.map(|(claim, count)| (*claim, *count)).collect());
+        Self { used: self.starts, claims, ..self.clone() }
     }
 
     /// A start has no use for the free places if only the kept ones are.
