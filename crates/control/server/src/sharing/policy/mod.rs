@@ -294,7 +294,7 @@ impl Room {
                 && !ticket.is_excused
                 && (is_held_back(Some(ticket.namespace))
                     || scope.finds_wide(ticket.headroom()) && is_held_back(None));
-            let is_risky = self.lacks_claims && !scope.has_room_to_finish(&ticket, margin);
+            let is_risky = self.lacks_claims && scope.has_claims_at_stake(&ticket);
             let lack = if is_behind { Some(Lack::Turn) } else { scope.lack(&ticket, margin) };
             Some((extent, lack.or(is_risky.then_some(Lack::Turn))?))
         })

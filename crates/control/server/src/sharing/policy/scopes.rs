@@ -164,20 +164,21 @@ impl Scope {
         wide.map(|(_, count)| count).sum()
     }
 
-    /// Whether all that a running trial may go on to ask for is free, so that it depends on no other.
-    pub(super) fn has_room_to_finish(&self, ticket: &Ticket, margin: u64) -> bool {
-        let rest =
-            ticket.claim().filter(|it| !it.is_start && ticket.can_wait && !ticket.is_excused);
-        rest.is_none_or(|it| self.used + margin + ticket.count + it.needs <= self.size)
+    /// Whether the call takes part of a headroom, or is a start beside trials that have done so.
+    pub(super) fn has_claims_at_stake(&self, ticket: &Ticket) -> bool {
+        let is_at_stake = match ticket.is_for_running_trial() {
+            true => ticket.claim().is_some(),
+            false => self.claims.keys().any(|it| !it.is_start),
+        };
+        is_at_stake && ticket.can_wait && !ticket.is_excused
     }
 
     /// The trials that are stranded already, as after the loss of a host, make no call wait.
     fn strands_a_trial(&self, ticket: &Ticket, margin: u64) -> bool {
-        let is_at_stake = match ticket.is_for_running_trial() {
-            true => !self.has_room_to_finish(ticket, margin),
-            false => self.claims.keys().any(|it| !it.is_start),
-        };
-        is_at_stake && {
+        // A trial that has room for all that it may still ask for depends on no other.
+        let has_room = |it: Claim| self.used + margin + ticket.count + it.needs <= self.size;
+        let can_finish = ticket.is_for_running_trial() && ticket.claim().is_some_and(has_room);
+        self.has_claims_at_stake(ticket) && !can_finish && {
             let mut after = self.clone();
             after.take(&Ticket { count: ticket.count + margin, ..*ticket });
             after.stranded() > self.stranded() + ticket.count + margin
