@@ -35,6 +35,7 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Sessions
 
+- [one-rule-for-the-queue](one-rule-for-the-queue.md): who may go next, and which deadlocks can be seen
 - [moves-decided-by-the-cluster](moves-decided-by-the-cluster.md): a move as a pause that the host may refuse
 - [sharing-a-cluster](sharing-a-cluster.md): quotas and a queue that no one process counts
 - [how-sessions-start](how-sessions-start.md): recorded variables and services, with no secret
@@ -140,6 +141,8 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Commands
 
+- [large-saves-on-an-overlay](large-saves-on-an-overlay.md): a lost score in place of a wrong one
+- [a-containers-sync](a-containers-sync.md): why `sync(2)` still reaches every mount
 - [containers-commons](containers-commons.md): one cgroup that keeps containers from what their host needs
 - [an-outage-needs-evidence](an-outage-needs-evidence.md): what a client may count as an outage
 - [narrow-links](narrow-links.md): keeping a host from filling its own link, and the cases that are left
@@ -162,6 +165,7 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Merging
 
+- [merges-that-cannot-tell](merges-that-cannot-tell.md): refusing what looks like a loss, without refusing ordinary work
 - [merges-at-second-hand](merges-at-second-hand.md): what a merge left behind, when an earlier state of its source pulls
 - [merge-zones](merge-zones.md): taking each zone whole from one side, and testing merges by laws
 - [merging-many](merging-many.md): several sources in one commit
@@ -199,6 +203,9 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 
 ## Testing
 
+- [a-record-at-the-limits](a-record-at-the-limits.md): 2.8 million checked calls on 19 machines, and what gave first
+- [second-reading-of-0.9](second-reading-of-0.9.md): changed tests, and the arguments for leaving a bug as it is
+- [entries-that-did-not-repeat](entries-that-did-not-repeat.md): known issues that an attempt could not show
 - [checking-0.8-last](checking-0.8-last.md): the last record of clients' calls under faults
 - [regression-scripts-on-0.8](regression-scripts-on-0.8.md): 523 scripts of earlier releases, and why six stopped
 - [testing-the-gate](testing-the-gate.md): an hour's search for an ungated way out, a faked stall or an overlay's wrong byte

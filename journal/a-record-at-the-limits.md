@@ -19,7 +19,7 @@ One machine cannot answer these. Its hosts, servers and store share their cores,
 
 ## The layout
 
-It was one run of an hour, on a release build of 0.9.0 from before this session's fixes, with TLS, crun and 16 shards. It took 133 core-hours.
+It was one run of an hour, on a release build of 0.9.0 at `8ee1c00a`, with TLS, crun and 16 shards. It took 133 core-hours.
 
 | machines | cores each | ran |
 |---|---|---|
@@ -80,7 +80,7 @@ Each of the 4,312 leases that ended unasked was on a host that had been struck o
 ## Left open
 
 - Of 1,517 callers of frozen hosts, 457 heard `fenced` after more than 13 s, and the last after 28 s. That includes the trainer's own retries, and other faults overlapped some. They were not told apart.
-- One host logged a failed file operation, as a pack was not in the store. No command's answer showed it.
+- One host logged a failed file operation, as a pack was not in the store. No command's answer showed it. That host was just then learning that its leases were lost, so a lost lease may have read what had been collected.
 - `check` had not finished after 150 s on 7.4 GiB of packs, and was stopped. It passed earlier, when only the base remained.
 - In stage g the store grew to 27 GB, for 18 GB of writes. Collection brought it back, and 685 MiB remained at the end.
-- The brief's 40,000 sessions and 3,000 hosts, and ancestry 200 deep, were not tried. The judge knows nothing of renames, policies, times, inode numbers or time limits.
+- The target's 40,000 sessions and 3,000 hosts, and ancestry 200 deep, were not tried. The judge knows nothing of renames, policies, times, inode numbers or time limits.

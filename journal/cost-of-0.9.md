@@ -24,6 +24,28 @@ We timed `fe71cf48` (0.8) and `1e343cd1` in turn, as release builds on an idle m
 
 We did not time the rollout step, a failover, overlays, E2B, a sealed container that has a network, or merges after one that left something behind.
 
+## After the second round of fixes
+
+The same comparison ran again with `e6b40435`, which lacks only the queue's new policy and the last few fixes. [That policy](one-rule-for-the-queue.md) has its own figures.
+
+| | 0.8 | 0.9 |
+|---|---|---|
+| a move, median of 5 | 72, 63, 75 | **145, 148, 148** |
+| `import --no-share` of the large tree | 1,107, 1,143, 1,037 | 1,125, 1,082, 1,052 |
+| its `export` | 1,162, 1,194, 1,277 | 1,224, 1,250, 1,173 |
+| `import` of `docs` | 204, 262, 263 | **293, 283, 268** |
+| `cp -r` of `crates` into a mount | 492, 519, 443 | 588, 441, 486 |
+| `put` of `crates` | 1,361, 1,497, 1,330 | 1,679, 1,405, 1,375 |
+| `get` of 200 MiB | 851, 989, 864 | 920, 904, 894 |
+| `bench turn`, p50: HTTP on a busy shard | 330, 306, 251 | 237, 213, 217 |
+| the command line | 72, 77, 60 | 60, 56, 61 |
+| Python, idle | 74, 76, 66 | 49, 59, 64 |
+| Python, busy | 221, 229, 241 | 224, 182, 287 |
+| `bench exec`, CPU of a first `enter` | 34, 43, 34 | 41, 39, 40 |
+| `bench merge`, p50, cold | 143, 122, 121 | 124, 136, 132 |
+
+A move that stores its hold is no slower than one that did not. The small import was slower in each run, but not in the warm-up (291 against 243) or in the first comparison, so we take that for chance. Containers' commands were not among the lines that this run kept.
+
 ## Costs that are no times
 
 - Once a host has had an overlay, every system call on its machine takes [60 to 130 ns more](overlay-unmarked-calls.md).
@@ -34,5 +56,9 @@ We did not time the rollout step, a failover, overlays, E2B, a sealed container 
 ## The checks of these fixes
 
 Seven testers who had written none of the code ran the real programs. Three began on 0.8, and found 26 bugs that no list had, and scripted three that one did. Four then read the fixes and tried to break them, and made 31 finds. At least half of those were faults that a fix had brought, among them the loss of a session in mid-move. So nearly every large fix was wrong or incomplete in its first form, although its script and its tests passed. The rule for merges took three rounds. The mends of the last three testers' finds have had no tester of their own.
+
+In the second round, three testers began on `8ee1c00a` and made 14 finds. Four more tried that round's fixes, and made 32, of which 14 were faults that a fix had brought. One of those lost work in a merge, and it came from the mend of another tester's find. The last mends have again had no tester.
+
+The scripts of earlier releases ran on `8ee1c00a`, at loads of up to 270: 614 of 631 exited 0. That leaves out the queue's, which were known to fail. Of the 17 others, two showed merges' bugs that were still open, and one a promise that 0.8 withdrew. The other 14 could not run: they lacked an old program or the network, no longer fit the product, or ran out of time.
 
 `checker.releases` upgraded a store of 0.8 with 95 states and 14 merges, and found nothing lost.
