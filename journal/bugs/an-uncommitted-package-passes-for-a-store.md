@@ -6,6 +6,8 @@
 
 **Cause.** The outermost untracked directory counts as one store, and the target's own changes in it as conflicts, which any glob settles.
 
-**Open.** Only a glob that names the directory should settle what one side alone has changed, and `lost` should list whatever that removes.
+**Fix.** A change that is no true conflict is contested only if no glob would match its name beside the store too. So `*` and `*.py` leave such files to merge one by one, as in 0.8, while a glob that names the directory or the file still takes it whole. Refusing under `*` was rejected, since a program gives that glob in order never to be refused.
 
-**Test.** `test_an_uncommitted_package_keeps_the_targets_work` is an expected failure.
+**Test.** `test_an_uncommitted_package_keeps_the_targets_work`.
+
+**Left.** Under such a glob a real database can be split, with its ignored files listed as left behind. With no glob, edits to different files of that package still conflict.

@@ -76,10 +76,17 @@ pub async fn refuse_partly_ignored(
         let is_whole = |side| paths.iter().all(|path| ends_as(&table.rows[path], side));
         stores.contains(store) && !Side::BOTH.into_iter().any(is_whole)
     });
-    for path in found.into_values().flatten() {
-        let row = row_mut(&mut table.rows, &path);
-        if !row.is_conflict() {
-            contest(&path, row, Outcome::conflict(ConflictKind::EditEdit), table.policy);
+    for (store, paths) in found {
+        let outside = parents(&store).next().unwrap_or_default();
+        for path in paths {
+            // A glob such as `*` is meant for true conflicts. It does not say that this is a store, and
+            // must not undo work that only one side has done.
+            let is_glob_general =
+                table.policy.preferred(&join(outside, last_name(&path)), false).is_some();
+            let row = row_mut(&mut table.rows, &path);
+            if !row.is_conflict() && !is_glob_general {
+                contest(&path, row, Outcome::conflict(ConflictKind::EditEdit), table.policy);
+            }
         }
     }
     Ok(())
