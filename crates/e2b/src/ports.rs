@@ -12,7 +12,7 @@ use forklog_core::{Error, ErrorCode, ErrorKind};
 use forklog_protocol::Call;
 use forklog_protocol::api::ForwardPort;
 use forklog_protocol::stream::{CLOSING_TIMEOUT, STREAM_PIECE_BYTES_MAX, Stream};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use http_body_util::BodyExt;
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -165,9 +165,12 @@ fn socket(
 ) -> impl AsyncRead + AsyncWrite + Unpin + Send {
     let (writer, written) = tokio::io::duplex(STREAM_PIECE_BYTES_MAX);
     let (receiving, has_received) = oneshot::channel::<()>();
+    let (unasked, has_asked) = oneshot::channel::<()>();
     tokio::spawn(async move {
+        let mut unasked = Some(unasked);
         let mut pieces = ReaderStream::with_capacity(written, STREAM_PIECE_BYTES_MAX);
         while let Some(Ok(piece)) = pieces.next().await {
+            drop(unasked.take());
             if sender.send(piece).await.is_err() {
                 // Only what arrives says who has broken the stream, so the writer hears of it no sooner.
                 return drop(timeout(CLOSING_TIMEOUT, has_received).await);
@@ -178,6 +181,8 @@ fn socket(
     let pieces = stream::try_unfold((receiver, receiving), |mut state| async {
         state.0.receive().await.map(|piece| piece.map(|it| (it, state)))
     });
+    // A service may answer before it reads, and the library refuses an answer that precedes its request.
+    let pieces = has_asked.map(|_| pieces).flatten_stream();
     let pieces = pieces.map_err(move |error| {
         // This kind means that the service has reset the connection.
         if error.kind != ErrorKind::Interrupted {
