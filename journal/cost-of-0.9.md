@@ -44,7 +44,19 @@ The same comparison ran again with `e6b40435`, which lacks only the queue's new 
 | `bench exec`, CPU of a first `enter` | 34, 43, 34 | 41, 39, 40 |
 | `bench merge`, p50, cold | 143, 122, 121 | 124, 136, 132 |
 
-A move that stores its hold is no slower than one that did not. The small import was slower in each run, but not in the warm-up (291 against 243) or in the first comparison, so we take that for chance. Containers' commands were not among the lines that this run kept.
+A move that stores its hold is no slower than one that did not. The small import was slower in each run, but not in the warm-up (291 against 243) or in the first comparison, so we take that for chance.
+
+A third comparison, with `1ab670ed`, had the queue's policy too:
+
+| | 0.8 | 0.9 |
+|---|---|---|
+| `bench exec`, CPU: a resume | 94, 89, 95 | 103, 94, 100 |
+| a container's first command | 16, 19, 20 | 15, 15, 24 |
+| a later one | 14, 13, 14 | 14, 15, 14 |
+| `bench spawn`, p50: a small change | 49, 49, 47 | **53, 50, 56** |
+| a change of 1 MB | 106, 99, 103 | 103, 100, 100 |
+
+The small spawn was slower in each run, by 4 ms at the median, and the bare PUTs beside it by 2. We did not look for the cause. `bench rollout` has not been compared.
 
 ## Costs that are no times
 

@@ -71,5 +71,5 @@ The exhaustive checks passed at once. The simulation of trials within their head
 - A trace showed the cause. A trial's last call was a verifier in another family, whose shard cannot see that trial's forks. An older fork took those for leases that would end, and closed the cluster to the one call that could end them. The arbiter then excused the oldest call, which took the last place. Now a call counts the leases that it names in other shards, and the arbiter excuses the trial that is nearest to its end.
 - One seed in 32 still failed. We blamed verifiers that counted as starts, and mended that, in vain. Another trace showed a server that had just restarted. For 4 s it holds every team with a limit to none, so it overlooked a fork that its peers had chosen, and chose one of its own. It now takes claims to be unknown for that time too. That left two seeds in 192, in which such a server let in a start, or a fork that seemed to have room for all its trial. It now lets in neither, and 288 seeds have passed.
 - A tester of 0.9 found seven faults, of which we mended four. Our first remedy for the verifier took all forks of a trial with headroom left for kept, so a stream of them starved a large spawn. Starts with no headroom claimed all the kept places, so idle ones kept a wide trial from a single fork. They now claim one. Any headroom of a mounted parent voided that of the trials which it started, and now only the same one does. And Python named running verifiers as held.
-- The other three are open. A block's members that other threads pause, and a grandparent that ends by itself, are taken for held. We kept both, since a refusal after 30 s is better than the hang that naming them ends. And the children of one spawn share one headroom.
+- The other three are open. A block's members that other threads pause, and a grandparent that ends by itself, are taken for held. We kept both, since a refusal after 30 s is better than the hang that naming them ends. `queueing/test_needless_refusals.py` has their expected failures. And the children of one spawn share one headroom.
 - We first had two gates. A scenario showed that a fork which does not wait then takes the places that gather for a large spawn.

@@ -75,6 +75,6 @@ The manual describes this case, but the known issues do not, and it has no expec
 
 ## What came of it
 
-The limit of 60 s stays: the test is there to tell an end from a hang of two minutes, and 20 s only made its expected failure quick. The save of many names on FUSE has been mended, and `sed -i f; mv f /tmp/other` is in the known issues. The other four tests are still less strict than they were, and none of the proposed fixes has been tried.
+The limit of 60 s stays: the test is there to tell an end from a hang of two minutes, and 20 s only made its expected failure quick. The save of many names on FUSE has been mended, and `sed -i f; mv f /tmp/other` has an expected failure. The other four tests are still less strict than they were, and none of the proposed fixes has been tried.
 
 A tester also read [the argument about a false absence](bugs/false-absence.md). It holds only if a store can answer wrongly without bound. The fault that it cites lasts 15 minutes, so a reader could say `unavailable` until a miss has outlasted that.

@@ -17,6 +17,19 @@ def test_a_replaced_file_that_is_moved_into_a_zone_is_a_conflict(cluster: Cluste
     )
 
 
+@known_issue(
+    harm="loss",
+    text="If one side replaces a file, as `sed -i` does, and moves it under another name into a"
+    " zone that stays behind, `--preset code` removes it. The answer lists it as `lost`.",
+)
+def test_a_replaced_file_that_gets_another_name_in_a_zone_is_kept(cluster: Cluster) -> None:
+    edit = "sed -i s/old/new/ notes" if TRIGGER else "echo new > notes"
+    first, theirs = "mkdir -p tmp; echo old > notes", f"{edit}; mv notes tmp/other"
+    source, target = sides(cluster, first, theirs, "echo 1 > tmp/own")
+    answer = merge(cluster, source, target, CODE)
+    promise("notes" in files_of(cluster, target), answer)
+
+
 def test_a_store_that_was_moved_file_by_file_is_not_torn(cluster: Cluster) -> None:
     first = "mkdir -p tmp store; echo old | tee store/index store/segment"
     theirs = "mv store/* tmp; echo new > store/index"
