@@ -50,6 +50,10 @@ impl NarrowLink {
         }
     }
 
+    pub fn is_found(&self) -> bool {
+        self.piece_bytes.lock().is_some()
+    }
+
     /// Returns once the link is taken to be narrow, which may be at once.
     pub async fn found(&self) {
         let found = self.found.notified();

@@ -201,7 +201,8 @@ impl Outages {
     /// The signs of a full link can take until [`SILENCE_MAX`] to arrive. So a shorter silence is a stall
     /// only if the link has been found clear meanwhile, or a request has been refused.
     pub fn silence(&self, is_chosen: impl Fn(Service) -> bool) -> Silence {
-        let now = Instant::now();
+        // A narrow link can look clear between two pieces, and drop a call's packets during the next.
+        let (now, is_narrow) = (Instant::now(), self.0.narrow_link.is_found());
         let State { services, refused, link_was_clear, link_was_full, .. } = &*self.0.state.lock();
         let of = |(service, it): (&Service, &Health)| {
             let awaits_retry = it.is_failing && it.is_between_attempts(now);
@@ -209,8 +210,9 @@ impl Outages {
                 0 => awaits_retry.then_some(it.last_ended)?,
                 _ => now,
             };
-            let is_link_clear =
-                *link_was_clear > Some(it.quiet_since) && *link_was_full < Some(it.quiet_since);
+            let is_link_clear = !is_narrow
+                && *link_was_clear > Some(it.quiet_since)
+                && *link_was_full < Some(it.quiet_since);
             let needed = if it.was_refused || is_link_clear { STALL_MIN } else { SILENCE_MAX };
             let is_stall = until - it.quiet_since >= needed;
             // What it has called slow stays in doubt, and is part of a stall only if it recants.
@@ -699,6 +701,20 @@ mod tests {
                 assert_eq!(outages.silence(|_| true).is_stall, is_stall);
             }
         });
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_second_of_silence_is_no_stall_while_the_link_is_narrow() {
+        for is_narrow in [false, true] {
+            let outages = Outages::default();
+            is_narrow.then(|| outages.note_narrow_link());
+            sleep(SECOND).await;
+            tokio::join!(request(&outages, Service::Leader(None), 9 * SECOND, Ok(())), async {
+                sleep(15 * TICK).await;
+                outages.note_clear_link(Instant::now());
+                assert_eq!(outages.silence(|_| true).is_stall, !is_narrow);
+            });
+        }
     }
 
     #[tokio::test(start_paused = true)]
